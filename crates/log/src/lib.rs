@@ -1,0 +1,108 @@
+//! Everything durable in Skewproof is a log: input, control decisions and checkpoints.
+//!
+//! [`Log`] is the one interface. A cluster keeps it in Kafka, one host in an embedded file log
+//! (see [`serve`]), and the simulator in a [`MemoryLog`]. One conformance suite tests all three.
+
+mod error;
+mod memory;
+mod partition;
+
+use std::{ops::Range, path::Path, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+pub use error::LogError;
+pub use memory::MemoryLog;
+pub use partition::{Partition, Partitions, Topic};
+
+/// The largest entry that every log accepts.
+pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+/// One record of a partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Counts entries from 0, with no gaps.
+    pub offset: u64,
+    /// What was appended.
+    pub bytes: Bytes,
+}
+
+/// A fixed set of partitions, each an ordered sequence of durable entries.
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// How many partitions a topic has. This is fixed when the log is created.
+    fn partitions(&self, topic: Topic) -> u32;
+
+    /// Adds an entry, and returns once it is fsynced (and replicated), with its offset if known.
+    ///
+    /// Ends within about five seconds. After an error or a cancellation the entry may still
+    /// appear, even twice. Concurrent appends share fsyncs and land in no particular order.
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError>;
+
+    /// Opens a reader whose first entry is `from`, which must be within [`Log::bounds`] or at
+    /// their end. If it is not, this call or the reader's first fails with [`LogError::Missing`].
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError>;
+
+    /// The offsets that can be read now. They include every acknowledged, untrimmed entry.
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError>;
+
+    /// Lets the log drop the entries before an offset. It may keep more.
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError>;
+}
+
+/// Follows one partition, with bounded read-ahead.
+#[async_trait]
+pub trait Reader: Send {
+    /// The next durable entry, waiting at the end of the partition. Cancel-safe.
+    ///
+    /// A reader reconnects by itself, so it fails only with [`LogError::Missing`] or
+    /// [`LogError::Corrupt`], and then for good.
+    async fn next(&mut self) -> Result<Entry, LogError>;
+}
+
+/// Where a log is.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Location {
+    /// The `host:port` of a process that runs [`serve`].
+    Embedded(String),
+    /// A Kafka cluster. Needs this crate's `kafka` feature.
+    Kafka {
+        /// Comma-separated `host:port`s.
+        brokers: String,
+        /// Starts the name of each topic, so that clusters can share brokers.
+        prefix: String,
+    },
+}
+
+/// Connects to a log.
+///
+/// With `create`, missing Kafka topics are made with `partitions`. A log that exists keeps the
+/// counts that it has: ask [`Log::partitions`]. [`LogError::Unavailable`] is worth a retry.
+pub async fn open(
+    location: &Location,
+    _partitions: Partitions,
+    _create: bool,
+) -> Result<Arc<dyn Log>, LogError> {
+    Err(LogError::Misconfigured(format!("cannot open {location:?}")))
+}
+
+/// Serves the file log in `dir`, creating it with `partitions` if it is new. Runs until it fails.
+pub async fn serve(
+    dir: impl AsRef<Path>,
+    _partitions: Partitions,
+    _listener: tokio::net::TcpListener,
+) -> Result<(), LogError> {
+    let dir = dir.as_ref().display();
+    Err(LogError::Misconfigured(format!("cannot serve {dir}")))
+}
+
+fn check_size(entry: &[u8]) -> Result<(), LogError> {
+    if entry.len() > MAX_ENTRY_BYTES {
+        return Err(LogError::Misconfigured(format!(
+            "an entry of {} bytes is over the limit of {MAX_ENTRY_BYTES}",
+            entry.len()
+        )));
+    }
+    Ok(())
+}
