@@ -1,0 +1,43 @@
+//! The one error that SQL clients see: a SQLSTATE and a sentence.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+/// A failed statement or evaluation. Errors are ordered so that, of several, every node can
+/// report the same one.
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, thiserror::Error,
+)]
+#[error("{message}")]
+pub struct SqlError {
+    /// PostgreSQL's five-character SQLSTATE.
+    pub code: String,
+    /// What went wrong, for a person.
+    pub message: String,
+}
+
+impl SqlError {
+    /// An error with any SQLSTATE.
+    pub fn new(code: impl Into<String>, message: impl Into<String>) -> Self {
+        Self {
+            code: code.into(),
+            message: message.into(),
+        }
+    }
+
+    /// Refuses a construct by name.
+    pub fn unsupported(construct: impl Display) -> Self {
+        Self::new("0A000", format!("{construct} is not supported"))
+    }
+
+    /// A number does not fit in the named type.
+    pub fn out_of_range(ty: impl Display) -> Self {
+        Self::new("22003", format!("{ty} out of range"))
+    }
+
+    /// A fault of ours, not of the statement.
+    pub fn internal(message: impl Display) -> Self {
+        Self::new("XX000", message.to_string())
+    }
+}

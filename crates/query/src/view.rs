@@ -1,0 +1,125 @@
+//! A standing query in the form that the engine runs: aliases that bind shared variables.
+//!
+//! A *combination* is one record from each alias such that every filter holds, records agree on the
+//! variables they share, and every condition holds. The view groups combinations by its keys.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, Expr, Stream, Type};
+
+/// An index into [`View::variables`].
+pub type Variable = usize;
+
+/// A compiled `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    /// Never given to another stream or view, even after a drop.
+    pub id: u64,
+    /// Lower case, unless it was quoted.
+    pub name: String,
+    /// The statement that created it.
+    pub sql: String,
+    /// The joined variables, then each value of one alias that a key, a condition or an aggregate
+    /// across aliases needs. Nothing else.
+    pub variables: Vec<VariableInfo>,
+    /// The streams of the FROM clause, in order.
+    pub aliases: Vec<Alias>,
+    /// Conditions across aliases, over variables. All must be true; evaluate them in order.
+    pub conditions: Vec<Expr>,
+    /// Over variables, and a bare column unless it spans aliases or is constant. First the GROUP BY
+    /// keys (the outputs, if nothing is aggregated), then the arguments of DISTINCT aggregates.
+    pub keys: Vec<Expr>,
+    /// How many of `keys` are GROUP BY keys.
+    pub group_keys: usize,
+    /// Each distinct aggregate of the outputs and HAVING.
+    pub aggregates: Vec<Aggregate>,
+    /// Over the group keys followed by the aggregates.
+    pub having: Option<Expr>,
+    /// One for each column, over the group keys followed by the aggregates.
+    pub outputs: Vec<Expr>,
+    /// What a reader sees.
+    pub columns: Vec<Column>,
+    /// How groups become rows.
+    pub shape: Shape,
+}
+
+/// A value that the records of a combination carry into the join.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VariableInfo {
+    /// Its column's name if it has one. Unique in the view.
+    pub name: String,
+    /// The type of every binding of it.
+    pub ty: Type,
+    /// Whether several aliases bind it. A record with NULL in a joined variable joins nothing.
+    pub joined: bool,
+}
+
+/// One use of a stream in a view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Alias {
+    /// Unique in the view.
+    pub name: String,
+    /// Where its records come from.
+    pub stream: Arc<Stream>,
+    /// Over the stream's columns: records for which it is not true are ignored.
+    pub filter: Option<Expr>,
+    /// Over the stream's columns, in ascending order of variable, each variable once.
+    pub bindings: Vec<(Variable, Expr)>,
+}
+
+/// One aggregate of a view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// What is computed.
+    pub function: Function,
+    /// What it is computed from. NULLs are skipped.
+    pub argument: Argument,
+    /// The result's type. A sum of decimals keeps their scale; an exact average has at least 16.
+    pub ty: Type,
+}
+
+/// An aggregate function.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// How many values.
+    Count,
+    /// Their exact sum.
+    Sum,
+    /// Their sum over their count.
+    Avg,
+    /// The least.
+    Min,
+    /// The greatest.
+    Max,
+}
+
+/// Where an aggregate's values come from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Argument {
+    /// `COUNT(*)`.
+    Star,
+    /// One alias's records, so it can be aggregated before the join.
+    Local {
+        /// An index into [`View::aliases`].
+        alias: usize,
+        /// Over the stream's columns.
+        expr: Expr,
+    },
+    /// An expression over the variables of several aliases.
+    Across(Expr),
+    /// The distinct values of the key with this index in [`View::keys`]. Only COUNT takes it.
+    Distinct(usize),
+}
+
+/// How a view's groups become rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Shape {
+    /// A row for each group.
+    Grouped,
+    /// Always one row (unless HAVING removes it), even with no input.
+    Total,
+    /// A row for each combination: a group's row is repeated by its count.
+    Bag,
+}
