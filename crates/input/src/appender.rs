@@ -1,0 +1,199 @@
+//! Saves requests to the input log, many to an entry.
+//!
+//! A request is refused as overload only while it has never been handed to the log. Once it has,
+//! every failure is "unknown", because a failed append may still appear.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use skewproof_log::{Log, Partition, Topic};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{MAX_RECORDS_BYTES, Records, pack, partition_of};
+
+/// The records that may be waiting or on their way, over all partitions.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// What a request costs besides its values, so that tiny ones are bounded too.
+const REQUEST_OVERHEAD_BYTES: usize = 2048;
+/// An entry takes no further request once it has this much, before compression.
+const FULL_ENTRY_BYTES: usize = 4 << 20;
+/// Entries of one partition on their way at once.
+const MAX_APPENDS: usize = 4;
+/// The least time between a partition's entries, unless they are full. It bounds the fsyncs that
+/// a gateway causes, and gives compression enough rows to work on.
+const ENTRY_SPACING: Duration = Duration::from_millis(5);
+/// A request that has queued for longer than this is refused: the log is not keeping up.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// Why records were not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Nothing was saved (HTTP 429).
+    #[error("{0}")]
+    Overloaded(String),
+    /// The records may or may not have been saved (HTTP 503).
+    #[error("{0}")]
+    Unknown(String),
+}
+
+/// A handle for saving records.
+#[derive(Clone)]
+pub struct Appender {
+    /// One for each partition. `room` bounds them together.
+    queues: Arc<[mpsc::UnboundedSender<Waiting>]>,
+    room: Arc<Semaphore>,
+}
+
+struct Waiting {
+    records: Records,
+    since: Instant,
+    ticket: Ticket,
+}
+
+/// What is kept of a request until it is answered.
+struct Ticket {
+    answer: oneshot::Sender<Result<(), Refusal>>,
+    room: OwnedSemaphorePermit,
+}
+
+impl Ticket {
+    fn answer(self, outcome: Result<(), Refusal>) {
+        // The producer may have hung up.
+        let _ = self.answer.send(outcome);
+    }
+}
+
+impl Appender {
+    /// The handle, and the future that does its work until every handle is dropped.
+    ///
+    /// On a multi-threaded runtime the future compresses on blocking threads, and elsewhere inline.
+    pub fn new(log: Arc<dyn Log>) -> (Self, impl Future<Output = ()> + Send + 'static) {
+        let (queues, writers): (Vec<_>, Vec<_>) = (0..log.partitions(Topic::Input))
+            .map(|index| {
+                let (queue, waiting) = mpsc::unbounded_channel();
+                let partition = Partition {
+                    topic: Topic::Input,
+                    index,
+                };
+                (queue, write_partition(log.clone(), partition, waiting))
+            })
+            .unzip();
+        let room = Arc::new(Semaphore::new(MAX_HELD_BYTES));
+        (
+            Self {
+                queues: queues.into(),
+                room,
+            },
+            async move {
+                join_all(writers).await;
+            },
+        )
+    }
+
+    /// Returns once the records are durable. Dropping the future leaves the outcome unknown.
+    pub async fn save(&self, records: Records) -> Result<(), Refusal> {
+        let bytes = records.bytes();
+        if bytes > MAX_RECORDS_BYTES {
+            let reason =
+                format!("{bytes} bytes of records are over the limit of {MAX_RECORDS_BYTES}");
+            return Err(Refusal::Overloaded(reason));
+        }
+        let room = self
+            .room
+            .clone()
+            .try_acquire_many_owned((bytes + REQUEST_OVERHEAD_BYTES) as u32);
+        let room = room.map_err(|_| behind())?;
+        let stopped = || Refusal::Unknown("the gateway is stopping".into());
+        let partition = partition_of(records.stream, &records.producer, self.queues.len() as u32);
+        let queue = self.queues.get(partition as usize).ok_or_else(stopped)?;
+        let (answer, outcome) = oneshot::channel();
+        let waiting = Waiting {
+            records,
+            since: Instant::now(),
+            ticket: Ticket { answer, room },
+        };
+        queue.send(waiting).map_err(|_| stopped())?;
+        outcome.await.map_err(|_| stopped())?
+    }
+}
+
+fn behind() -> Refusal {
+    Refusal::Overloaded("the log is not keeping up with the input".into())
+}
+
+async fn write_partition(
+    log: Arc<dyn Log>,
+    partition: Partition,
+    queue: mpsc::UnboundedReceiver<Waiting>,
+) {
+    let entries = futures::stream::unfold((queue, Instant::now()), |(mut queue, due)| async move {
+        let (records, tickets) = gather(&mut queue, due).await?;
+        let full = tickets
+            .iter()
+            .map(|ticket| ticket.room.num_permits())
+            .sum::<usize>()
+            >= FULL_ENTRY_BYTES;
+        let due = Instant::now() + if full { Duration::ZERO } else { ENTRY_SPACING };
+        Some(((records, tickets), (queue, due)))
+    });
+    let log = &log;
+    let write = |(records, tickets): (Vec<Records>, Vec<Ticket>)| async move {
+        let outcome = append(log.as_ref(), partition, records).await;
+        for ticket in tickets {
+            ticket.answer(outcome.clone());
+        }
+    };
+    entries.for_each_concurrent(MAX_APPENDS, write).await;
+}
+
+/// The requests for the next entry, taken no sooner than `due`. `None` once the queue has closed.
+async fn gather(
+    queue: &mut mpsc::UnboundedReceiver<Waiting>,
+    due: Instant,
+) -> Option<(Vec<Records>, Vec<Ticket>)> {
+    let (mut records, mut tickets, mut bytes) = (Vec::new(), Vec::new(), 0);
+    while records.is_empty() {
+        let mut next = Some(queue.recv().await?);
+        if Instant::now() < due {
+            sleep_until(due).await;
+        }
+        let now = Instant::now();
+        while let Some(waiting) = next {
+            if now - waiting.since > MAX_WAIT {
+                waiting.ticket.answer(Err(behind()));
+            } else {
+                bytes += waiting.ticket.room.num_permits();
+                records.push(waiting.records);
+                tickets.push(waiting.ticket);
+            }
+            next = (bytes < FULL_ENTRY_BYTES)
+                .then(|| queue.try_recv().ok())
+                .flatten();
+        }
+    }
+    Some((records, tickets))
+}
+
+async fn append(log: &dyn Log, partition: Partition, records: Vec<Records>) -> Result<(), Refusal> {
+    let entry = compress(records).await.map_err(Refusal::Unknown)?;
+    match log.append(partition, entry).await {
+        Ok(_) => Ok(()),
+        Err(error) => Err(Refusal::Unknown(error.to_string())),
+    }
+}
+
+async fn compress(records: Vec<Records>) -> Result<Bytes, String> {
+    let work = move || pack(&records).map_err(|error| error.to_string());
+    if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        tokio::task::spawn_blocking(work)
+            .await
+            .map_err(|error| error.to_string())?
+    } else {
+        work()
+    }
+}

@@ -1,0 +1,147 @@
+//! The layout of an input entry.
+//!
+//! ```text
+//! format version   one byte
+//! manifest         a block: for each stream, who sent which numbers, in the order of the rows
+//! columns          for each stream of the manifest, its columns
+//! ```
+//!
+//! Both parts are postcard. The manifest comes first so that duplicates can be tracked without
+//! reading any record. An entry names its own columns, so reading it needs no catalog.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Allowance, Block};
+use crate::column::Column;
+use crate::{Malformed, Records, SEQUENCE_LIMIT};
+
+const FORMAT_VERSION: u8 = 1;
+/// More than fit in an entry, and few enough that no size computed from it overflows.
+const MAX_ROWS: usize = 1 << 28;
+
+/// One stream's part of an entry.
+#[derive(Serialize, Deserialize)]
+pub struct Section {
+    pub stream: u64,
+    pub runs: Vec<Run>,
+}
+
+/// The rows that came from one request.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub producer: Arc<str>,
+    pub sequence: u64,
+    pub rows: u32,
+}
+
+impl Section {
+    pub fn rows(&self) -> usize {
+        self.runs.iter().map(|run| run.rows as usize).sum()
+    }
+
+    fn check(&self) -> Result<(), Malformed> {
+        if self.rows() > MAX_ROWS {
+            return Err(Malformed::new("too many rows"));
+        }
+        if self
+            .runs
+            .iter()
+            .any(|run| run.sequence > SEQUENCE_LIMIT - u64::from(run.rows))
+        {
+            return Err(Malformed::new("a sequence number is too large"));
+        }
+        Ok(())
+    }
+}
+
+/// Packs requests into one compressed entry. Those for one stream keep their order.
+pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
+    let mut streams = BTreeMap::<u64, Vec<&Records>>::new();
+    for request in requests {
+        streams.entry(request.stream).or_default().push(request);
+    }
+    let (mut manifest, mut columns) = (Vec::new(), Vec::new());
+    for (stream, requests) in streams {
+        let runs = requests.iter().map(|request| Run {
+            producer: request.producer.clone(),
+            sequence: request.sequence,
+            rows: request.batch.num_rows().try_into().unwrap_or(u32::MAX),
+        });
+        let section = Section {
+            stream,
+            runs: runs.collect(),
+        };
+        section.check()?;
+        manifest.push(section);
+        columns.push(encode_columns(&requests)?);
+    }
+    let manifest = Block::new(&postcard::to_stdvec(&manifest).map_err(Malformed::new)?);
+    let entry = postcard::to_stdvec(&(FORMAT_VERSION, manifest, columns));
+    Ok(entry.map_err(Malformed::new)?.into())
+}
+
+fn encode_columns(requests: &[&Records]) -> Result<Vec<Column>, Malformed> {
+    let schema = requests[0].batch.schema_ref();
+    if requests
+        .iter()
+        .any(|request| request.batch.schema_ref() != schema)
+    {
+        return Err(Malformed::new(
+            "one stream's batches differ in their columns",
+        ));
+    }
+    let encode = |(index, field): (usize, &Arc<_>)| {
+        let parts = requests
+            .iter()
+            .map(|request| request.batch.column(index).as_ref());
+        Column::encode(field, &parts.collect::<Vec<_>>())
+    };
+    schema.fields().iter().enumerate().map(encode).collect()
+}
+
+/// An entry whose manifest has been read and checked.
+pub struct Entry<'a> {
+    pub sections: Vec<Section>,
+    columns: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    pub fn open(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let Some((&FORMAT_VERSION, bytes)) = bytes.split_first() else {
+            return Err(Malformed::new("unknown format version"));
+        };
+        let (manifest, columns) =
+            postcard::take_from_bytes::<Block>(bytes).map_err(Malformed::new)?;
+        let manifest = manifest.expand(&mut Allowance::new())?;
+        let sections: Vec<Section> = postcard::from_bytes(&manifest).map_err(Malformed::new)?;
+        sections.iter().try_for_each(Section::check)?;
+        Ok(Self { sections, columns })
+    }
+
+    /// Each section's records.
+    pub fn batches(&self) -> Result<Vec<RecordBatch>, Malformed> {
+        let columns: Vec<Vec<Column>> =
+            postcard::from_bytes(self.columns).map_err(Malformed::new)?;
+        if columns.len() != self.sections.len() {
+            return Err(Malformed::new("the manifest does not match the columns"));
+        }
+        let mut allowance = Allowance::new();
+        let decode = |(section, columns): (&Section, Vec<Column>)| {
+            let rows = section.rows();
+            let decoded = columns
+                .into_iter()
+                .map(|column| column.decode(rows, &mut allowance));
+            let (fields, arrays): (Vec<_>, Vec<_>) = decoded.collect::<Result<_, _>>()?;
+            let options = RecordBatchOptions::new().with_row_count(Some(rows));
+            RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
+                .map_err(Malformed::new)
+        };
+        self.sections.iter().zip(columns).map(decode).collect()
+    }
+}

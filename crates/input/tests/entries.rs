@@ -1,0 +1,183 @@
+//! Entries and the duplicate filter, against a set of numbers.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::compute::concat_batches;
+use proptest::prelude::*;
+use skewproof_input::{Records, SEQUENCE_LIMIT, Seen, pack, partition_of};
+
+/// A record of every type for each number, so that a number stands for its record.
+fn batch(numbers: impl Iterator<Item = u64> + Clone) -> RecordBatch {
+    let all = || numbers.clone().map(|n| n as i64);
+    let some = |every: i64| all().map(move |n| (n % every != 0).then_some(n));
+    let scatter = |n: i64| (n % 11).wrapping_mul(0x5851_f42d_4c95_7f2d);
+    let decimals: Decimal128Array = some(4)
+        .map(|n| n.map(|n| i128::from(n) * -1_000_003))
+        .collect();
+    let columns: [(&str, ArrayRef); 9] = [
+        ("rising", Arc::new(all().collect::<Int64Array>())),
+        ("ids", Arc::new(all().map(scatter).collect::<Int64Array>())),
+        (
+            "int",
+            Arc::new(some(3).map(|n| n.map(|n| n as i32)).collect::<Int32Array>()),
+        ),
+        (
+            "double",
+            Arc::new(all().map(|n| n as f64 / 7.0).collect::<Float64Array>()),
+        ),
+        (
+            "flag",
+            Arc::new(
+                some(5)
+                    .map(|n| n.map(|n| n % 2 == 0))
+                    .collect::<BooleanArray>(),
+            ),
+        ),
+        (
+            "text",
+            Arc::new(
+                some(7)
+                    .map(|n| n.map(|n| "é".repeat(n as usize % 4)))
+                    .collect::<StringArray>(),
+            ),
+        ),
+        (
+            "decimal",
+            Arc::new(
+                decimals
+                    .with_precision_and_scale(30, 2)
+                    .expect("a valid type"),
+            ),
+        ),
+        (
+            "date",
+            Arc::new(all().map(|n| Some(-(n as i32))).collect::<Date32Array>()),
+        ),
+        (
+            "time",
+            Arc::new(some(9).collect::<TimestampMicrosecondArray>()),
+        ),
+    ];
+    RecordBatch::try_from_iter_with_nullable(
+        columns.map(|(name, array)| (name, array, name != "rising")),
+    )
+    .expect("equal lengths")
+}
+
+fn records(stream: u64, producer: &str, numbers: Range<u64>) -> Records {
+    // A slice, so that offsets into buffers are exercised.
+    let rows = (numbers.end - numbers.start) as usize;
+    let batch = batch((0..3).chain(numbers.clone())).slice(3, rows);
+    Records {
+        stream,
+        producer: producer.into(),
+        sequence: numbers.start,
+        batch,
+    }
+}
+
+proptest! {
+    #[test]
+    fn each_number_enters_once(
+        entries in prop::collection::vec(prop::collection::vec((0..2u64, 0..2usize, 0..150u64, 0..30u64), 1..6), 1..12),
+    ) {
+        let (mut seen, mut skipped, mut held) = (Seen::default(), Seen::default(), BTreeSet::new());
+        for requests in entries {
+            let requests: Vec<_> = requests.into_iter().map(|(s, p, n, rows)| (s, ["a", "b"][p], n..n + rows)).collect();
+            let entry = pack(&requests.iter().map(|(s, p, n)| records(*s, p, n.clone())).collect::<Vec<_>>()).unwrap();
+            let admitted = seen.admit(&entry).unwrap();
+            skipped.skip(&entry).unwrap();
+            for stream in 0..2 {
+                let sent = requests.iter().filter(|request| request.0 == stream);
+                let sent = sent.flat_map(|(_, producer, numbers)| numbers.clone().map(move |n| (*producer, n)));
+                let fresh: Vec<_> = sent.filter(|&(p, n)| held.insert((stream, p.to_string(), n))).map(|(_, n)| n).collect();
+                let expected = batch(fresh.into_iter());
+                let found = admitted.iter().filter(|(s, _)| *s == stream).map(|(_, batch)| batch);
+                prop_assert_eq!(concat_batches(expected.schema_ref(), found).unwrap(), expected);
+            }
+        }
+        let mut listed = BTreeSet::new();
+        for progress in seen.producers() {
+            let mut end = progress.next_sequence;
+            for range in &progress.beyond {
+                prop_assert!(range.start > end && !range.is_empty());
+                end = range.end;
+            }
+            let numbers = (0..progress.next_sequence).chain(progress.beyond.into_iter().flatten());
+            listed.extend(numbers.map(|n| (progress.stream, progress.producer.to_string(), n)));
+        }
+        prop_assert_eq!(listed, held);
+        prop_assert_eq!(&skipped, &seen);
+        prop_assert_eq!(postcard::from_bytes::<Seen>(&postcard::to_stdvec(&seen).unwrap()).unwrap(), seen);
+    }
+
+    #[test]
+    fn any_values_come_back(
+        values in prop::collection::vec(prop_oneof![any::<i64>(), -3..3i64], 1..40),
+        picks in prop::collection::vec(any::<prop::sample::Index>(), 1..3000),
+        sorted: bool,
+    ) {
+        let mut values: Vec<i64> = picks.iter().map(|pick| *pick.get(&values)).collect();
+        if sorted {
+            values.sort_unstable();
+        }
+        let batch = RecordBatch::try_from_iter([
+            ("wide", Arc::new(Int64Array::from(values.clone())) as ArrayRef),
+            ("narrow", Arc::new(values.iter().map(|&n| n as i32).collect::<Int32Array>())),
+            ("bits", Arc::new(values.iter().map(|&n| f64::from_bits(n as u64)).collect::<Float64Array>())),
+        ]).unwrap();
+        let entry = pack(&[Records { stream: 1, producer: "p".into(), sequence: 0, batch: batch.clone() }]).unwrap();
+        prop_assert_eq!(Seen::default().admit(&entry).unwrap(), [(1, batch)]);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(10_000))]
+    #[test]
+    fn damage_never_panics_and_an_error_changes_nothing(
+        rows in prop::sample::select(&[2u64, 9, 600][..]),
+        edits in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..4),
+        cut in prop::option::weighted(0.1, any::<prop::sample::Index>()),
+    ) {
+        let mut entry = pack(&[records(1, "a", 0..rows), records(2, "b", 5..7)]).unwrap().to_vec();
+        for (place, byte) in edits {
+            *place.get_mut(&mut entry) = byte;
+        }
+        entry.truncate(cut.map_or(usize::MAX, |cut| cut.index(entry.len())));
+        let mut seen = Seen::default();
+        match seen.admit(&entry) {
+            Ok(admitted) => {
+                for column in admitted.iter().flat_map(|(_, batch)| batch.columns()) {
+                    column.to_data().validate_full().unwrap();
+                }
+            }
+            Err(_) => prop_assert_eq!(seen, Seen::default()),
+        }
+    }
+}
+
+#[test]
+fn numbers_past_the_limit_are_not_packed() {
+    let at = |sequence| Records {
+        sequence,
+        ..records(1, "a", 0..2)
+    };
+    assert!(pack(&[at(SEQUENCE_LIMIT - 2)]).is_ok());
+    assert!(pack(&[at(SEQUENCE_LIMIT - 1)]).is_err());
+    assert!(pack(&[at(u64::MAX)]).is_err());
+}
+
+#[test]
+fn producers_spread_over_partitions() {
+    let mut counts = [0; 24];
+    for producer in 0..24_000 {
+        counts[partition_of(3, &format!("producer-{producer}"), 24) as usize] += 1;
+    }
+    assert!(
+        counts.iter().all(|count| (880..1120).contains(count)),
+        "{counts:?}"
+    );
+}
