@@ -1,0 +1,225 @@
+//! A plan compiled for each alias, to send rows to cells.
+//!
+//! Cell numbers are linear in every coordinate and in every digit of a loan. So the cells of a row
+//! are one *anchor*, summed from what the row fixes, plus every mix of steps along what it leaves
+//! open. Most rows leave open only the axes that their alias lacks, and those steps are listed once.
+
+use crate::{
+    CellIndex, JoinGraph, Plan,
+    hash::{self, Map},
+    plan::{Loan, ordinary},
+};
+
+/// Sends rows to the cells of one plan.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    aliases: Vec<AliasRoutes>,
+}
+
+impl Routes {
+    /// Compiles `plan`, which must have been made for `graph`.
+    pub fn new(graph: &JoinGraph, plan: &Plan) -> Routes {
+        let aliases = (0..graph.aliases.len()).map(|alias| AliasRoutes::new(graph, plan, alias));
+        Routes {
+            aliases: aliases.collect(),
+        }
+    }
+
+    /// Appends each row's number to `out[cell]` for every cell that needs it, in ascending order.
+    /// `fingerprints` has a column for each variable of the alias; `out` has an entry for each cell.
+    pub fn route(
+        &self,
+        alias: usize,
+        rows: usize,
+        fingerprints: &[Vec<u64>],
+        out: &mut [Vec<u32>],
+    ) {
+        let routes = self.alias(alias);
+        let mut footprint = Footprint::default();
+        for row in 0..rows {
+            routes.locate(fingerprints, row, &mut footprint);
+            routes.visit_cells(&footprint, |cell| out[cell].push(row as u32));
+        }
+    }
+
+    pub(crate) fn alias(&self, alias: usize) -> &AliasRoutes {
+        &self.aliases[alias]
+    }
+}
+
+/// An open digit: `count` cells, `stride` apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Span {
+    stride: usize,
+    count: usize,
+}
+
+/// Where a row goes on the axes that its alias binds. Equal footprints mean equal cells.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Footprint {
+    pub anchor: CellIndex,
+    /// The digits of loans that the row cannot compute.
+    open: Vec<Span>,
+}
+
+impl Footprint {
+    /// Visits the anchor and its copies along the open digits.
+    #[inline]
+    pub fn visit(&self, mut visit: impl FnMut(CellIndex)) {
+        if self.open.is_empty() {
+            visit(self.anchor);
+        } else {
+            walk(self.anchor, &self.open, &mut visit);
+        }
+    }
+}
+
+fn walk(from: usize, spans: &[Span], visit: &mut impl FnMut(usize)) {
+    match spans {
+        [] => visit(from),
+        [last] => (0..last.count).for_each(|step| visit(from + step * last.stride)),
+        [first, rest @ ..] => {
+            (0..first.count).for_each(|step| walk(from + step * first.stride, rest, visit));
+        }
+    }
+}
+
+/// A loan, as seen by rows that have certain columns.
+#[derive(Clone, Debug)]
+pub(crate) struct Placement {
+    start: usize,
+    digits: Vec<Digit>,
+    open: Vec<Span>,
+}
+
+#[derive(Clone, Debug)]
+struct Digit {
+    seed: u64,
+    columns: Vec<usize>,
+    span: Span,
+}
+
+impl Placement {
+    /// `stride` is the distance between neighbours on the axis; `column` finds a variable in a row.
+    pub fn new(
+        variable: usize,
+        value: u64,
+        loan: &Loan,
+        stride: usize,
+        column: impl Fn(usize) -> Option<usize>,
+    ) -> Placement {
+        let (mut digits, mut open) = (Vec::new(), Vec::new());
+        let mut seed = hash::mix(hash::salt(variable), value);
+        let mut width = loan.width();
+        for factor in &loan.factors {
+            width /= factor.ways;
+            seed = hash::mix(seed, 1);
+            let span = Span {
+                stride: width * stride,
+                count: factor.ways,
+            };
+            match factor.variables.iter().map(|&v| column(v)).collect() {
+                Some(columns) => digits.push(Digit {
+                    seed,
+                    columns,
+                    span,
+                }),
+                None => open.push(span),
+            }
+        }
+        Placement {
+            start: loan.start * stride,
+            digits,
+            open,
+        }
+    }
+
+    #[inline]
+    fn first(&self, row: impl Fn(usize) -> u64) -> usize {
+        let offset = |digit: &Digit| {
+            let hash = (digit.columns.iter()).fold(digit.seed, |h, &c| hash::mix(h, row(c)));
+            hash::bucket(hash, digit.span.count) * digit.span.stride
+        };
+        self.start + self.digits.iter().map(offset).sum::<usize>()
+    }
+
+    /// Every position on the axis that the row goes to, ascending.
+    pub fn coordinates(&self, row: impl Fn(usize) -> u64) -> Vec<usize> {
+        let mut all = Vec::new();
+        walk(self.first(row), &self.open, &mut |at| all.push(at));
+        all
+    }
+}
+
+#[derive(Clone, Debug)]
+struct BoundAxis {
+    column: usize,
+    salt: u64,
+    span: Span,
+    loans: Map<u64, Placement>,
+}
+
+/// The routes of one alias.
+#[derive(Clone, Debug)]
+pub(crate) struct AliasRoutes {
+    bound: Vec<BoundAxis>,
+    /// What to add to an anchor to reach each copy along the axes that the alias lacks.
+    pub copies: Vec<usize>,
+}
+
+impl AliasRoutes {
+    fn new(graph: &JoinGraph, plan: &Plan, alias: usize) -> AliasRoutes {
+        let (mut bound, mut lacking) = (Vec::new(), Vec::new());
+        let column = |variable| graph.column(alias, variable);
+        let mut stride = plan.cells();
+        for axis in &plan.axes {
+            stride /= axis.share;
+            let span = Span {
+                stride,
+                count: axis.share,
+            };
+            let place = |(&value, loan)| {
+                let placement = Placement::new(axis.variable, value, loan, stride, column);
+                (value, placement)
+            };
+            match column(axis.variable) {
+                Some(column) => bound.push(BoundAxis {
+                    column,
+                    salt: hash::salt(axis.variable),
+                    span,
+                    loans: axis.loans.iter().map(place).collect(),
+                }),
+                None => lacking.push(span),
+            }
+        }
+        let mut copies = Vec::new();
+        walk(0, &lacking, &mut |offset| copies.push(offset));
+        AliasRoutes { bound, copies }
+    }
+
+    /// Overwrites `footprint` with that of one row.
+    #[inline]
+    pub fn locate(&self, columns: &[Vec<u64>], row: usize, footprint: &mut Footprint) {
+        footprint.open.clear();
+        let mut anchor = 0;
+        for axis in &self.bound {
+            let value = columns[axis.column][row];
+            anchor += match axis.loans.get(&value) {
+                None => ordinary(axis.salt, value, axis.span.count) * axis.span.stride,
+                Some(placement) => {
+                    if !placement.open.is_empty() {
+                        footprint.open.extend_from_slice(&placement.open);
+                    }
+                    placement.first(|column| columns[column][row])
+                }
+            };
+        }
+        footprint.anchor = anchor;
+    }
+
+    /// Visits each cell of a row once.
+    #[inline]
+    pub fn visit_cells(&self, footprint: &Footprint, mut visit: impl FnMut(CellIndex)) {
+        footprint.visit(|anchor| self.copies.iter().for_each(|copy| visit(anchor + copy)));
+    }
+}
