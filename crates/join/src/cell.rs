@@ -1,0 +1,245 @@
+//! One cell's state. It only grows, and it joins whatever it is given.
+
+use std::sync::Arc;
+
+use skewproof_query::SqlError;
+
+use crate::delta::{Buffers, DeltaJoin};
+use crate::payload::keep_least;
+use crate::plan::{Home, Relation};
+use crate::storage::{Batch, Block, Factor, STRIDE, Table, UNSEALED};
+use crate::word::{Boxes, Dictionary, NULL};
+use crate::{Inputs, Page, Program, Reading};
+
+/// The join of all the [`Inputs`] inserted, readable at recent and pinned versions.
+pub struct Cell {
+    pub(crate) program: Arc<Program>,
+    pub(crate) dictionary: Dictionary,
+    tables: Vec<Table>,
+    pub(crate) factors: Vec<Factor>,
+    /// For each alias, the least failure of its filter or bindings, and the version that brought it.
+    failures: Vec<(Option<SqlError>, u64)>,
+    /// The least of those, at each version that changed it.
+    pub(crate) spoiled: Vec<(u64, SqlError)>,
+}
+
+impl Cell {
+    /// A cell with no inputs and no version.
+    pub fn new(program: Arc<Program>) -> Self {
+        Self {
+            dictionary: Dictionary::default(),
+            tables: program.tables.iter().map(Table::new).collect(),
+            factors: program
+                .factors
+                .iter()
+                .map(|factor| Factor::new(&factor.shape))
+                .collect(),
+            failures: vec![(None, 0); program.view.aliases.len()],
+            spoiled: Vec::new(),
+            program,
+        }
+    }
+
+    /// The program that it runs.
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    /// Adds inputs of the cell's view. Neither their order nor their batching changes the result.
+    pub fn insert(&mut self, inputs: &Inputs) {
+        let (least, changed_at) = &mut self.failures[inputs.alias];
+        if inputs
+            .failure
+            .as_ref()
+            .is_some_and(|error| keep_least(least, error))
+        {
+            *changed_at = UNSEALED;
+        }
+        for batch in inputs.rows.batches() {
+            let mut above = if inputs.boxes.len() == 0 {
+                self.apply(inputs.alias, std::iter::once(batch))
+            } else {
+                let adopted = self.adopt(inputs, batch);
+                self.apply(inputs.alias, std::iter::once(adopted.batch()))
+            };
+            while let Some((relation, change)) = above {
+                above = self.apply(relation, change.rows.batches());
+            }
+        }
+    }
+
+    /// Stores a change to a relation, and returns the change that it makes to the relation above,
+    /// unless that is a factor and has it already. Equal keys in it are combined, or fan-outs
+    /// would multiply from level to level.
+    fn apply<'a>(
+        &mut self,
+        number: usize,
+        change: impl Iterator<Item = Batch<'a>>,
+    ) -> Option<(usize, Table)> {
+        let Self {
+            program,
+            dictionary,
+            tables,
+            factors,
+            ..
+        } = self;
+        let relation = &program.relations[number];
+        let strides = change.flat_map(|batch| batch.chunks(STRIDE));
+        let (node, source) = match relation.home {
+            Home::Operand { node, source } => (&program.nodes[node], source),
+            Home::Factor(factor) => {
+                strides.for_each(|rows| {
+                    factors[factor].combine(rows, &relation.layout, dictionary.boxes())
+                });
+                return None;
+            }
+        };
+        let output = &program.relations[node.output];
+        let shape = output.delta_shape();
+        let mut above = Table::new(&shape);
+        let emit = &mut |rows: Batch<'_>, boxes: &Boxes| match output.home {
+            Home::Factor(factor) => factors[factor].combine(rows, &output.layout, boxes),
+            Home::Operand { .. } => above.combine(rows, &output.layout, boxes),
+        };
+        let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
+        for change in strides {
+            let table = &mut tables[node.sources[source].table];
+            let rows = table.locate(change, found);
+            table.add(
+                rows,
+                relation.place,
+                change,
+                &relation.layout,
+                dictionary.boxes(),
+            );
+            DeltaJoin {
+                program,
+                node,
+                tables,
+                dictionary,
+                relation: number,
+                change,
+                buffers,
+                emit,
+            }
+            .run(source, rows);
+        }
+        (above.rows.len() > 0).then_some((node.output, above))
+    }
+
+    /// Rewrites rows to use this cell's words for boxed values. A boxed MIN or MAX that changes
+    /// nothing is left out, or the dictionary would grow with records instead of with keys.
+    fn adopt(&mut self, inputs: &Inputs, batch: Batch<'_>) -> Block {
+        let relation = &self.program.relations[inputs.alias];
+        let table = match relation.home {
+            Home::Factor(factor) => &self.factors[factor].table,
+            Home::Operand { node, source } => {
+                &self.tables[self.program.nodes[node].sources[source].table]
+            }
+        };
+        let mut adopted = Block::new(batch.width);
+        for index in 0..batch.len() {
+            adopted.push(batch.row(index));
+            let (key, payload) = adopted
+                .row_mut(index)
+                .words
+                .split_at_mut(relation.keys.len());
+            for word in key.iter_mut() {
+                if let Some(value) = inputs.boxes.get(*word) {
+                    *word = self.dictionary.intern(value);
+                }
+            }
+            let Relation { layout, place, .. } = &**relation;
+            for (at, extreme) in (layout.extremes_at()..).zip(&layout.extremes) {
+                if let Some(value) = inputs.boxes.get(payload[at]) {
+                    let held = table
+                        .find(key)
+                        .map_or(NULL, |row| table.rows.words(row)[place.words + at]);
+                    let wins = held == NULL
+                        || value.cmp(&self.dictionary.boxes().value(held, extreme.ty))
+                            == extreme.wins;
+                    payload[at] = if wins {
+                        self.dictionary.intern(value)
+                    } else {
+                        NULL
+                    };
+                }
+            }
+        }
+        adopted
+    }
+
+    /// Names everything inserted so far `version`. Versions must not fall, and may skip.
+    pub fn seal(&mut self, version: u64) {
+        self.tables
+            .iter_mut()
+            .for_each(|table| table.rows.seal(version));
+        self.factors
+            .iter_mut()
+            .for_each(|factor| factor.seal(version));
+        for (_, changed_at) in &mut self.failures {
+            *changed_at = version.min(*changed_at);
+        }
+        if let Some(least) = self
+            .failures
+            .iter()
+            .filter_map(|(error, _)| error.as_ref())
+            .min()
+            && self.spoiled.last().is_none_or(|(_, known)| known != least)
+        {
+            self.spoiled.push((version, least.clone()));
+        }
+    }
+
+    /// Forgets the versions before `from`, except those pinned. A pin costs at most a copy of the
+    /// rows that readers see, however long it lasts.
+    pub fn retain(&mut self, from: u64, pinned: &[u64]) {
+        self.factors
+            .iter_mut()
+            .for_each(|factor| factor.retain(from, pinned));
+    }
+
+    /// The stored inputs as they are now, whatever is inserted later. It copies no rows.
+    pub fn snapshot(&mut self) -> Vec<Page> {
+        let boxes = Arc::new(self.dictionary.boxes().clone());
+        let mut pages = Vec::new();
+        for (alias, (failure, changed_at)) in self.failures.iter().enumerate() {
+            let relation = &self.program.relations[alias];
+            let table = match relation.home {
+                Home::Factor(factor) => &mut self.factors[factor].table,
+                Home::Operand { node, source } => {
+                    &mut self.tables[self.program.nodes[node].sources[source].table]
+                }
+            };
+            if let Some(error) = failure {
+                pages.push(Page::of_failure(relation, alias, error, *changed_at));
+            }
+            for (number, (rows, changed_at)) in (1..).zip(table.rows.share()) {
+                pages.push(Page::of_rows(
+                    relation, alias, number, changed_at, rows, &boxes,
+                ));
+            }
+        }
+        pages
+    }
+
+    /// About how much memory it holds, with indexes, undo records and pins.
+    pub fn state_bytes(&self) -> usize {
+        let tables = self.tables.iter().map(Table::bytes);
+        tables
+            .chain(self.factors.iter().map(Factor::bytes))
+            .sum::<usize>()
+            + self.dictionary.bytes()
+    }
+
+    /// The cell as it was at `version`, if that very version was sealed and is retained.
+    pub fn at(&self, version: u64) -> Option<Reading<'_>> {
+        let mark = self.factors[0]
+            .marks()
+            .binary_search_by_key(&version, |mark| mark.version);
+        Some(Reading {
+            cell: self,
+            mark: mark.ok()?,
+        })
+    }
+}

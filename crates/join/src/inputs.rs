@@ -1,0 +1,94 @@
+//! What routers send to cells, and what cells store: one alias's records, cut down and combined.
+
+use std::sync::Arc;
+
+use skewproof_query::{SqlError, Value, Variable};
+
+use crate::plan::Relation;
+use crate::storage::Rows;
+use crate::word::{Boxes, NULL, Word};
+
+/// Rows of one alias: values for its variables, with the count and aggregates of their records.
+///
+/// If the alias's filter or a binding failed on a record, one last row carries the least such
+/// error. Its variables are NULL. It is routed like any other, and spoils each cell that it reaches.
+pub struct Inputs {
+    pub(crate) relation: Arc<Relation>,
+    pub(crate) alias: usize,
+    /// Each is a key and a payload, with a count above zero.
+    pub(crate) rows: Rows,
+    pub(crate) boxes: Boxes,
+    pub(crate) failure: Option<SqlError>,
+}
+
+impl Inputs {
+    pub(crate) fn new(relation: &Arc<Relation>, alias: usize, rows: Rows) -> Self {
+        Self {
+            relation: Arc::clone(relation),
+            alias,
+            rows,
+            boxes: Boxes::default(),
+            failure: None,
+        }
+    }
+
+    /// An index into the view's aliases.
+    pub fn alias(&self) -> usize {
+        self.alias
+    }
+
+    /// How many rows there are.
+    pub fn len(&self) -> usize {
+        self.rows.len() as usize + usize::from(self.failure.is_some())
+    }
+
+    /// Whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// [`Value::fingerprint`] of [`Inputs::value`] for every row.
+    pub fn fingerprints(&self, variable: Variable) -> Vec<u64> {
+        let mut prints = Vec::with_capacity(self.len());
+        if let Ok(column) = self.relation.keys.binary_search(&variable) {
+            let ty = self.relation.types[column];
+            let print = |word: Word| match self.boxes.get(word) {
+                Some(value) => value.fingerprint(),
+                None => self.boxes.value(word, ty).fingerprint(),
+            };
+            for batch in self.rows.batches() {
+                prints.extend(
+                    batch
+                        .words
+                        .chunks_exact(batch.width.words)
+                        .map(|row| print(row[column])),
+                );
+            }
+        }
+        prints.resize(self.len(), Value::Null.fingerprint());
+        prints
+    }
+
+    /// A row's value for a variable, or NULL if the alias does not bind it.
+    pub fn value(&self, row: usize, variable: Variable) -> Value {
+        let Ok(column) = self.relation.keys.binary_search(&variable) else {
+            return Value::Null;
+        };
+        let is_stored = row < self.rows.len() as usize;
+        let word = if is_stored {
+            self.rows.words(row as u32)[column]
+        } else {
+            NULL
+        };
+        self.boxes.value(word, self.relation.types[column])
+    }
+}
+
+impl std::fmt::Debug for Inputs {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Inputs")
+            .field("alias", &self.alias)
+            .field("len", &self.len())
+            .finish()
+    }
+}

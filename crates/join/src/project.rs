@@ -1,0 +1,250 @@
+//! From records to [`Inputs`]: filter, evaluate, drop what cannot join, and combine equal keys.
+//!
+//! Combining is what flattens a hot key that no plan could split: however many records share it,
+//! a router sends one row for it in each version.
+
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
+use skewproof_aggregate::ExactSum;
+use skewproof_query::{Evaluated, SqlError, Value};
+
+use crate::payload::{add_to_sum, argument, failure_value, keep_least};
+use crate::plan::Relation;
+use crate::storage::{Block, STRIDE, Table};
+use crate::word::{self, Dictionary, NULL, Word};
+use crate::{Inputs, Program};
+
+/// Past this many records, the index grows as keys turn up: most of them may be repeats.
+const RESERVED_KEYS: usize = 1 << 16;
+
+impl Program {
+    /// What the view needs from some records of an alias's stream, with one row for each key.
+    pub fn project(&self, alias: usize, batches: &[RecordBatch]) -> Inputs {
+        let relation = &self.relations[alias];
+        let shape = relation.delta_shape();
+        let mut table = Table::new(&shape);
+        table.reserve(
+            batches
+                .iter()
+                .map(RecordBatch::num_rows)
+                .sum::<usize>()
+                .min(RESERVED_KEYS),
+        );
+        let (mut dictionary, mut block, mut failure) =
+            (Dictionary::default(), Block::new(shape.width), None);
+        for batch in batches {
+            let columns = Columns::evaluate(self, alias, batch, &mut failure);
+            for records in columns.kept.chunks(STRIDE) {
+                columns.fill(relation, records, &mut block, &mut dictionary);
+                table.combine(block.batch(), &relation.layout, dictionary.boxes());
+            }
+        }
+        Inputs {
+            boxes: dictionary.into_boxes(),
+            failure,
+            ..Inputs::new(relation, alias, table.rows)
+        }
+    }
+}
+
+/// An alias's expressions, evaluated on one batch.
+struct Columns {
+    /// The records that pass the filter and could join.
+    kept: Vec<u32>,
+    keys: Vec<ArrayRef>,
+    /// The arguments of the alias's aggregates, each with its index in the view.
+    arguments: Vec<(usize, Evaluated)>,
+}
+
+impl Columns {
+    fn evaluate(
+        program: &Program,
+        alias: usize,
+        batch: &RecordBatch,
+        failure: &mut Option<SqlError>,
+    ) -> Self {
+        let (view, layout) = (&*program.view, &program.relations[alias].layout);
+        let mut kept: Vec<u32> = (0..batch.num_rows() as u32).collect();
+        if let Some(filter) = &view.aliases[alias].filter {
+            let Evaluated { values, failures } = filter.eval_batch(batch);
+            for (_, error) in &failures {
+                keep_least(failure, error);
+            }
+            let passes = values.as_boolean();
+            kept.retain(|&record| {
+                passes.is_valid(record as usize) && passes.value(record as usize)
+            });
+        }
+        let bindings = &view.aliases[alias].bindings;
+        let mut keys = Vec::with_capacity(bindings.len());
+        for (_, binding) in bindings {
+            let Evaluated { values, failures } = binding.eval_batch(batch);
+            for (_, error) in failures
+                .iter()
+                .filter(|(record, _)| kept.binary_search(record).is_ok())
+            {
+                keep_least(failure, error);
+            }
+            keys.push(values);
+        }
+        for ((variable, _), values) in bindings.iter().zip(&keys) {
+            if let Some(nulls) = values.nulls().filter(|_| view.variables[*variable].joined) {
+                kept.retain(|&record| nulls.is_valid(record as usize));
+            }
+        }
+        let extremes = layout
+            .extremes
+            .iter()
+            .filter_map(|extreme| extreme.aggregate);
+        let aggregates = layout.counters.iter().copied().chain(extremes);
+        let arguments =
+            aggregates.filter_map(|index| Some((index, argument(view, index)?.eval_batch(batch))));
+        Self {
+            kept,
+            keys,
+            arguments: arguments.collect(),
+        }
+    }
+
+    /// Makes `block` a row for each record.
+    fn fill(
+        &self,
+        relation: &Relation,
+        records: &[u32],
+        block: &mut Block,
+        dictionary: &mut Dictionary,
+    ) {
+        let (layout, keys) = (&relation.layout, self.keys.len());
+        block.reset(records.len());
+        for (column, values) in self.keys.iter().enumerate() {
+            write_words(values, records, block.column_mut(column), dictionary);
+        }
+        block.column_mut(keys).for_each(|count| *count = 1);
+        let (counted, extremes) = self.arguments.split_at(layout.counters.len());
+        for (column, (aggregate, Evaluated { values, .. })) in (keys + 1..).zip(counted) {
+            let nulls = values.nulls();
+            for (count, &record) in block.column_mut(column).zip(records) {
+                *count = nulls
+                    .is_none_or(|nulls| nulls.is_valid(record as usize))
+                    .into();
+            }
+            if let Some(position) = layout.sums.iter().position(|summed| summed == aggregate) {
+                write_sums(
+                    values,
+                    records,
+                    block.sums[position..].iter_mut().step_by(layout.sums.len()),
+                );
+            }
+        }
+        let first = keys + layout.extremes_at();
+        for (column, (_, argument)) in (first..).zip(extremes) {
+            write_words(
+                &argument.values,
+                records,
+                block.column_mut(column),
+                dictionary,
+            );
+        }
+        let can_fail = layout.extremes.len() > extremes.len();
+        if can_fail
+            && self
+                .arguments
+                .iter()
+                .any(|(_, argument)| !argument.failures.is_empty())
+        {
+            for (word, &record) in block.column_mut(first + extremes.len()).zip(records) {
+                *word = self
+                    .failure(record)
+                    .map_or(NULL, |error| dictionary.intern(&failure_value(error)));
+            }
+        }
+    }
+
+    /// The least failure of an aggregate's argument on a record.
+    fn failure(&self, record: u32) -> Option<&SqlError> {
+        let failures = self
+            .arguments
+            .iter()
+            .filter_map(|(_, Evaluated { failures, .. })| {
+                Some(
+                    &failures[failures
+                        .binary_search_by_key(&record, |(record, _)| *record)
+                        .ok()?]
+                    .1,
+                )
+            });
+        failures.min()
+    }
+}
+
+/// Pairs each target with its record's value, skipping NULLs.
+#[inline]
+fn each<T: ArrowPrimitiveType, Target>(
+    values: &dyn Array,
+    records: &[u32],
+    targets: impl Iterator<Item = Target>,
+    mut write: impl FnMut(Target, T::Native),
+) {
+    let (nulls, values) = (values.nulls(), values.as_primitive::<T>().values());
+    for (target, &record) in targets.zip(records) {
+        if nulls.is_none_or(|nulls| nulls.is_valid(record as usize)) {
+            write(target, values[record as usize]);
+        }
+    }
+}
+
+fn write_words<'a>(
+    values: &dyn Array,
+    records: &[u32],
+    words: impl Iterator<Item = &'a mut Word>,
+    dictionary: &mut Dictionary,
+) {
+    let mut of_int = |int: i64| {
+        Some(word::of_int(int))
+            .filter(|&word| word::is_plain(word))
+            .unwrap_or_else(|| dictionary.intern(&Value::Int(int)))
+    };
+    match values.data_type() {
+        DataType::Int64 => {
+            each::<Int64Type, _>(values, records, words, |word, int| *word = of_int(int))
+        }
+        DataType::Int32 => each::<Int32Type, _>(values, records, words, |word, int| {
+            *word = of_int(int.into())
+        }),
+        DataType::Float64 => {
+            each::<Float64Type, _>(values, records, words, |word, x| *word = word::of_double(x))
+        }
+        DataType::Utf8 => {
+            let texts = values.as_string::<i32>();
+            for (word, &record) in words
+                .zip(records)
+                .filter(|(_, record)| texts.is_valid(**record as usize))
+            {
+                *word = dictionary.intern_text(texts.value(record as usize));
+            }
+        }
+        _ => {
+            for (word, &record) in words.zip(records) {
+                *word = dictionary.intern(&Value::from_array(values, record as usize));
+            }
+        }
+    }
+}
+
+fn write_sums<'a>(
+    values: &dyn Array,
+    records: &[u32],
+    sums: impl Iterator<Item = &'a mut ExactSum>,
+) {
+    match values.data_type() {
+        DataType::Float64 => each::<Float64Type, _>(values, records, sums, ExactSum::add_double),
+        DataType::Decimal128(..) => {
+            each::<Decimal128Type, _>(values, records, sums, ExactSum::add_int)
+        }
+        _ => {
+            for (sum, &record) in sums.zip(records) {
+                add_to_sum(sum, &Value::from_array(values, record as usize));
+            }
+        }
+    }
+}

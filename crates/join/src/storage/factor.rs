@@ -1,0 +1,225 @@
+//! A table that readers see, with the undo records that keep its past versions readable.
+//!
+//! The first change to a row in each version copies the row to an undo list. A row's last word is
+//! its *stamp*: how long the list was just after its latest copy, or zero. The copy has the stamp
+//! before that, so stamps lead back through time. A [`Mark`] notes the list's length at a seal. So
+//! a row is as it was at a mark exactly when its stamp is not beyond the mark.
+//!
+//! Old records are dropped from the front. A pinned mark first takes those that it still needs,
+//! which are at most one for each row.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
+use crate::payload::Layout;
+use crate::word::Boxes;
+
+/// The table at one sealed version.
+pub(crate) struct Mark {
+    pub version: u64,
+    /// Rows from this one on came later.
+    pub rows: u32,
+    /// How many undo records had ever been made.
+    records: u64,
+    kept: Option<Box<Kept>>,
+}
+
+impl Mark {
+    /// Whether a row, as it was at a later version, has changed since this one.
+    #[inline]
+    pub fn predates(&self, number: u32, row: Row<'_>) -> bool {
+        number >= self.rows || stamp(row) > self.records
+    }
+}
+
+/// Copies of rows, in the order they were made.
+struct Copies {
+    rows: Block,
+    numbers: Vec<u32>,
+}
+
+impl Copies {
+    fn new(width: Width) -> Self {
+        Self {
+            rows: Block::new(width),
+            numbers: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, number: u32, row: Row<'_>) {
+        self.rows.push(row);
+        self.numbers.push(number);
+    }
+
+    fn bytes(&self) -> usize {
+        self.rows.bytes() + self.numbers.capacity() * size_of::<u32>()
+    }
+}
+
+/// What a pin took from the undo list.
+struct Kept {
+    copies: Copies,
+    positions: HashMap<u32, u32, FixedState>,
+}
+
+pub(crate) struct Factor {
+    pub table: Table,
+    width: Width,
+    undo: Copies,
+    /// How many records came before the first in `undo`.
+    removed: u64,
+    /// Records before this one are needed no more. They are removed when they are half the list.
+    live: u64,
+    /// The latest seal, even if it is no longer readable.
+    sealed: Mark,
+    /// The readable versions, oldest first.
+    marks: Vec<Mark>,
+}
+
+impl Factor {
+    pub fn new(shape: &TableShape) -> Self {
+        let width = shape.width + Width::of_words(1);
+        Self {
+            table: Table::new(&TableShape {
+                width,
+                ..shape.clone()
+            }),
+            width,
+            undo: Copies::new(width),
+            removed: 0,
+            live: 0,
+            sealed: Mark {
+                version: 0,
+                rows: 0,
+                records: 0,
+                kept: None,
+            },
+            marks: Vec::new(),
+        }
+    }
+
+    /// Adds at most a stride of rows.
+    pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
+        let found = &mut [0; STRIDE];
+        let key = self.table.key_width();
+        for (index, &number) in self.table.locate(batch, found).iter().enumerate() {
+            let row = self.table.rows.get_mut(number);
+            let old = Row {
+                words: row.words,
+                sums: row.sums,
+            };
+            if !self.sealed.predates(number, old) {
+                self.undo.push(number, old);
+                row.words[self.width.words - 1] = self.removed + self.undo.numbers.len() as u64;
+            }
+            layout.add(row.after(key), batch.row(index).after(key), boxes);
+        }
+    }
+
+    pub fn seal(&mut self, version: u64) {
+        let records = self.removed + self.undo.numbers.len() as u64;
+        self.sealed = Mark {
+            version,
+            rows: self.table.rows.len(),
+            records,
+            kept: None,
+        };
+        self.marks.pop_if(|last| last.version == version);
+        self.marks.push(Mark {
+            kept: None,
+            ..self.sealed
+        });
+        self.table.rows.seal(version);
+    }
+
+    pub fn retain(&mut self, from: u64, pinned: &[u64]) {
+        self.marks
+            .retain(|mark| mark.version >= from || pinned.contains(&mark.version));
+        let pins = self.marks.partition_point(|mark| mark.version < from);
+        let live = self
+            .marks
+            .get(pins)
+            .unwrap_or(&self.sealed)
+            .records
+            .max(self.live);
+        for pin in &mut self.marks[..pins] {
+            for record in pin.records.max(self.live)..live {
+                let position = (record - self.removed) as usize;
+                let (number, row) = (self.undo.numbers[position], self.undo.rows.row(position));
+                if !pin.predates(number, row) {
+                    let kept = pin.kept.get_or_insert_with(|| {
+                        Box::new(Kept {
+                            copies: Copies::new(self.width),
+                            positions: HashMap::default(),
+                        })
+                    });
+                    kept.positions
+                        .insert(number, kept.copies.numbers.len() as u32);
+                    kept.copies.push(number, row);
+                }
+            }
+        }
+        self.live = live;
+        let dead = (live - self.removed) as usize;
+        if 2 * dead > self.undo.numbers.len() {
+            self.undo.rows.drop_first(dead);
+            self.undo.numbers.drain(..dead);
+            self.undo.numbers.shrink_to(4 * self.undo.numbers.len());
+            self.removed = live;
+        }
+    }
+
+    /// The readable versions. Every factor of a cell has the same ones.
+    pub fn marks(&self) -> &[Mark] {
+        &self.marks
+    }
+
+    /// A row as it was at a mark, unless it came later.
+    #[inline]
+    pub fn row_at<'a>(&'a self, number: u32, mark: &'a Mark) -> Option<Row<'a>> {
+        if number >= mark.rows {
+            return None;
+        }
+        let mut row = self.table.rows.get(number);
+        if stamp(row) > mark.records
+            && let Some(kept) = &mark.kept
+            && let Some(&position) = kept.positions.get(&number)
+        {
+            return Some(kept.copies.rows.row(position as usize));
+        }
+        while stamp(row) > mark.records {
+            row = self.undo.rows.row((stamp(row) - 1 - self.removed) as usize);
+        }
+        Some(row)
+    }
+
+    /// Once each, at least the rows that were added or changed between two marks.
+    pub fn changed<'a>(&'a self, old: &'a Mark, new: &Mark) -> impl Iterator<Item = u32> + use<'a> {
+        let kept = old
+            .kept
+            .iter()
+            .flat_map(|kept| &kept.copies.numbers)
+            .copied();
+        let recent = (old.records.max(self.live)..new.records).filter_map(move |record| {
+            let position = (record - self.removed) as usize;
+            let number = self.undo.numbers[position];
+            (!old.predates(number, self.undo.rows.row(position))).then_some(number)
+        });
+        kept.chain(recent).chain(old.rows..new.rows)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let pins = self.marks.iter().filter_map(|mark| mark.kept.as_ref());
+        let pinned: usize = pins
+            .map(|kept| kept.copies.bytes() + kept.positions.allocation_size())
+            .sum();
+        self.table.bytes() + self.undo.bytes() + pinned
+    }
+}
+
+#[inline]
+fn stamp(row: Row<'_>) -> u64 {
+    row.words[row.words.len() - 1]
+}

@@ -1,0 +1,101 @@
+//! From a key's hash to a row number, by open addressing. The keys stay in their rows.
+//!
+//! A slot holds 32 bits of hash and a row. Its place follows from the top of those bits, so growing
+//! is one pass in order that reads no row.
+
+use super::prefetch;
+use crate::word::Word;
+
+const EMPTY: u64 = 0;
+
+#[inline]
+pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
+    let mixed = key
+        .into_iter()
+        .fold(0x2545_f491_4f6c_dd1d, |state: u64, word| {
+            let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
+            product as u64 ^ (product >> 64) as u64
+        });
+    (mixed >> 32) as u32
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// None, or a power of two with at least a quarter empty.
+    slots: Vec<u64>,
+    used: usize,
+}
+
+/// Where a search ended.
+pub(super) struct Found {
+    slot: usize,
+    pub row: Option<u32>,
+}
+
+impl Index {
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Found {
+        let mut slot = self.home(hash);
+        while let Some(&held) = self.slots.get(slot).filter(|held| **held != EMPTY) {
+            let row = held as u32 - 1;
+            if (held >> 32) as u32 == hash && is_it(row) {
+                return Found {
+                    slot,
+                    row: Some(row),
+                };
+            }
+            slot = (slot + 1) & (self.slots.len() - 1);
+        }
+        Found { slot, row: None }
+    }
+
+    /// Puts a row where a search ended, in place of any it found. Room must have been reserved.
+    #[inline]
+    pub fn put(&mut self, found: &Found, hash: u32, row: u32) {
+        self.used += usize::from(found.row.is_none());
+        self.slots[found.slot] = u64::from(hash) << 32 | u64::from(row + 1);
+    }
+
+    /// Prefetches the slots of some hashes, then lets `touch` prefetch the rows that they name.
+    #[inline]
+    pub fn warm(&self, hashes: &[u32], touch: impl Fn(u32)) {
+        if self.used == 0 {
+            return;
+        }
+        for &hash in hashes {
+            prefetch(&self.slots[self.home(hash)]);
+        }
+        for &hash in hashes {
+            if let Some(row) = self.find(hash, |_| true).row {
+                touch(row);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn reserve(&mut self, more: usize) {
+        let needed = ((self.used + more) * 4).div_ceil(3);
+        if needed > self.slots.len() {
+            self.grow(needed.next_power_of_two());
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self, slots: usize) {
+        for held in std::mem::replace(&mut self.slots, vec![EMPTY; slots]) {
+            if held != EMPTY {
+                let slot = self.find((held >> 32) as u32, |_| false).slot;
+                self.slots[slot] = held;
+            }
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.slots.len() * size_of::<u64>()
+    }
+}

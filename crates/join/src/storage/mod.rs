@@ -1,0 +1,30 @@
+//! Append-only tables of fixed-width rows. A row keeps its number for as long as its table lives.
+//!
+//! Tables outgrow the processor's caches, so work is done a [`STRIDE`] of rows at a time: first ask
+//! for every index slot, then for every row, and only then use them. The misses overlap.
+
+mod factor;
+mod index;
+mod rows;
+mod table;
+
+pub(crate) use factor::{Factor, Mark};
+pub(crate) use rows::{Batch, Block, Row, RowMut, Rows, UNSEALED, Width};
+pub(crate) use table::{Chain, NO_ROW, Table, TableShape};
+
+/// Rows handled together: enough to hide memory's delay, few enough to stay in the first cache.
+pub(crate) const STRIDE: usize = 128;
+
+/// Asks for memory that is about to be used.
+#[inline]
+#[allow(unsafe_code)]
+fn prefetch<T>(item: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is only a hint and cannot fault. Every x86-64 processor has SSE.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(item).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = item;
+}

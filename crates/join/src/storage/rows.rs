@@ -1,0 +1,345 @@
+//! Rows in pages. Pages never move, and a snapshot shares them until they are next written.
+
+use std::ops::Add;
+use std::sync::Arc;
+
+use skewproof_aggregate::ExactSum;
+
+use super::prefetch;
+use crate::word::Word;
+
+const PAGE_ROWS: usize = 4096;
+
+/// The version of a change that no seal has followed yet.
+pub(crate) const UNSEALED: u64 = u64::MAX;
+
+/// The size of a row, or a place in one. A whole row has at least one word.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Width {
+    pub words: usize,
+    pub sums: usize,
+}
+
+impl Width {
+    pub fn of_words(words: usize) -> Self {
+        Self { words, sums: 0 }
+    }
+}
+
+impl Add for Width {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            words: self.words + other.words,
+            sums: self.sums + other.sums,
+        }
+    }
+}
+
+/// A row, or what follows some place in it.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub words: &'a [Word],
+    pub sums: &'a [ExactSum],
+}
+
+impl Row<'_> {
+    #[inline]
+    pub fn after(self, place: Width) -> Self {
+        Self {
+            words: &self.words[place.words..],
+            sums: &self.sums[place.sums..],
+        }
+    }
+}
+
+pub(crate) struct RowMut<'a> {
+    pub words: &'a mut [Word],
+    pub sums: &'a mut [ExactSum],
+}
+
+impl RowMut<'_> {
+    #[inline]
+    pub fn after(self, place: Width) -> Self {
+        Self {
+            words: &mut self.words[place.words..],
+            sums: &mut self.sums[place.sums..],
+        }
+    }
+}
+
+/// Some rows that lie side by side.
+#[derive(Clone, Copy)]
+pub(crate) struct Batch<'a> {
+    pub width: Width,
+    pub words: &'a [Word],
+    sums: &'a [ExactSum],
+}
+
+impl<'a> Batch<'a> {
+    pub fn len(&self) -> usize {
+        self.words.len() / self.width.words
+    }
+
+    #[inline]
+    pub fn row(&self, row: usize) -> Row<'a> {
+        let Width { words, sums } = self.width;
+        Row {
+            words: &self.words[row * words..][..words],
+            sums: &self.sums[row * sums..][..sums],
+        }
+    }
+
+    pub fn chunks(self, rows: usize) -> impl Iterator<Item = Self> {
+        self.words
+            .chunks(rows * self.width.words)
+            .enumerate()
+            .map(move |(index, words)| Self {
+                words,
+                sums: &self.sums[index * rows * self.width.sums..],
+                ..self
+            })
+    }
+}
+
+/// The memory behind a [`Batch`].
+#[derive(Clone, Default)]
+pub(crate) struct Block {
+    width: Width,
+    pub words: Vec<Word>,
+    pub sums: Vec<ExactSum>,
+}
+
+impl Block {
+    pub fn new(width: Width) -> Self {
+        Self {
+            width,
+            words: Vec::new(),
+            sums: Vec::new(),
+        }
+    }
+
+    /// Replaces the rows with `rows` of zeros.
+    pub fn reset(&mut self, rows: usize) {
+        self.words.clear();
+        self.sums.clear();
+        self.extend(rows);
+    }
+
+    #[inline]
+    fn extend(&mut self, rows: usize) {
+        self.words
+            .resize(self.words.len() + rows * self.width.words, 0);
+        self.sums
+            .resize_with(self.sums.len() + rows * self.width.sums, ExactSum::default);
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: Row<'_>) {
+        self.words.extend_from_slice(row.words);
+        self.sums.extend_from_slice(row.sums);
+    }
+
+    /// Drops the first rows, and gives back memory that a burst left behind.
+    pub fn drop_first(&mut self, rows: usize) {
+        self.words.drain(..rows * self.width.words);
+        self.sums.drain(..rows * self.width.sums);
+        self.words.shrink_to(4 * self.words.len());
+        self.sums.shrink_to(4 * self.sums.len());
+    }
+
+    #[inline]
+    pub fn batch(&self) -> Batch<'_> {
+        Batch {
+            width: self.width,
+            words: &self.words,
+            sums: &self.sums,
+        }
+    }
+
+    #[inline]
+    pub fn row(&self, row: usize) -> Row<'_> {
+        self.batch().row(row)
+    }
+
+    #[inline]
+    pub fn row_mut(&mut self, row: usize) -> RowMut<'_> {
+        let Width { words, sums } = self.width;
+        RowMut {
+            words: &mut self.words[row * words..][..words],
+            sums: &mut self.sums[row * sums..][..sums],
+        }
+    }
+
+    /// One word of every row.
+    #[inline]
+    pub fn column_mut(&mut self, column: usize) -> impl Iterator<Item = &mut Word> {
+        self.words
+            .chunks_exact_mut(self.width.words)
+            .map(move |row| &mut row[column])
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.words.capacity() * size_of::<Word>() + self.sums.capacity() * size_of::<ExactSum>()
+    }
+}
+
+/// A block that is ours or a snapshot's too. Unlike `Arc::make_mut`, writing takes no atomic step.
+struct Page {
+    /// Empty while the block is shared.
+    own: Block,
+    shared: Option<Arc<Block>>,
+    changed_at: u64,
+}
+
+impl Page {
+    #[inline]
+    fn block(&self) -> &Block {
+        self.shared.as_deref().unwrap_or(&self.own)
+    }
+
+    #[inline]
+    fn block_mut(&mut self) -> &mut Block {
+        if self.shared.is_some() {
+            self.take_back();
+        }
+        self.changed_at = UNSEALED;
+        &mut self.own
+    }
+
+    #[cold]
+    fn take_back(&mut self) {
+        self.own = self
+            .shared
+            .take()
+            .map(Arc::unwrap_or_clone)
+            .unwrap_or_default();
+    }
+}
+
+pub(crate) struct Rows {
+    width: Width,
+    len: u32,
+    pages: Vec<Page>,
+}
+
+impl Rows {
+    pub fn new(width: Width) -> Self {
+        Self {
+            width,
+            len: 0,
+            pages: Vec::new(),
+        }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// Appends a row of zeros.
+    #[inline]
+    pub fn push(&mut self) -> RowMut<'_> {
+        let row = self.len as usize;
+        if row.is_multiple_of(PAGE_ROWS) {
+            // Only the first page grows by steps, so that a small table stays small.
+            self.add_page(if row == 0 { 0 } else { PAGE_ROWS });
+        }
+        self.len += 1;
+        let block = self.pages[row / PAGE_ROWS].block_mut();
+        block.extend(1);
+        block.row_mut(row % PAGE_ROWS)
+    }
+
+    /// This many rows of zeros.
+    pub fn zeros(width: Width, len: u32) -> Self {
+        let mut rows = Self {
+            len,
+            ..Self::new(width)
+        };
+        for first in (0..len as usize).step_by(PAGE_ROWS) {
+            rows.add_page(0);
+            rows.pages[first / PAGE_ROWS]
+                .own
+                .extend(PAGE_ROWS.min(len as usize - first));
+        }
+        rows
+    }
+
+    #[cold]
+    fn add_page(&mut self, rows: usize) {
+        let mut own = Block::new(self.width);
+        own.words.reserve_exact(rows * self.width.words);
+        own.sums.reserve_exact(rows * self.width.sums);
+        self.pages.push(Page {
+            own,
+            shared: None,
+            changed_at: UNSEALED,
+        });
+    }
+
+    #[inline]
+    pub fn get(&self, row: u32) -> Row<'_> {
+        self.pages[row as usize / PAGE_ROWS]
+            .block()
+            .row(row as usize % PAGE_ROWS)
+    }
+
+    #[inline]
+    pub fn words(&self, row: u32) -> &[Word] {
+        let block = self.pages[row as usize / PAGE_ROWS].block();
+        &block.words[row as usize % PAGE_ROWS * self.width.words..][..self.width.words]
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, row: u32) -> RowMut<'_> {
+        self.pages[row as usize / PAGE_ROWS]
+            .block_mut()
+            .row_mut(row as usize % PAGE_ROWS)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: u32) {
+        let words = self.words(row);
+        prefetch(&words[0]);
+        prefetch(&words[words.len() - 1]);
+        if self.width.sums > 0 {
+            prefetch(&self.get(row).sums[0]);
+        }
+    }
+
+    /// One word of every row.
+    pub fn column_mut(&mut self, column: usize) -> impl Iterator<Item = &mut Word> {
+        self.pages
+            .iter_mut()
+            .flat_map(move |page| page.block_mut().column_mut(column))
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        self.pages.iter().map(|page| page.block().batch())
+    }
+
+    /// Dates the pages written since the last seal.
+    pub fn seal(&mut self, version: u64) {
+        for page in &mut self.pages {
+            page.changed_at = page.changed_at.min(version);
+        }
+    }
+
+    /// Each page as it is now, with the version that last changed it.
+    pub fn share(&mut self) -> impl Iterator<Item = (Arc<Block>, u64)> {
+        self.pages.iter_mut().map(|page| {
+            let shared = page
+                .shared
+                .get_or_insert_with(|| Arc::new(std::mem::take(&mut page.own)));
+            (Arc::clone(shared), page.changed_at)
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pages
+            .iter()
+            .map(|page| page.block().bytes() + size_of::<Page>())
+            .sum()
+    }
+}

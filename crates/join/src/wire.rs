@@ -1,0 +1,213 @@
+//! The bytes of some [`Inputs`]. Frames and checkpoints both hold them.
+//!
+//! ```text
+//! rows     postcard u32
+//! failure  postcard Option<SqlError>
+//! columns  one for each word of a row, if there are rows: variables, counts, extremes
+//!            1..=8, then that many little-endian bytes a row: a count, or a plain word in zigzag
+//!            VALUES, then a postcard Value a row: for a column with a NULL or a boxed value
+//! sums     a postcard ExactSum for each sum of each row
+//! ```
+//!
+//! The view and the alias say which columns there are. Decoding checks all that a cell relies on.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use skewproof_query::{Type, Value};
+
+use crate::plan::Relation;
+use crate::storage::Rows;
+use crate::word::{SIGN, Word, fits, is_plain};
+use crate::{Inputs, Program};
+
+const VALUES: u8 = 9;
+
+/// Bytes that are not inputs of the view and alias that they were decoded for.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed join inputs: {0}")]
+pub struct Malformed(&'static str);
+
+const CUT_SHORT: Malformed = Malformed("they are cut short");
+const WRONG_TYPE: Malformed = Malformed("a value is not of its column's type");
+
+impl Inputs {
+    /// Appends the rows with these numbers to `out`, for [`Program::decode`].
+    pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
+        let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
+        let mut words = Vec::with_capacity(rows.len());
+        words.extend(stored().map(|row| self.rows.words(row)));
+        put(out, &(words.len() as u32));
+        put(
+            out,
+            &self.failure.as_ref().filter(|_| words.len() < rows.len()),
+        );
+        if words.is_empty() {
+            return;
+        }
+        for (column, ty) in column_types(&self.relation).enumerate() {
+            let column = || words.iter().map(|row| row[column]);
+            match ty {
+                None => put_numbers(out, column()),
+                Some(_) if column().all(is_plain) => put_numbers(out, column().map(zigzag)),
+                Some(ty) => {
+                    out.push(VALUES);
+                    column().for_each(|word| put(out, &self.boxes.value(word, ty)));
+                }
+            }
+        }
+        if !self.relation.layout.sums.is_empty() {
+            stored()
+                .flat_map(|row| self.rows.get(row).sums)
+                .for_each(|sum| put(out, sum));
+        }
+    }
+}
+
+impl Program {
+    /// Reads exactly what one call to [`Inputs::encode`] wrote.
+    pub fn decode(&self, alias: usize, mut bytes: &[u8]) -> Result<Inputs, Malformed> {
+        let relation = self.relations[..self.view.aliases.len()].get(alias);
+        let relation = relation.ok_or(Malformed("the view has no such alias"))?;
+        let len: u32 = take(&mut bytes)?;
+        let failure = take(&mut bytes)?;
+        let width = relation.delta_shape().width;
+        // Everything takes a byte at least, which bounds the memory that bad bytes can claim.
+        if len as usize * (width.words + width.sums) > bytes.len() {
+            return Err(CUT_SHORT);
+        }
+        let mut inputs = Inputs {
+            failure,
+            ..Inputs::new(relation, alias, Rows::zeros(width, len))
+        };
+        if len > 0 {
+            for (column, ty) in column_types(relation).enumerate() {
+                take_column(&mut bytes, &mut inputs, column, ty)?;
+            }
+        }
+        for row in 0..len {
+            let row = inputs.rows.get_mut(row);
+            if row.words[relation.keys.len()] == 0 {
+                return Err(Malformed("a row stands for no records"));
+            }
+            for sum in row.sums {
+                *sum = take(&mut bytes)?;
+            }
+        }
+        if bytes.is_empty() {
+            Ok(inputs)
+        } else {
+            Err(Malformed("bytes follow their end"))
+        }
+    }
+}
+
+/// The type of each word of a row, or `None` for a count.
+fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
+    let counts = std::iter::repeat_n(None, relation.layout.extremes_at());
+    let extremes = relation
+        .layout
+        .extremes
+        .iter()
+        .map(|extreme| Some(extreme.ty));
+    relation
+        .types
+        .iter()
+        .copied()
+        .map(Some)
+        .chain(counts)
+        .chain(extremes)
+}
+
+fn put_numbers(out: &mut Vec<u8>, numbers: impl ExactSizeIterator<Item = u64> + Clone) {
+    let bits = numbers
+        .clone()
+        .fold(1, |bits, number| bits | number)
+        .ilog2()
+        + 1;
+    let size = bits.div_ceil(8) as usize;
+    out.push(size as u8);
+    let (start, end) = (out.len(), out.len() + numbers.len() * size);
+    // Each number is written whole, and the next one overwrites what was not needed.
+    out.resize(end + 8, 0);
+    for (at, number) in (start..).step_by(size).zip(numbers) {
+        out[at..at + 8].copy_from_slice(&number.to_le_bytes());
+    }
+    out.truncate(end);
+}
+
+fn take_column(
+    bytes: &mut &[u8],
+    inputs: &mut Inputs,
+    column: usize,
+    ty: Option<Type>,
+) -> Result<(), Malformed> {
+    let len = inputs.rows.len() as usize;
+    let words = inputs.rows.column_mut(column);
+    match (*bytes.split_off_first().ok_or(CUT_SHORT)?, ty) {
+        (VALUES, Some(ty)) => {
+            for word in words {
+                let value: Value = take(bytes)?;
+                if !fits(&value, ty) {
+                    return Err(WRONG_TYPE);
+                }
+                *word = inputs.boxes.push(value);
+            }
+        }
+        (size @ 1..=8, _) if ty != Some(Type::Text) => {
+            let (size, all) = (usize::from(size), *bytes);
+            bytes.split_off(..len * size).ok_or(CUT_SHORT)?;
+            let mut all_plain = true;
+            words.enumerate().for_each(|(row, word)| {
+                let number = number_at(&all[row * size..], size);
+                *word = if ty.is_some() {
+                    unzigzag(number)
+                } else {
+                    number
+                };
+                all_plain &= ty.is_none() || is_plain(*word);
+            });
+            if !all_plain {
+                return Err(WRONG_TYPE);
+            }
+        }
+        _ => return Err(Malformed("a column has an unknown form")),
+    }
+    Ok(())
+}
+
+#[inline]
+fn number_at(bytes: &[u8], size: usize) -> u64 {
+    match bytes.first_chunk() {
+        Some(whole) => u64::from_le_bytes(*whole) & (u64::MAX >> (64 - 8 * size)),
+        None => bytes[..size]
+            .iter()
+            .rfold(0, |number, &byte| number << 8 | u64::from(byte)),
+    }
+}
+
+/// Makes the words of integers near zero small.
+#[inline]
+fn zigzag(word: Word) -> u64 {
+    let int = (word ^ SIGN).cast_signed();
+    (int << 1 ^ int >> 63).cast_unsigned()
+}
+
+#[inline]
+fn unzigzag(number: u64) -> Word {
+    (number >> 1 ^ (number & 1).wrapping_neg()) ^ SIGN
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    let written = postcard::to_io(value, out);
+    debug_assert!(
+        written.is_ok(),
+        "these types always serialise, and a vector always has room"
+    );
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+    let (value, rest) =
+        postcard::take_from_bytes(bytes).map_err(|_| Malformed("a value cannot be read"))?;
+    *bytes = rest;
+    Ok(value)
+}

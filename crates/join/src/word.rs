@@ -1,0 +1,229 @@
+//! Every value is one 64-bit word, so rows have a fixed width and keys compare as integers.
+//!
+//! A number's word is its bits, arranged so that words order as the numbers do. The lowest 2^32
+//! words are set aside: zero is NULL, and the others name *boxed* values, kept in a [`Dictionary`].
+//! Text is boxed, and so is a number that is too wide or whose word would fall in that range.
+//! Under one dictionary, values of one type are equal exactly when their words are.
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use skewproof_query::{Type, Value};
+
+pub(crate) type Word = u64;
+
+pub(crate) const NULL: Word = 0;
+pub(crate) const SIGN: u64 = 1 << 63;
+const CHUNK: usize = 1024;
+
+/// Whether the word is a value by itself: neither NULL nor boxed.
+#[inline]
+pub(crate) fn is_plain(word: Word) -> bool {
+    word >> 32 != 0
+}
+
+/// An integer's word, which stands for it only if it is plain.
+#[inline]
+pub(crate) fn of_int(int: i64) -> Word {
+    int.cast_unsigned() ^ SIGN
+}
+
+/// A double's word, which is always plain. All NaNs share one, as do the two zeros.
+#[inline]
+pub(crate) fn of_double(double: f64) -> Word {
+    let bits = if double.is_nan() {
+        0x7ff8 << 48
+    } else {
+        (double + 0.0).to_bits()
+    };
+    if bits & SIGN == 0 { bits ^ SIGN } else { !bits }
+}
+
+fn of_plain(value: &Value) -> Option<Word> {
+    let word = match *value {
+        Value::Null => return Some(NULL),
+        Value::Text(_) => return None,
+        Value::Double(double) => of_double(double),
+        Value::Boolean(flag) => of_int(flag.into()),
+        Value::Int(int) | Value::Timestamp(int) => of_int(int),
+        Value::Date(days) => of_int(days.into()),
+        Value::Decimal { digits, .. } => of_int(digits.try_into().ok()?),
+    };
+    is_plain(word).then_some(word)
+}
+
+/// Whether a column of type `ty` can hold the value as it is.
+pub(crate) fn fits(value: &Value, ty: Type) -> bool {
+    match (value, ty) {
+        (Value::Decimal { scale, .. }, Type::Decimal { .. }) => *scale == ty.scale(),
+        (Value::Null, _)
+        | (Value::Boolean(_), Type::Boolean)
+        | (Value::Int(_), Type::Int | Type::BigInt)
+        | (Value::Double(_), Type::Double)
+        | (Value::Text(_), Type::Text)
+        | (Value::Date(_), Type::Date)
+        | (Value::Timestamp(_), Type::Timestamp) => true,
+        _ => false,
+    }
+}
+
+/// Boxed values by word. A clone shares their memory.
+#[derive(Clone, Default)]
+pub(crate) struct Boxes {
+    chunks: Vec<Arc<Vec<Value>>>,
+    len: usize,
+}
+
+impl Boxes {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The word's value, if it is boxed.
+    #[inline]
+    pub fn get(&self, word: Word) -> Option<&Value> {
+        (word != NULL && !is_plain(word)).then(|| {
+            let position = word as usize - 1;
+            &self.chunks[position / CHUNK][position % CHUNK]
+        })
+    }
+
+    /// A word for the value, without looking whether it already has one.
+    pub fn push(&mut self, value: Value) -> Word {
+        if let Some(word) = of_plain(&value) {
+            return word;
+        }
+        if self.len.is_multiple_of(CHUNK) {
+            self.chunks.push(Arc::default());
+        }
+        Arc::make_mut(&mut self.chunks[self.len / CHUNK]).push(value);
+        self.len += 1;
+        self.len as Word
+    }
+
+    #[inline]
+    pub fn value(&self, word: Word, ty: Type) -> Value {
+        if !is_plain(word) {
+            return self.get(word).cloned().unwrap_or(Value::Null);
+        }
+        let int = (word ^ SIGN).cast_signed();
+        match ty {
+            Type::Int | Type::BigInt => Value::Int(int),
+            Type::Double => {
+                Value::Double(f64::from_bits(if int < 0 { !word } else { word ^ SIGN }))
+            }
+            Type::Boolean => Value::Boolean(int != 0),
+            Type::Decimal { scale, .. } => Value::Decimal {
+                digits: int.into(),
+                scale,
+            },
+            Type::Date => Value::Date(int as i32),
+            Type::Timestamp => Value::Timestamp(int),
+            Type::Text => Value::Null,
+        }
+    }
+
+    #[inline]
+    pub fn compare(&self, a: Word, b: Word, ty: Type) -> Ordering {
+        if is_plain(a) && is_plain(b) {
+            a.cmp(&b)
+        } else {
+            self.compare_boxed(a, b, ty)
+        }
+    }
+
+    #[inline(never)]
+    fn compare_boxed(&self, a: Word, b: Word, ty: Type) -> Ordering {
+        match (self.get(a), self.get(b)) {
+            (Some(a), Some(b)) => a.cmp(b),
+            _ => self.value(a, ty).cmp(&self.value(b, ty)),
+        }
+    }
+}
+
+/// Gives each boxed value one word.
+#[derive(Default)]
+pub(crate) struct Dictionary {
+    boxes: Boxes,
+    /// Hashes and words.
+    words: HashTable<(u32, u32)>,
+    text_bytes: usize,
+}
+
+impl Dictionary {
+    pub fn boxes(&self) -> &Boxes {
+        &self.boxes
+    }
+
+    pub fn into_boxes(self) -> Boxes {
+        self.boxes
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.boxes.len * size_of::<Value>() + self.words.allocation_size() + self.text_bytes
+    }
+
+    /// The value's word, unless it would be boxed and has not been seen.
+    pub fn find(&self, value: &Value) -> Option<Word> {
+        // Equal decimals of different scales belong to different columns, and print differently.
+        let scale = |value: &Value| match value {
+            Value::Decimal { scale, .. } => *scale,
+            _ => 0,
+        };
+        of_plain(value).or_else(|| {
+            self.search(hash(value), |known| {
+                known == value && scale(known) == scale(value)
+            })
+        })
+    }
+
+    pub fn intern(&mut self, value: &Value) -> Word {
+        self.find(value).unwrap_or_else(|| self.add(value.clone()))
+    }
+
+    /// Allocates only if the text is new.
+    pub fn intern_text(&mut self, text: &str) -> Word {
+        self.search(
+            hash_text(text),
+            |known| matches!(known, Value::Text(known) if **known == *text),
+        )
+        .unwrap_or_else(|| self.add(text.into()))
+    }
+
+    fn search(&self, hash: u32, is_it: impl Fn(&Value) -> bool) -> Option<Word> {
+        let found = self.words.find(widen(hash), |&(known, word)| {
+            known == hash && self.boxes.get(word.into()).is_some_and(&is_it)
+        });
+        found.map(|&(_, word)| word.into())
+    }
+
+    fn add(&mut self, value: Value) -> Word {
+        if let Value::Text(text) = &value {
+            self.text_bytes += text.len() + 2 * size_of::<usize>();
+        }
+        let hash = hash(&value);
+        let word = self.boxes.push(value);
+        self.words
+            .insert_unique(widen(hash), (hash, word as u32), |&(hash, _)| widen(hash));
+        word
+    }
+}
+
+fn hash(value: &Value) -> u32 {
+    match value {
+        Value::Text(text) => hash_text(text),
+        other => FixedState::default().hash_one(other.fingerprint()) as u32,
+    }
+}
+
+fn hash_text(text: &str) -> u32 {
+    FixedState::default().hash_one(text) as u32
+}
+
+/// The table reads both ends of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
