@@ -1,11 +1,17 @@
 //! The streams and views that exist: a pure function of the statements applied so far.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Explained, SqlError, Stream, View};
+use crate::compile::compile;
+use crate::definition::{Definition, Kind};
+use crate::tokens::{self, Source};
+use crate::{Column, Explained, SqlError, Stream, View, syntax};
+
+/// PostgreSQL's limit, which its wire protocol's clients assume.
+pub(crate) const MAX_COLUMNS: usize = 1600;
 
 /// Streams and views by name. They share one namespace and one sequence of ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,18 +56,196 @@ impl Catalog {
     }
 
     /// Applies one CREATE STREAM, CREATE MATERIALIZED VIEW or DROP. An error changes nothing.
-    pub fn apply(&mut self, _sql: &str) -> Result<Defined, SqlError> {
-        Err(SqlError::unsupported("CREATE"))
+    pub fn apply(&mut self, sql: &str) -> Result<Defined, SqlError> {
+        let [source] = tokens::split(sql)?
+            .try_into()
+            .map_err(|_| SqlError::syntax("expected one statement"))?;
+        self.define(source)
     }
 
     /// Applies each statement of a script, stopping at the first error.
-    pub fn apply_all(&mut self, _script: &str) -> Result<(), SqlError> {
-        Err(SqlError::unsupported("CREATE"))
+    pub fn apply_all(&mut self, script: &str) -> Result<(), SqlError> {
+        tokens::split(script)?
+            .into_iter()
+            .try_for_each(|source| self.define(source).map(drop))
     }
 
     /// The view that EXPLAIN should describe: the one named, the one that a query reads, or else
     /// the query compiled as a view that does not exist, with id 0.
-    pub fn explained(&self, _subject: &Explained) -> Result<Arc<View>, SqlError> {
-        Err(SqlError::unsupported("EXPLAIN"))
+    pub fn explained(&self, subject: &Explained) -> Result<Arc<View>, SqlError> {
+        match subject {
+            Explained::View(name) if self.streams.contains_key(name) => {
+                Err(wrong_kind(name, Kind::View))
+            }
+            Explained::View(name) => self
+                .view(name)
+                .cloned()
+                .ok_or_else(|| SqlError::no_relation(name)),
+            Explained::Query(query) => {
+                if let [from] = &syntax::select(query)?.from[..]
+                    && let Ok((name, _)) = syntax::table(&from.relation)
+                    && let Some(view) = self.view(&name).filter(|_| from.joins.is_empty())
+                {
+                    return Ok(view.clone());
+                }
+                Ok(Arc::new(View {
+                    name: "query".into(),
+                    sql: query.to_string(),
+                    ..compile(self, query)?
+                }))
+            }
+        }
     }
+
+    /// The stream with this name, or PostgreSQL's error for there being none.
+    pub(crate) fn require_stream(&self, name: &str) -> Result<&Arc<Stream>, SqlError> {
+        self.stream(name).ok_or_else(|| match self.view(name) {
+            Some(_) => wrong_kind(name, Kind::Stream),
+            None => SqlError::no_relation(name),
+        })
+    }
+
+    fn define(&mut self, Source { text, mut parser }: Source) -> Result<Defined, SqlError> {
+        let definition = Definition::parse(&mut parser)?.ok_or_else(|| {
+            SqlError::syntax("expected CREATE or DROP of a stream or a materialized view")
+        })?;
+        tokens::expect_end(&parser)?;
+        let (id, sql) = (self.last_id + 1, text.to_owned());
+        let mut defined = Defined::default();
+        match definition {
+            Definition::Stream {
+                name,
+                if_not_exists,
+                columns,
+            } => {
+                defined.tag = "CREATE STREAM".into();
+                if self.is_free(&name, if_not_exists)? {
+                    check_columns(&columns)?;
+                    let stream = Arc::new(Stream {
+                        id,
+                        name: name.clone(),
+                        columns,
+                        sql,
+                    });
+                    self.streams.insert(name, stream.clone());
+                    (self.last_id, defined.stream) = (id, Some(stream));
+                }
+            }
+            Definition::View {
+                name,
+                if_not_exists,
+                column_names,
+                query,
+            } => {
+                defined.tag = "CREATE MATERIALIZED VIEW".into();
+                if self.is_free(&name, if_not_exists)? {
+                    let mut view = View {
+                        id,
+                        name: name.clone(),
+                        sql,
+                        ..compile(self, &query)?
+                    };
+                    if column_names.len() > view.columns.len() {
+                        return Err(SqlError::syntax("too many column names were specified"));
+                    }
+                    view.columns
+                        .iter_mut()
+                        .zip(column_names)
+                        .for_each(|(column, name)| column.name = name);
+                    check_columns(&view.columns)?;
+                    let view = Arc::new(view);
+                    self.views.insert(name, view.clone());
+                    (self.last_id, defined.view) = (id, Some(view));
+                }
+            }
+            Definition::Drop {
+                kind,
+                names,
+                if_exists,
+                cascade,
+            } => {
+                defined.tag = format!("DROP {kind}").to_uppercase();
+                let doomed = self.doomed(kind, &names, if_exists, cascade)?;
+                self.streams
+                    .retain(|_, stream| !doomed.contains(&stream.id));
+                self.views.retain(|_, view| !doomed.contains(&view.id));
+                defined.dropped = doomed.into_iter().collect();
+            }
+        }
+        Ok(defined)
+    }
+
+    fn find(&self, name: &str) -> Option<(Kind, u64)> {
+        let stream = self.stream(name).map(|stream| (Kind::Stream, stream.id));
+        stream.or_else(|| self.view(name).map(|view| (Kind::View, view.id)))
+    }
+
+    fn is_free(&self, name: &str, if_not_exists: bool) -> Result<bool, SqlError> {
+        match self.find(name) {
+            Some(_) if !if_not_exists => Err(SqlError::new(
+                "42P07",
+                format!("relation \"{name}\" already exists"),
+            )),
+            found => Ok(found.is_none()),
+        }
+    }
+
+    /// The ids of everything that a DROP removes.
+    fn doomed(
+        &self,
+        kind: Kind,
+        names: &[String],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<BTreeSet<u64>, SqlError> {
+        let mut doomed = BTreeSet::new();
+        for name in names {
+            let id = match self.find(name) {
+                Some((found, id)) if found == kind => id,
+                Some(_) => return Err(wrong_kind(name, kind)),
+                None if if_exists => continue,
+                None => {
+                    return Err(SqlError::new(
+                        "42P01",
+                        format!("{kind} \"{name}\" does not exist"),
+                    ));
+                }
+            };
+            doomed.insert(id);
+            for view in self
+                .views()
+                .filter(|view| view.aliases.iter().any(|alias| alias.stream.id == id))
+            {
+                if !cascade {
+                    let message = format!(
+                        "cannot drop stream {name} because view {} depends on it: use CASCADE",
+                        view.name
+                    );
+                    return Err(SqlError::new("2BP01", message));
+                }
+                doomed.insert(view.id);
+            }
+        }
+        Ok(doomed)
+    }
+}
+
+fn wrong_kind(name: &str, expected: Kind) -> SqlError {
+    SqlError::new("42809", format!("\"{name}\" is not a {expected}"))
+}
+
+fn check_columns(columns: &[Column]) -> Result<(), SqlError> {
+    if columns.len() > MAX_COLUMNS {
+        return Err(SqlError::new(
+            "54011",
+            format!("a relation can have at most {MAX_COLUMNS} columns"),
+        ));
+    }
+    let mut names = BTreeSet::new();
+    columns
+        .iter()
+        .find(|column| !names.insert(&column.name))
+        .map_or(Ok(()), |column| {
+            Err(SqlError::repeated_column(&column.name))
+        })
 }

@@ -40,4 +40,26 @@ impl SqlError {
     pub fn internal(message: impl Display) -> Self {
         Self::new("XX000", message.to_string())
     }
+
+    pub(crate) fn syntax(detail: impl Display) -> Self {
+        Self::new("42601", format!("syntax error: {detail}"))
+    }
+
+    pub(crate) fn too_complex() -> Self {
+        Self::new(
+            "54001",
+            "statement is too complex: an expression is too large or nested too deeply",
+        )
+    }
+
+    pub(crate) fn no_relation(name: &str) -> Self {
+        Self::new("42P01", format!("relation \"{name}\" does not exist"))
+    }
+
+    pub(crate) fn repeated_column(name: &str) -> Self {
+        Self::new(
+            "42701",
+            format!("column \"{name}\" specified more than once"),
+        )
+    }
 }

@@ -5,12 +5,18 @@
 //! lists the differences.
 
 mod array;
+mod bind;
 mod catalog;
+mod compile;
+mod definition;
 mod error;
 mod expr;
+mod insert;
 mod selection;
 mod statement;
+mod syntax;
 mod text;
+mod tokens;
 mod types;
 mod value;
 mod view;
@@ -18,10 +24,24 @@ mod view;
 pub use array::{fingerprints, to_array};
 pub use catalog::{Catalog, Defined};
 pub use error::SqlError;
-pub use expr::{Evaluated, Expr, Operator};
+pub use expr::{
+    Arithmetic, Comparison, Evaluated, Expr, MathFunction, Operator, TextFunction, TimeFunction,
+    TimeUnit,
+};
+pub use insert::insert_rows;
 pub use selection::{Selection, SortKey};
 pub use sqlparser::ast;
-pub use statement::{Explained, Statement, insert_rows, parse};
+pub use statement::{Explained, Statement, parse};
 pub use types::{Column, Stream, Type};
 pub use value::{Row, Value};
 pub use view::{Aggregate, Alias, Argument, Function, Shape, Variable, VariableInfo, View};
+
+/// The index of `item` in a list without repeats, to which it is added if it is new.
+fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter()
+        .position(|known| *known == item)
+        .unwrap_or_else(|| {
+            list.push(item);
+            list.len() - 1
+        })
+}

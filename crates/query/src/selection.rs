@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast;
 
-use crate::{Catalog, Column, Expr, SqlError, Value, View};
+use crate::bind::{Binder, Named, Scope, output_named, output_numbered};
+use crate::{Catalog, Column, Expr, Operator, SqlError, Type, Value, View, syntax};
 
 /// `SELECT outputs FROM view WHERE filter ORDER BY order LIMIT limit OFFSET offset`.
 /// Every expression is over the view's columns.
@@ -58,12 +59,121 @@ impl Selection {
         }
     }
 
-    /// Compiles `query`, or gives `None` if it is not a plain read of one view.
+    /// Compiles `query`, or gives `None` if it is not a plain read of one view or uses something
+    /// that is not supported here. A parameter that is text takes the type its context needs.
     pub fn bind(
-        _catalog: &Catalog,
-        _query: &ast::Query,
-        _params: &[Value],
+        catalog: &Catalog,
+        query: &ast::Query,
+        params: &[Value],
     ) -> Result<Option<Self>, SqlError> {
-        Ok(None)
+        match Self::require(catalog, query, params) {
+            Err(error) if error.code == "0A000" => Ok(None),
+            result => result.map(Some),
+        }
     }
+
+    /// As [`Selection::bind`], but gives the reason instead of `None`.
+    pub fn require(
+        catalog: &Catalog,
+        query: &ast::Query,
+        params: &[Value],
+    ) -> Result<Self, SqlError> {
+        let select = syntax::select(query)?;
+        syntax::refuse([
+            (syntax::is_distinct(select), "DISTINCT"),
+            (!syntax::group_by(select)?.is_empty(), "GROUP BY"),
+            (select.having.is_some(), "HAVING"),
+        ])?;
+        let (name, alias) = match &select.from[..] {
+            [from] if from.joins.is_empty() => syntax::table(&from.relation)?,
+            _ => return Err(SqlError::unsupported("reading anything but one view")),
+        };
+        let view = catalog.view(&name).ok_or_else(|| {
+            SqlError::unsupported(format_args!("reading \"{name}\", which is not a view,"))
+        })?;
+        let scope = Scope::of(name, alias, Named::columns(&view.columns, 0))?;
+        let mut binder = Binder::new(&scope, params);
+        let items = binder.select_list(&select.projection)?;
+        let order = order_by(&mut binder, query, &items)?;
+        syntax::refuse([(!binder.aggregates().is_empty(), "an aggregate")])?;
+        let filter = select
+            .selection
+            .as_ref()
+            .map(|filter| binder.predicate(filter, "WHERE"))
+            .transpose()?;
+        let (limit, offset) = limit_and_offset(query, params)?;
+        Ok(Self {
+            view: view.clone(),
+            filter: filter
+                .and_then(|filter| Expr::connect(Operator::And, filter.flatten(Operator::And))),
+            order,
+            limit,
+            offset: offset.unwrap_or(0),
+            columns: items.iter().map(Named::column).collect(),
+            outputs: items.into_iter().map(|item| item.expr).collect(),
+        })
+    }
+}
+
+fn order_by(
+    binder: &mut Binder,
+    query: &ast::Query,
+    items: &[Named],
+) -> Result<Vec<SortKey>, SqlError> {
+    let terms = match query.order_by.as_ref().map(|order| &order.kind) {
+        None => return Ok(Vec::new()),
+        Some(ast::OrderByKind::All(_)) => return Err(SqlError::unsupported("ORDER BY ALL")),
+        Some(ast::OrderByKind::Expressions(terms)) => terms,
+    };
+    let key = |term: &ast::OrderByExpr| {
+        let expr = match output_numbered(&term.expr, items, "ORDER BY")?
+            .or(output_named(&term.expr, items)?)
+        {
+            Some(output) => output.clone(),
+            None => binder.scalar(&term.expr)?,
+        };
+        let descending = term.options.asc == Some(false);
+        Ok(SortKey {
+            expr,
+            descending,
+            nulls_first: term.options.nulls_first.unwrap_or(descending),
+        })
+    };
+    terms.iter().map(key).collect()
+}
+
+fn limit_and_offset(
+    query: &ast::Query,
+    params: &[Value],
+) -> Result<(Option<usize>, Option<usize>), SqlError> {
+    let count = |written: Option<&ast::Expr>, clause: &str, code: &str| {
+        let Some(written) = written else {
+            return Ok(None);
+        };
+        match Binder::constant(written, Type::BigInt, params, clause)? {
+            Value::Int(count) => usize::try_from(count)
+                .map(Some)
+                .map_err(|_| SqlError::new(code, format!("{clause} must not be negative"))),
+            _ => Ok(None),
+        }
+    };
+    let (limit, offset) = match &query.limit_clause {
+        None => (None, None),
+        Some(ast::LimitClause::LimitOffset {
+            limit,
+            offset,
+            limit_by,
+        }) if limit_by.is_empty() => (limit.as_ref(), offset.as_ref().map(|offset| &offset.value)),
+        Some(other) => return Err(SqlError::syntax(other.to_string().trim())),
+    };
+    let limit = match &query.fetch {
+        None => count(limit, "LIMIT", "2201W")?,
+        Some(_) if limit.is_some() => return Err(SqlError::syntax("both LIMIT and FETCH")),
+        Some(fetch) if fetch.with_ties || fetch.percent => {
+            return Err(SqlError::unsupported(fetch));
+        }
+        Some(ast::Fetch { quantity: None, .. }) => Some(1),
+        Some(fetch) => count(fetch.quantity.as_ref(), "LIMIT", "2201W")?,
+    };
+    Ok((limit, count(offset, "OFFSET", "2201X")?))
 }

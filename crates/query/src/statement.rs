@@ -1,20 +1,22 @@
 //! Splits SQL text into statements and says who should run each.
 
-use std::sync::Arc;
-
-use arrow::array::RecordBatch;
 use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
 
-use crate::{Catalog, SqlError, Stream, Value};
+use crate::definition::Definition;
+use crate::tokens::{self, Source, is_word, parse_word};
+use crate::{SqlError, syntax};
 
 /// One statement of a client's text.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {
-    /// CREATE or DROP of a stream or view: the text for [`Catalog::apply`].
+    /// CREATE or DROP of a stream or view: the text for [`Catalog::apply`](crate::Catalog::apply).
     Define(String),
-    /// EXPLAIN: see [`Catalog::explained`].
+    /// EXPLAIN: see [`Catalog::explained`](crate::Catalog::explained).
     Explain(Explained),
-    /// INSERT: see [`insert_rows`].
+    /// INSERT: see [`insert_rows`](crate::insert_rows).
     Insert(Box<ast::Statement>),
     /// `COPY (SUBSCRIBE query) TO STDOUT`, or a bare `SUBSCRIBE query`.
     Subscribe(Box<ast::Query>),
@@ -32,15 +34,77 @@ pub enum Explained {
 }
 
 /// The statements of `sql`.
-pub fn parse(_sql: &str) -> Result<Vec<Statement>, SqlError> {
-    Err(SqlError::unsupported("SQL"))
+pub fn parse(sql: &str) -> Result<Vec<Statement>, SqlError> {
+    tokens::split(sql)?.into_iter().map(classify).collect()
 }
 
-/// The stream and records of an `INSERT ... VALUES`.
-pub fn insert_rows(
-    _catalog: &Catalog,
-    _statement: &ast::Statement,
-    _params: &[Value],
-) -> Result<(Arc<Stream>, RecordBatch), SqlError> {
-    Err(SqlError::unsupported("INSERT"))
+fn classify(Source { text, mut parser }: Source) -> Result<Statement, SqlError> {
+    let parser = &mut parser;
+    let statement = if Definition::parse(parser)?.is_some() {
+        Statement::Define(text.into())
+    } else if parser.parse_keyword(Keyword::EXPLAIN) {
+        Statement::Explain(explained(parser)?)
+    } else if parse_word(parser, "SUBSCRIBE") {
+        Statement::Subscribe(subscription(parser)?)
+    } else if is_word(parser.peek_nth_token_ref(2), "SUBSCRIBE")
+        && parser.parse_keyword(Keyword::COPY)
+    {
+        parser.expect_token(&Token::LParen)?;
+        parser.advance_token();
+        let query = subscription(parser)?;
+        parser.expect_token(&Token::RParen)?;
+        parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
+        syntax::refuse([(
+            parser.peek_token_ref().token != Token::EOF,
+            "an option of COPY (SUBSCRIBE ...)",
+        )])?;
+        Statement::Subscribe(query)
+    } else {
+        match parser.parse_statement()? {
+            insert @ ast::Statement::Insert(_) => Statement::Insert(Box::new(insert)),
+            other => Statement::Other(Box::new(other)),
+        }
+    };
+    tokens::expect_end(parser)?;
+    Ok(statement)
+}
+
+fn explained(parser: &mut Parser) -> Result<Explained, SqlError> {
+    syntax::refuse([(parser.peek_keyword(Keyword::ANALYZE), "EXPLAIN ANALYZE")])?;
+    match Definition::parse(parser)? {
+        Some(Definition::View { query, .. }) => Ok(Explained::Query(query)),
+        Some(_) => Err(SqlError::unsupported("EXPLAIN of this statement")),
+        None if starts_query(parser) => Ok(Explained::Query(parser.parse_query()?)),
+        None => {
+            if !parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
+                parse_word(parser, "VIEW");
+            }
+            Ok(Explained::View(syntax::relation_name(
+                &parser.parse_object_name(false)?,
+            )?))
+        }
+    }
+}
+
+/// What follows SUBSCRIBE: `[TO] query`, where a view's name stands for all of it.
+fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
+    parse_word(parser, "TO");
+    if parser.consume_token(&Token::LParen) {
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen)?;
+        Ok(query)
+    } else if starts_query(parser) {
+        Ok(parser.parse_query()?)
+    } else {
+        let everything = format!("SELECT * FROM {}", parser.parse_object_name(false)?);
+        Ok(Parser::new(&sqlparser::dialect::PostgreSqlDialect {})
+            .try_with_sql(&everything)?
+            .parse_query()?)
+    }
+}
+
+fn starts_query(parser: &Parser) -> bool {
+    parser.peek_keyword(Keyword::SELECT)
+        || parser.peek_keyword(Keyword::WITH)
+        || parser.peek_token_ref().token == Token::LParen
 }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::expr::MAX_PRECISION;
+
 /// The type of a column or an expression.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Type {
@@ -54,6 +56,58 @@ impl Type {
         match self {
             Self::Decimal { scale, .. } => scale,
             _ => 0,
+        }
+    }
+
+    /// The most digits before the point, if this is an integer or a decimal.
+    pub(crate) fn whole_digits(self) -> Option<u8> {
+        match self {
+            Self::Int => Some(10),
+            Self::BigInt => Some(19),
+            Self::Decimal { precision, scale } => Some(precision.saturating_sub(scale)),
+            _ => None,
+        }
+    }
+
+    /// A decimal with as many of `whole_digits` as there is room for.
+    pub(crate) fn decimal(whole_digits: u8, scale: u8) -> Self {
+        Self::Decimal {
+            precision: whole_digits.saturating_add(scale).clamp(1, MAX_PRECISION),
+            scale,
+        }
+    }
+
+    pub(crate) fn is_integer(self) -> bool {
+        matches!(self, Self::Int | Self::BigInt)
+    }
+
+    pub(crate) fn is_exact(self) -> bool {
+        self.whole_digits().is_some()
+    }
+
+    pub(crate) fn is_number(self) -> bool {
+        self.is_exact() || self == Self::Double
+    }
+
+    pub(crate) fn is_time(self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp)
+    }
+
+    /// The type that both convert to without being asked.
+    pub(crate) fn common(self, other: Self) -> Option<Self> {
+        if self == other {
+            Some(self)
+        } else if self.is_integer() && other.is_integer() {
+            Some(Self::BigInt)
+        } else if let (Some(left), Some(right)) = (self.whole_digits(), other.whole_digits()) {
+            Some(Self::decimal(
+                left.max(right),
+                self.scale().max(other.scale()),
+            ))
+        } else if self.is_number() && other.is_number() {
+            Some(Self::Double)
+        } else {
+            (self.is_time() && other.is_time()).then_some(Self::Timestamp)
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::expr::{MAX_PRECISION, QUOTIENT_SCALE};
 use crate::{Column, Expr, Stream, Type};
 
 /// An index into [`View::variables`].
@@ -93,6 +94,22 @@ pub enum Function {
     Min,
     /// The greatest.
     Max,
+}
+
+impl Function {
+    /// The type of the result, if the function takes values of type `input`.
+    pub fn result_type(self, input: Type) -> Option<Type> {
+        match (self, input) {
+            (Self::Count, _) | (Self::Sum, Type::Int) => Some(Type::BigInt),
+            (Self::Min | Self::Max, _) | (_, Type::Double) => Some(input),
+            _ if !input.is_exact() => None,
+            (Self::Sum, _) => Some(Type::decimal(MAX_PRECISION, input.scale())),
+            (Self::Avg, _) => Some(Type::decimal(
+                MAX_PRECISION,
+                input.scale().max(QUOTIENT_SCALE),
+            )),
+        }
+    }
 }
 
 /// Where an aggregate's values come from.

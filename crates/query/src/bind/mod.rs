@@ -1,0 +1,139 @@
+//! Turns the parser's expressions into typed ones: resolves names, chooses operators, adds casts
+//! and folds constants.
+//!
+//! No expression that leaves here is deeper than [`MAX_DEPTH`] or larger than [`MAX_NODES`], so the
+//! rest of the engine may walk one recursively. Size needs its own bound because BETWEEN, NULLIF and
+//! subqueries copy their operands, which doubles it at each level.
+
+mod aggregates;
+mod calls;
+mod forms;
+mod functions;
+mod interval;
+mod literals;
+mod operators;
+mod scope;
+mod term;
+
+use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
+
+pub(crate) use aggregates::{AggregateCall, FIRST_AGGREGATE, without_aggregates};
+pub(crate) use operators::equal;
+pub(crate) use scope::{Named, Scope, output_named, output_numbered};
+use term::Term;
+
+use crate::catalog::MAX_COLUMNS;
+use crate::{Expr, SqlError, Type, Value, syntax};
+
+const MAX_DEPTH: usize = 100;
+const MAX_NODES: usize = 20_000;
+
+/// Binds the expressions of one query.
+pub(crate) struct Binder<'a> {
+    scope: &'a Scope,
+    params: &'a [Value],
+    aggregates: Vec<AggregateCall>,
+    depth: usize,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(scope: &'a Scope, params: &'a [Value]) -> Self {
+        Self {
+            scope,
+            params,
+            aggregates: Vec::new(),
+            depth: 0,
+        }
+    }
+
+    /// The value of an expression without columns, converted for storing in `place`.
+    pub fn constant(
+        written: &ast::Expr,
+        ty: Type,
+        params: &[Value],
+        place: &str,
+    ) -> Result<Value, SqlError> {
+        let term = Binder::new(&Scope::default(), params).term(written)?;
+        without_aggregates(term.assign(ty, place)?, place)?.eval(&[])
+    }
+
+    /// The distinct aggregates met so far: see [`FIRST_AGGREGATE`].
+    pub fn aggregates(&self) -> &[AggregateCall] {
+        &self.aggregates
+    }
+
+    pub fn scalar(&mut self, written: &ast::Expr) -> Result<Expr, SqlError> {
+        let expr = self.term(written)?.settle()?;
+        expr.check_constants()?;
+        Ok(expr)
+    }
+
+    /// A boolean, which may use aggregates.
+    pub fn condition(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
+        let expr = self.term(written)?.condition(clause)?;
+        expr.check_constants()?;
+        Ok(expr)
+    }
+
+    /// A boolean of a single row.
+    pub fn predicate(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
+        without_aggregates(self.condition(written, clause)?, clause)
+    }
+
+    pub fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Named>, SqlError> {
+        let (mut outputs, mut nodes) = (Vec::<Named>::new(), 0);
+        for item in items {
+            let is_plain =
+                |options: &ast::WildcardAdditionalOptions| options.to_string().is_empty();
+            let added = match item {
+                SelectItem::UnnamedExpr(expr) => vec![Named {
+                    name: syntax::output_name(expr),
+                    expr: self.scalar(expr)?,
+                }],
+                SelectItem::ExprWithAlias { expr, alias } => vec![Named {
+                    name: syntax::name(alias),
+                    expr: self.scalar(expr)?,
+                }],
+                SelectItem::Wildcard(options) if is_plain(options) => self.scope.columns.clone(),
+                SelectItem::QualifiedWildcard(
+                    SelectItemQualifiedWildcardKind::ObjectName(name),
+                    options,
+                ) if is_plain(options) => {
+                    self.scope.relation(&syntax::relation_name(name)?)?.to_vec()
+                }
+                other => return Err(SqlError::unsupported(other)),
+            };
+            nodes += added.iter().flat_map(|output| output.expr.nodes()).count();
+            outputs.extend(added);
+            if outputs.len() > MAX_COLUMNS || nodes > MAX_NODES {
+                return Err(SqlError::too_complex());
+            }
+        }
+        Ok(outputs)
+    }
+
+    fn term(&mut self, written: &ast::Expr) -> Result<Term, SqlError> {
+        if self.depth == MAX_DEPTH {
+            return Err(SqlError::too_complex());
+        }
+        self.depth += 1;
+        let term = self.form(written);
+        self.depth -= 1;
+        if let Ok(
+            Term::Typed(expr @ Expr::Call(..))
+            | Term::Interval(interval::Interval { micros: expr, .. }),
+        ) = &term
+            && (expr.depth() > MAX_DEPTH || expr.nodes().count() > MAX_NODES)
+        {
+            return Err(SqlError::too_complex());
+        }
+        term
+    }
+
+    fn terms<'e>(
+        &mut self,
+        written: impl IntoIterator<Item = &'e ast::Expr>,
+    ) -> Result<Vec<Term>, SqlError> {
+        written.into_iter().map(|expr| self.term(expr)).collect()
+    }
+}

@@ -1,0 +1,192 @@
+//! Sorts a query's predicates into filters of one source, equalities that join, and the rest.
+
+use super::from::{Reads, Sources};
+use crate::expr::is_lossless;
+use crate::{Comparison, Expr, Operator, Type, Value};
+
+/// One source's side of an equality.
+#[derive(Clone, PartialEq)]
+pub(super) struct Member {
+    pub source: usize,
+    /// Before any cast to its class's type.
+    pub expr: Expr,
+}
+
+/// Expressions that are equal in every combination.
+pub(super) struct Class {
+    pub members: Vec<Member>,
+    pub ty: Type,
+}
+
+/// Every expression is over the wide row.
+pub(super) struct Predicates {
+    /// For each source, what its records must satisfy.
+    pub filters: Vec<Vec<Expr>>,
+    /// Each has members of at least two sources.
+    pub classes: Vec<Class>,
+    /// What can only be tested once records have met.
+    pub conditions: Vec<Expr>,
+}
+
+impl Predicates {
+    pub fn sort(sources: &Sources, predicates: Vec<Expr>) -> Self {
+        let mut sorted = Self {
+            filters: vec![Vec::new(); sources.0.len()],
+            classes: Vec::new(),
+            conditions: Vec::new(),
+        };
+        for predicate in predicates.into_iter().flat_map(factor) {
+            match sources.read_by(&predicate) {
+                Reads::Nothing
+                    if predicate == Expr::Literal(Value::Boolean(true), Type::Boolean) => {}
+                Reads::Nothing => sorted
+                    .filters
+                    .iter_mut()
+                    .for_each(|filters| filters.push(predicate.clone())),
+                Reads::One(source) => sorted.filters[source].push(predicate),
+                Reads::Several => match equality(sources, &predicate) {
+                    Some(class) => sorted.unite(class),
+                    None => sorted.conditions.push(predicate),
+                },
+            }
+        }
+        for (source, filters) in sorted.filters.iter_mut().enumerate() {
+            filters.extend(
+                sorted
+                    .conditions
+                    .iter()
+                    .filter_map(|condition| implied(sources, source, condition)),
+            );
+        }
+        sorted.equate_within_sources();
+        sorted
+    }
+
+    /// Adds a class, merged with those that it shares a member with.
+    fn unite(&mut self, mut class: Class) {
+        let meets = |known: &Class, class: &Class| {
+            class
+                .members
+                .iter()
+                .any(|member| known.members.contains(member))
+        };
+        let place = self
+            .classes
+            .iter()
+            .position(|known| meets(known, &class))
+            .unwrap_or(self.classes.len());
+        let met: Vec<_> = self
+            .classes
+            .extract_if(.., |known| meets(known, &class))
+            .collect();
+        for mut known in met.into_iter().rev() {
+            class
+                .members
+                .retain(|member| !known.members.contains(member));
+            known.members.append(&mut class.members);
+            class = Class {
+                members: known.members,
+                ty: known.ty.common(class.ty).unwrap_or(class.ty),
+            };
+        }
+        self.classes.insert(place, class);
+    }
+
+    /// A source binds a variable once, by its first member. Its others must equal that one.
+    fn equate_within_sources(&mut self) {
+        for class in &self.classes {
+            for (index, member) in class.members.iter().enumerate() {
+                if let Some(first) = class.members[..index]
+                    .iter()
+                    .find(|first| first.source == member.source)
+                {
+                    let sides = [first, member].map(|side| side.expr.clone().cast(class.ty));
+                    self.filters[member.source].push(Expr::test(
+                        Operator::Compare(Comparison::Equal),
+                        sides.into(),
+                    ));
+                }
+            }
+        }
+    }
+}
+
+/// The class of two, if the predicate equates an expression of one source with one of another.
+fn equality(sources: &Sources, predicate: &Expr) -> Option<Class> {
+    let Expr::Call(Operator::Compare(Comparison::Equal), sides, _) = predicate else {
+        return None;
+    };
+    let member = |side: &Expr| match sources.read_by(side) {
+        Reads::One(source) => Some(Member {
+            source,
+            expr: unwidened(side).clone(),
+        }),
+        _ => None,
+    };
+    let [left, right] = [member(sides.first()?)?, member(sides.last()?)?];
+    let ty = left.expr.ty().common(right.expr.ty())?;
+    Some(Class {
+        members: vec![left, right],
+        ty,
+    })
+}
+
+/// Drops casts that keep every value, so that an INT joined to an INT and to a BIGINT is one member.
+pub(super) fn unwidened(expr: &Expr) -> &Expr {
+    match (expr, expr.args()) {
+        (Expr::Call(Operator::Cast, _, ty), [inner]) if is_lossless(inner.ty(), *ty) => {
+            unwidened(inner)
+        }
+        _ => expr,
+    }
+}
+
+/// The conjuncts of each branch of an OR; of anything else, its own as the only branch.
+fn branches(predicate: &Expr) -> Vec<Vec<Expr>> {
+    predicate
+        .clone()
+        .flatten(Operator::Or)
+        .into_iter()
+        .map(|branch| branch.flatten(Operator::And))
+        .collect()
+}
+
+fn any_of(branches: Vec<Vec<Expr>>) -> Option<Expr> {
+    let branches = branches
+        .into_iter()
+        .map(|branch| Expr::connect(Operator::And, branch))
+        .collect::<Option<_>>()?;
+    Expr::connect(Operator::Or, branches)
+}
+
+/// Turns `(a AND b) OR (a AND c)` into `a` and `b OR c`, since `a` may be what joins the streams.
+/// A part that can fail stays behind the tests that guard it.
+fn factor(predicate: Expr) -> Vec<Expr> {
+    let mut branches = branches(&predicate);
+    let is_common =
+        |part: &&Expr| !part.can_fail() && branches.iter().all(|branch| branch.contains(part));
+    let mut common: Vec<_> = branches
+        .first()
+        .into_iter()
+        .flatten()
+        .filter(is_common)
+        .cloned()
+        .collect();
+    if common.is_empty() {
+        return vec![predicate];
+    }
+    for branch in &mut branches {
+        branch.retain(|part| !common.contains(part));
+    }
+    common.extend(any_of(branches));
+    common
+}
+
+/// What an OR across sources demands of one source, if each of its branches demands something.
+fn implied(sources: &Sources, source: usize, condition: &Expr) -> Option<Expr> {
+    let mut branches = branches(condition);
+    for branch in &mut branches {
+        branch.retain(|part| sources.read_by(part) == Reads::One(source) && !part.can_fail());
+    }
+    any_of(branches)
+}

@@ -1,0 +1,142 @@
+//! The grammar of the statements that change the catalog.
+
+use std::fmt;
+
+use sqlparser::ast::{self, ColumnOption};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{IsOptional, Parser};
+
+use crate::tokens::parse_word;
+use crate::{Column, SqlError, syntax};
+
+pub(crate) enum Definition {
+    Stream {
+        name: String,
+        if_not_exists: bool,
+        columns: Vec<Column>,
+    },
+    View {
+        name: String,
+        if_not_exists: bool,
+        column_names: Vec<String>,
+        query: Box<ast::Query>,
+    },
+    Drop {
+        kind: Kind,
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Stream,
+    View,
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Stream => "stream",
+            Self::View => "materialized view",
+        })
+    }
+}
+
+impl Definition {
+    /// Parses a definition if one is next, and otherwise consumes nothing.
+    pub fn parse(parser: &mut Parser) -> Result<Option<Self>, SqlError> {
+        use Keyword::{CREATE, DROP, MATERIALIZED, OR, REPLACE, STREAM, TABLE, VIEW};
+        let definition = if parser.parse_keywords(&[CREATE, STREAM]) {
+            stream(parser)
+        } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
+            view(parser)
+        } else if parser.parse_keywords(&[DROP, STREAM]) {
+            drop(parser, Kind::Stream)
+        } else if parser.parse_keywords(&[DROP, MATERIALIZED, VIEW])
+            || parser.parse_keywords(&[DROP, VIEW])
+        {
+            drop(parser, Kind::View)
+        } else if parser.parse_keywords(&[CREATE, OR, REPLACE]) {
+            Err(SqlError::unsupported("CREATE OR REPLACE"))
+        } else if parser.parse_keywords(&[CREATE, TABLE]) {
+            Err(SqlError::new(
+                "0A000",
+                "CREATE TABLE is not supported: use CREATE STREAM",
+            ))
+        } else if parser.parse_keywords(&[CREATE, VIEW]) {
+            Err(SqlError::new(
+                "0A000",
+                "CREATE VIEW is not supported: use CREATE MATERIALIZED VIEW",
+            ))
+        } else {
+            return Ok(None);
+        };
+        definition.map(Some)
+    }
+}
+
+fn stream(parser: &mut Parser) -> Result<Definition, SqlError> {
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
+    let (columns, constraints) = parser.parse_columns()?;
+    if let Some(constraint) = constraints.first() {
+        return Err(SqlError::unsupported(constraint));
+    }
+    syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
+    Ok(Definition::Stream {
+        name,
+        if_not_exists,
+        columns: columns.iter().map(column).collect::<Result<_, _>>()?,
+    })
+}
+
+fn column(written: &ast::ColumnDef) -> Result<Column, SqlError> {
+    let mut nullable = true;
+    for option in &written.options {
+        match &option.option {
+            ColumnOption::Null => {}
+            ColumnOption::NotNull => nullable = false,
+            other => return Err(SqlError::unsupported(other)),
+        }
+    }
+    Ok(Column {
+        name: syntax::name(&written.name),
+        ty: syntax::data_type(&written.data_type)?,
+        nullable,
+    })
+}
+
+fn view(parser: &mut Parser) -> Result<Definition, SqlError> {
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
+    let column_names = parser
+        .parse_parenthesized_column_list(IsOptional::Optional, false)?
+        .iter()
+        .map(syntax::name)
+        .collect();
+    parser.expect_keyword_is(Keyword::AS)?;
+    Ok(Definition::View {
+        name,
+        if_not_exists,
+        column_names,
+        query: parser.parse_query()?,
+    })
+}
+
+fn drop(parser: &mut Parser, kind: Kind) -> Result<Definition, SqlError> {
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    let names = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+    let names = names
+        .iter()
+        .map(syntax::relation_name)
+        .collect::<Result<_, _>>()?;
+    let cascade = !parse_word(parser, "RESTRICT") && parse_word(parser, "CASCADE");
+    Ok(Definition::Drop {
+        kind,
+        names,
+        if_exists,
+        cascade,
+    })
+}

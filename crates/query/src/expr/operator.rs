@@ -1,0 +1,95 @@
+//! The operators of expressions, and which of them can fail.
+
+use std::cmp::Ordering;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Arithmetic, Expr, MAX_PRECISION, MathFunction, TextFunction, TimeFunction, cast};
+use crate::{Type, Value};
+
+/// What an [`Expr::Call`] computes. A NULL argument gives NULL unless the variant says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operator {
+    /// Three-valued AND of any number of arguments. It stops at the first false.
+    And,
+    /// Three-valued OR of any number of arguments. It stops at the first true.
+    Or,
+    /// The opposite of a boolean.
+    Not,
+    /// Never NULL.
+    IsNull,
+    /// Inequality under which NULL is a value. Never NULL.
+    IsDistinctFrom,
+    /// Pairs of condition and result, then the result for when none holds.
+    Case,
+    /// The first argument that is not NULL.
+    Coalesce,
+    /// The largest argument, ignoring NULLs.
+    Greatest,
+    /// The smallest argument, ignoring NULLs.
+    Least,
+    /// Whether the first argument equals one of the others, in three-valued logic.
+    In,
+    /// Compares two values of one type, or two decimals of any scales.
+    Compare(Comparison),
+    /// Combines two numbers of one type, or two decimals of any scales.
+    Arithmetic(Arithmetic),
+    /// Converts to the call's type.
+    Cast,
+    /// A function of numbers.
+    Math(MathFunction),
+    /// A function of text.
+    Text(TextFunction),
+    /// A function of dates and timestamps.
+    Time(TimeFunction),
+}
+
+/// How two values are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    /// `=`
+    Equal,
+    /// `<>`
+    NotEqual,
+    /// `<`
+    Less,
+    /// `<=`
+    LessOrEqual,
+    /// `>`
+    Greater,
+    /// `>=`
+    GreaterOrEqual,
+}
+
+impl Comparison {
+    /// Whether the comparison is true of two values in this order.
+    pub fn holds(self, order: Ordering) -> bool {
+        match self {
+            Self::Equal => order.is_eq(),
+            Self::NotEqual => order.is_ne(),
+            Self::Less => order.is_lt(),
+            Self::LessOrEqual => order.is_le(),
+            Self::Greater => order.is_gt(),
+            Self::GreaterOrEqual => order.is_ge(),
+        }
+    }
+}
+
+impl Operator {
+    /// Whether the operator itself might fail on some values of `args`.
+    pub(super) fn can_fail(self, args: &[Expr], ty: Type) -> bool {
+        match self {
+            Self::Cast => args.iter().any(|arg| cast::can_fail(arg.ty(), ty)),
+            Self::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder) => {
+                !matches!(args, [_, Expr::Literal(Value::Int(1..), _)])
+            }
+            // The result's precision has room for any operands, until it reaches the cap.
+            Self::Arithmetic(_) => {
+                !matches!(ty, Type::Decimal { precision, .. } if precision < MAX_PRECISION)
+            }
+            Self::Text(function) => function.can_fail(args),
+            Self::Math(_) | Self::Time(_) => true,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Definitions, and the statements around them.
+
+use skewproof_query::{
+    Catalog, Explained, Expr, Selection, SqlError, Statement, Type, Value, insert_rows, parse,
+};
+
+const SCHEMA: &str = include_str!("cases/schema.sql");
+
+fn catalog() -> Catalog {
+    let mut catalog = Catalog::default();
+    catalog.apply_all(SCHEMA).expect("the schema is valid");
+    catalog
+}
+
+fn only(sql: &str) -> Statement {
+    parse(sql).expect("the statement parses").remove(0)
+}
+
+fn selection(sql: &str, params: &[Value]) -> Result<Option<Selection>, SqlError> {
+    let Statement::Subscribe(query) = only(&format!("SUBSCRIBE {sql}")) else {
+        panic!("not a subscription")
+    };
+    Selection::bind(&catalog(), &query, params)
+}
+
+fn inserted(sql: &str) -> Result<Vec<String>, SqlError> {
+    let Statement::Insert(insert) = only(sql) else {
+        panic!("not an INSERT")
+    };
+    let (_, batch) = insert_rows(&catalog(), &insert, &[Value::from("7")])?;
+    let row = |row| {
+        batch
+            .columns()
+            .iter()
+            .map(|column| Value::from_array(column, row).to_string())
+            .collect::<Vec<_>>()
+            .join("|")
+    };
+    Ok((0..batch.num_rows()).map(row).collect())
+}
+
+#[test]
+fn a_failed_definition_changes_nothing() {
+    let mut catalog = catalog();
+    for (sql, code) in [
+        ("CREATE STREAM peaks (a INT)", "42P07"),
+        ("CREATE STREAM s (a INT, A TEXT)", "42701"),
+        ("CREATE STREAM s (a JSONB)", "0A000"),
+        ("CREATE STREAM s (a INT PRIMARY KEY)", "0A000"),
+        ("CREATE STREAM s (a INT DEFAULT 1)", "0A000"),
+        ("CREATE STREAM s (a DECIMAL(39,2))", "22023"),
+        ("CREATE STREAM s (a INT) nonsense", "42601"),
+        ("CREATE STREAM s (a INT); CREATE STREAM t (a INT)", "42601"),
+        (
+            "CREATE MATERIALIZED VIEW v AS SELECT MIN(cpu), MIN(at) FROM usage",
+            "42701",
+        ),
+        ("DROP STREAM jobs", "2BP01"),
+        ("DROP STREAM peaks", "42809"),
+        ("DROP MATERIALIZED VIEW peaks, absent", "42P01"),
+    ] {
+        assert_eq!(catalog.apply(sql).unwrap_err().code, code, "{sql}");
+        assert_eq!(catalog, self::catalog(), "{sql}");
+    }
+}
+
+#[test]
+fn cascade_drops_views_and_ids_are_not_reused() {
+    let mut catalog = catalog();
+    let ids = [
+        catalog.stream("jobs").unwrap().id,
+        catalog.view("peaks").unwrap().id,
+    ];
+    assert_eq!(
+        catalog
+            .apply("DROP STREAM IF EXISTS jobs, absent CASCADE")
+            .unwrap()
+            .dropped,
+        ids
+    );
+    let again = catalog
+        .apply("create stream Jobs (a int);")
+        .unwrap()
+        .stream
+        .unwrap();
+    assert!(again.name == "jobs" && again.id > ids[1]);
+    assert_eq!(
+        catalog
+            .apply("CREATE STREAM IF NOT EXISTS jobs (b TEXT)")
+            .unwrap()
+            .stream,
+        None
+    );
+}
+
+#[test]
+fn a_catalog_survives_serialisation() {
+    let bytes = postcard::to_stdvec(&catalog()).unwrap();
+    assert_eq!(postcard::from_bytes::<Catalog>(&bytes).unwrap(), catalog());
+}
+
+#[test]
+fn statements_are_split_and_classified() {
+    let statements = parse(
+        "SELECT 'é;'; -- a ; comment\n ; CREATE STREAM \"é\"\n(a INT) ; EXPLAIN MATERIALIZED VIEW Peaks;
+         COPY (SUBSCRIBE (SELECT * FROM peaks)) TO STDOUT; SUBSCRIBE peaks; BEGIN READ ONLY",
+    )
+    .unwrap();
+    assert!(matches!(
+        statements[..],
+        [
+            Statement::Other(_),
+            _,
+            _,
+            Statement::Subscribe(_),
+            _,
+            Statement::Other(_)
+        ]
+    ));
+    assert_eq!(
+        statements[1],
+        Statement::Define("CREATE STREAM \"é\"\n(a INT)".into())
+    );
+    assert_eq!(
+        statements[2],
+        Statement::Explain(Explained::View("peaks".into()))
+    );
+    assert_eq!(statements[3], statements[4]);
+}
+
+#[test]
+fn explain_finds_a_view_or_compiles_one() {
+    let catalog = catalog();
+    for (sql, name) in [
+        ("EXPLAIN peaks", "peaks"),
+        ("EXPLAIN SELECT * FROM peaks WHERE job_id = 1", "peaks"),
+        ("EXPLAIN SELECT COUNT(*) FROM jobs", "query"),
+        (
+            "EXPLAIN CREATE MATERIALIZED VIEW v AS SELECT owner FROM jobs",
+            "query",
+        ),
+    ] {
+        let Statement::Explain(subject) = only(sql) else {
+            panic!("{sql}")
+        };
+        assert_eq!(catalog.explained(&subject).unwrap().name, name);
+    }
+}
+
+#[test]
+fn a_selection_exposes_its_equalities_and_order() {
+    let sql = "SELECT job_id, max_cpu AS peak FROM peaks p WHERE (p.job_id = $1 AND 2.0 = machine_id) AND matches > 1
+               ORDER BY peak DESC, 1, matches NULLS FIRST LIMIT CAST('5' AS INT) OFFSET 2";
+    let selection = selection(sql, &["7".into()]).unwrap().unwrap();
+    let equalities: Vec<_> = selection
+        .filter
+        .as_ref()
+        .unwrap()
+        .conjuncts()
+        .iter()
+        .map(Expr::as_equality)
+        .collect();
+    assert_eq!(
+        equalities,
+        [Some((1, &Value::Int(7))), Some((0, &Value::Int(2))), None]
+    );
+    let order: Vec<_> = selection
+        .order
+        .iter()
+        .map(|key| (key.expr.as_column(), key.descending, key.nulls_first))
+        .collect();
+    assert_eq!(
+        order,
+        [
+            (Some(2), true, true),
+            (Some(1), false, false),
+            (Some(3), false, true)
+        ]
+    );
+    assert_eq!(
+        (selection.limit, selection.offset, selection.columns[1].ty),
+        (Some(5), 2, Type::Double)
+    );
+}
+
+#[test]
+fn other_queries_are_not_selections_but_mistakes_are_errors() {
+    for sql in [
+        "SELECT 1",
+        "SELECT COUNT(*) FROM peaks",
+        "SELECT DISTINCT job_id FROM peaks",
+        "SELECT current_version(), * FROM peaks",
+        "SELECT * FROM peaks, peaks p",
+        "SELECT * FROM skewproof.workers",
+    ] {
+        assert_eq!(selection(sql, &[]), Ok(None), "{sql}");
+    }
+    for (sql, code) in [
+        ("SELECT absent FROM peaks", "42703"),
+        ("SELECT * FROM peaks ORDER BY 5", "42P10"),
+        ("SELECT * FROM peaks LIMIT -1", "2201W"),
+        ("SELECT * FROM peaks WHERE job_id = 'x'", "22P02"),
+    ] {
+        assert_eq!(selection(sql, &[]).unwrap_err().code, code, "{sql}");
+    }
+}
+
+#[test]
+fn insert_converts_values_to_their_columns() {
+    assert_eq!(
+        inserted("INSERT INTO jobs (due, job_id, budget) VALUES ('2024-02-29', $1, 1.005), (DEFAULT, 1 + 1, -3)").unwrap(),
+        ["7|NULL|NULL|1.01|2024-02-29", "2|NULL|NULL|-3.00|NULL"]
+    );
+    for (sql, code) in [
+        ("INSERT INTO jobs VALUES (NULL)", "23502"),
+        ("INSERT INTO jobs VALUES (true)", "42804"),
+        ("INSERT INTO jobs VALUES (1, 'a', 3000000000)", "22003"),
+        ("INSERT INTO jobs (job_id) VALUES (1, 2)", "42601"),
+        ("INSERT INTO jobs (absent) VALUES (1)", "42703"),
+        ("INSERT INTO peaks VALUES (1)", "42809"),
+    ] {
+        assert_eq!(inserted(sql).unwrap_err().code, code, "{sql}");
+    }
+}
