@@ -116,6 +116,19 @@ impl Plan {
         cells
     }
 
+    /// How many cells [`Plan::cells_meeting`] would list. Allocates nothing.
+    pub fn span(&self, known: &[(usize, u64)]) -> usize {
+        let value = |variable| known.iter().find(|&&(v, _)| v == variable);
+        let open = |factor: &&Factor| factor.variables.iter().any(|&v| value(v).is_none());
+        let ways = |axis: &Axis| match value(axis.variable) {
+            None => axis.share,
+            Some((_, own)) => axis.loans.get(own).map_or(1, |loan| {
+                loan.factors.iter().filter(open).map(|f| f.ways).product()
+            }),
+        };
+        self.axes.iter().map(ways).product()
+    }
+
     /// Whether the values of `variables` always decide the cell. If the GROUP BY keys do, no group
     /// spans cells.
     pub fn is_decided_by(&self, variables: &[usize]) -> bool {

@@ -217,6 +217,11 @@ impl AliasRoutes {
         footprint.anchor = anchor;
     }
 
+    /// How many cells a row goes to.
+    pub fn fan_out(&self, footprint: &Footprint) -> usize {
+        self.copies.len() * footprint.open.iter().map(|s| s.count).product::<usize>()
+    }
+
     /// Visits each cell of a row once.
     #[inline]
     pub fn visit_cells(&self, footprint: &Footprint, mut visit: impl FnMut(CellIndex)) {

@@ -1,0 +1,343 @@
+//! Decides when a view should change its plan, and to what.
+//!
+//! The planner keeps a few seconds of sampled rows ([`window`]). To *study* a plan, it lends axes
+//! to the values that need it ([`lending`]) and routes the sample by the old plan and the new
+//! ([`forecast`]). Every change rebuilds cells, so it moves only once the load that the old plan
+//! has wasted would pay for that. Loans outlive the heat that caused them ([`heat`]), so a key
+//! that flaps costs one move.
+//!
+//! The plan in force is always given to the planner, never assumed. So a proposal may be dropped,
+//! and a new planner may take over any plan.
+
+mod forecast;
+mod heat;
+mod lending;
+mod spread;
+mod strain;
+mod window;
+
+use serde::{Deserialize, Serialize};
+
+use self::{
+    forecast::Forecast,
+    heat::Heat,
+    strain::Strain,
+    window::{REPORT_INTERVAL_MS, Sample, Window},
+};
+use crate::{JoinGraph, Partitioning, Plan, Traffic, shares};
+
+/// The time between studies, unless the newest reports look different or a move is in view.
+const STUDY_INTERVAL_MS: u64 = 2000;
+/// The newest reports look different if their imbalance is this many times the last study's.
+const ALARM: f64 = 1.3;
+/// The least time between two proposals, which also spaces retries of one that was dropped.
+const COOLDOWN_MS: u64 = 2000;
+/// New workers are used once their number has held this long, as they often come in a bunch.
+const SETTLE_MS: u64 = 1000;
+/// The factor by which the busiest cell must improve for any move.
+const MIN_GAIN: f64 = 1.08;
+/// The factor by which another shape must promise to beat the present one.
+const MIN_RESHAPE_GAIN: f64 = 1.1;
+/// The same, for a young view that has to move anyway.
+const MIN_YOUNG_RESHAPE_GAIN: f64 = 1.03;
+/// A gain of fewer rows a second than this is worth nothing.
+const MIN_GAIN_ROWS_PER_SECOND: f64 = 200.0;
+/// Even with no state, a move costs about this many seconds of a cell's input.
+const MOVE_SECONDS: f64 = 0.25;
+/// Rebuilding this much state costs about as much as one row of input.
+const STATE_BYTES_PER_ROW: f64 = 100.0;
+/// A gain is expected to last this many times as long as it has so far.
+const HORIZON: f64 = 10.0;
+/// A reshape sends nearly all state over the network; other moves mostly copy it in place.
+const RESHAPE_COST: f64 = 4.0;
+/// A view is young while its cells store less than this many seconds of their input.
+const YOUNG_SECONDS: f64 = 1.5;
+
+/// What a worker reports about one cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CellLoad {
+    /// The part of recent time that went into joining its rows, from 0 to 1.
+    pub busy_fraction: f64,
+    /// The size of its state.
+    pub state_bytes: u64,
+}
+
+/// How things stand for one view.
+#[derive(Clone, Copy, Debug)]
+pub struct Situation<'a> {
+    /// The plan in force.
+    pub plan: &'a Plan,
+    /// How many workers may hold a cell.
+    pub workers: usize,
+    /// By cell. May be empty if nothing is known.
+    pub cells: &'a [CellLoad],
+}
+
+/// A plan worth moving to.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Proposal {
+    /// The new plan.
+    pub plan: Plan,
+    /// Why, for an operator.
+    pub reason: String,
+}
+
+/// A hot value that the plan spreads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeavyHitter {
+    /// The variable's name.
+    pub variable: String,
+    /// The value as text.
+    pub value: String,
+    /// Its recent rate, after routers have combined records.
+    pub records_per_second: f64,
+    /// How many cells share it.
+    pub cells: usize,
+}
+
+/// Plans one view. Its output depends only on the calls made to it.
+#[derive(Debug)]
+pub struct Planner {
+    graph: JoinGraph,
+    partitioning: Partitioning,
+    window: Window,
+    heat: Heat,
+    strain: Strain,
+    /// The plan in force at the last call.
+    plan: Plan,
+    workers: usize,
+    workers_since_ms: u64,
+    studied: Option<Study>,
+    proposed_at_ms: Option<u64>,
+    /// The rows that a better plan would have spared the busiest cell, since one came into view.
+    regret: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Study {
+    at_ms: u64,
+    imbalance: f64,
+}
+
+impl Planner {
+    /// A planner that has seen no traffic.
+    pub fn new(graph: JoinGraph, partitioning: Partitioning) -> Planner {
+        Planner {
+            window: Window::new(&graph),
+            heat: Heat::default(),
+            strain: Strain::default(),
+            plan: Plan::default(),
+            workers: 0,
+            workers_since_ms: 0,
+            studied: None,
+            proposed_at_ms: None,
+            regret: 0.0,
+            graph,
+            partitioning,
+        }
+    }
+
+    /// The plan to start from: the best grid for the rates seen so far, or else for a guess.
+    pub fn initial(&self, workers: usize) -> Plan {
+        let mix = self.window.mix(&self.graph);
+        shares::best_grid(&self.graph, &self.partitioning, &mix, workers)
+    }
+
+    /// Takes in a router's report, which should cover about a quarter of a second. A report that
+    /// is malformed or about another view is ignored.
+    pub fn observe(&mut self, now_ms: u64, traffic: &Traffic) {
+        if traffic.matches(self.graph.aliases.iter()) && !traffic.is_empty() {
+            self.window.push(now_ms, traffic);
+        }
+    }
+
+    /// A better plan, if one repays the move. Call it a few times a second, except during a move.
+    pub fn propose(&mut self, now_ms: u64, situation: &Situation<'_>) -> Option<Proposal> {
+        self.window.expire(now_ms);
+        if *situation.plan != self.plan {
+            self.plan = situation.plan.clone();
+            self.strain = Strain::default();
+            (self.studied, self.regret) = (None, 0.0);
+        }
+        if situation.workers != self.workers {
+            (self.workers, self.workers_since_ms) = (situation.workers, now_ms);
+        }
+        self.strain.record(situation.cells);
+        let rested = (self.proposed_at_ms).is_none_or(|at| now_ms >= at + COOLDOWN_MS);
+        let proposal = if self.plan.cells() > self.workers.max(1) {
+            self.resize(now_ms)
+        } else if !rested {
+            return None;
+        } else if self.can_grow(now_ms) {
+            self.resize(now_ms)
+        } else if self.study_is_due(now_ms) {
+            self.study(now_ms, situation.cells)?
+        } else {
+            return None;
+        };
+        (self.proposed_at_ms, self.regret) = (Some(now_ms), 0.0);
+        Some(proposal)
+    }
+
+    /// The values that `plan` spreads and that are still hot, hottest first.
+    pub fn heavy_hitters(&self, plan: &Plan) -> Vec<HeavyHitter> {
+        self.heat.heavy_hitters(&self.graph, plan)
+    }
+
+    /// The rows that `plan` would deliver to cells for each row routed.
+    pub fn expected_copies(&self, plan: &Plan) -> f64 {
+        let mix = self.window.mix(&self.graph);
+        let load = shares::even_load(&self.graph, &mix, |variable| plan.share(variable));
+        let by_grid = load * plan.cells() as f64;
+        by_grid + forecast::copies_by_loans(&self.graph, plan, &self.window.newest())
+    }
+
+    fn can_grow(&self, now_ms: u64) -> bool {
+        let much_more = |cells: usize| cells as f64 >= self.plan.cells() as f64 * MIN_RESHAPE_GAIN;
+        now_ms >= self.workers_since_ms + SETTLE_MS
+            && much_more(self.workers)
+            && much_more(self.initial(self.workers).cells())
+    }
+
+    fn resize(&mut self, now_ms: u64) -> Proposal {
+        let sample = self.window.sample(now_ms);
+        self.heat.track(now_ms, &self.graph, &self.plan, &sample);
+        let plan = self.fitted(self.initial(self.workers), &sample);
+        self.heat.adopt(&self.graph, &plan, &sample);
+        self.heat.label(&self.window);
+        let reason = format!(
+            "there are now {} workers, so the grid goes from {} to {}",
+            self.workers,
+            self.plan.shape(&self.graph),
+            plan.shape(&self.graph)
+        );
+        Proposal { plan, reason }
+    }
+
+    fn study_is_due(&self, now_ms: u64) -> bool {
+        let alarmed = |study: Study| {
+            let newest = Forecast::new(&self.graph, &self.plan, &self.window.newest());
+            newest.imbalance() > study.imbalance * ALARM
+        };
+        !matches!(self.partitioning, Partitioning::Hash(_))
+            && self.studied.is_none_or(|study| {
+                self.regret > 0.0 || now_ms >= study.at_ms + STUDY_INTERVAL_MS || alarmed(study)
+            })
+    }
+
+    /// Looks for a better plan, and proposes it if it has been missed for long enough.
+    fn study(&mut self, now_ms: u64, cells: &[CellLoad]) -> Option<Proposal> {
+        let mut sample = self.window.sample(now_ms);
+        self.heat.track(now_ms, &self.graph, &self.plan, &sample);
+        self.heat.label(&self.window);
+        let mut present = Forecast::new(&self.graph, &self.plan, &sample);
+        let last = self.studied.replace(Study {
+            at_ms: now_ms,
+            imbalance: present.imbalance(),
+        });
+        if (self.strain).reweigh(&self.graph, &self.plan, &present, &mut sample) {
+            present = Forecast::new(&self.graph, &self.plan, &sample);
+        }
+        let state = cells.iter().map(|cell| cell.state_bytes).max();
+        let stored = state.map(|bytes| bytes as f64 / STATE_BYTES_PER_ROW);
+        let young = stored.is_some_and(|rows| rows <= present.mean * YOUNG_SECONDS);
+        let Some((plan, better)) = self.improvement(&present, &sample, young) else {
+            self.regret = 0.0;
+            return None;
+        };
+        let elapsed_ms = last.map_or(u64::MAX, |study| now_ms.saturating_sub(study.at_ms));
+        let seconds = elapsed_ms.min(REPORT_INTERVAL_MS) as f64 / 1000.0;
+        self.regret += (present.peak - better.peak) * seconds;
+        let price = stored.unwrap_or(0.0) / HORIZON + better.peak * MOVE_SECONDS;
+        let dear = self.reshapes(&plan) && !young;
+        if self.regret < price * if dear { RESHAPE_COST } else { 1.0 } {
+            return None;
+        }
+        self.heat.adopt(&self.graph, &plan, &sample);
+        self.heat.label(&self.window);
+        let reason = format!(
+            "{}; the busiest cell's load should fall {:.1}-fold",
+            self.describe(&plan),
+            present.peak / better.peak
+        );
+        Some(Proposal { plan, reason })
+    }
+
+    /// The best plan in the present shape or in the best shape, if it gains enough. A `young` view
+    /// that has to move anyway takes the best shape, while that is still cheap.
+    fn improvement(
+        &self,
+        present: &Forecast,
+        sample: &Sample,
+        young: bool,
+    ) -> Option<(Plan, Forecast)> {
+        let beating = |rival: f64, grid: Plan| {
+            let plan = Some(self.fitted(grid, sample)).filter(|plan| *plan != self.plan)?;
+            let forecast = Forecast::new(&self.graph, &plan, sample);
+            let needed = (forecast.peak * MIN_GAIN).max(forecast.peak + MIN_GAIN_ROWS_PER_SECOND);
+            (needed <= rival).then_some((plan, forecast))
+        };
+        let mut same_shape = None;
+        if present.imbalance() >= MIN_GAIN || self.plan.hot_values() > 0 {
+            let shares: Vec<_> = self.variables().map(|v| self.plan.share(v)).collect();
+            same_shape = beating(present.peak, Plan::grid(&shares));
+        }
+        let (mix, best_grid) = (self.window.mix(&self.graph), self.initial(self.workers));
+        let cost = |plan: &Plan| shares::cost(&self.graph, &mix, |v| plan.share(v));
+        let promise = cost(&self.plan) / cost(&best_grid);
+        let rival = same_shape
+            .as_ref()
+            .map_or(present.peak, |(_, best)| best.peak);
+        let reshaped = if young && same_shape.is_some() && promise >= MIN_YOUNG_RESHAPE_GAIN {
+            // It need not beat the other new plan, only come close.
+            beating((rival * MIN_GAIN * MIN_GAIN).min(present.peak), best_grid)
+        } else if promise >= MIN_RESHAPE_GAIN {
+            beating(rival, best_grid)
+        } else {
+            None
+        };
+        reshaped.or(same_shape)
+    }
+
+    /// `grid` with the loans worth keeping from the plan in force, and those that `sample` needs.
+    fn fitted(&self, mut grid: Plan, sample: &Sample) -> Plan {
+        if self.partitioning == Partitioning::SkewAware {
+            self.heat.carry_over(&self.plan, &mut grid);
+            lending::lend(&self.graph, &mut grid, sample);
+        }
+        grid
+    }
+
+    fn variables(&self) -> impl Iterator<Item = usize> {
+        0..self.graph.variables.len()
+    }
+
+    fn reshapes(&self, plan: &Plan) -> bool {
+        self.variables()
+            .any(|v| plan.share(v) != self.plan.share(v))
+    }
+
+    fn describe(&self, plan: &Plan) -> String {
+        let mut reasons = Vec::new();
+        let mut fresh = plan.clone();
+        if self.reshapes(plan) {
+            let (from, to) = (self.plan.shape(&self.graph), plan.shape(&self.graph));
+            reasons.push(format!("the streams' rates favour {to} over {from}"));
+        } else {
+            for (axis, old) in fresh.axes.iter_mut().zip(&self.plan.axes) {
+                (axis.loans).retain(|value, loan| old.loans.get(value) != Some(loan));
+            }
+        }
+        if let [top, rest @ ..] = &self.heavy_hitters(&fresh)[..] {
+            let (name, value) = (&top.variable, &top.value);
+            reasons.push(match rest.len() {
+                0 => format!("{name} = {value} is hot"),
+                more => format!("{name} = {value} and {more} more are hot"),
+            });
+        }
+        if reasons.is_empty() {
+            return "some values no longer gain from being spread".to_owned();
+        }
+        reasons.join("; ")
+    }
+}

@@ -1,0 +1,315 @@
+//! The planner on synthetic feeds: it spreads what is hot, and otherwise keeps still.
+
+mod model;
+
+use model::{
+    Cluster,
+    feeds::{self, Feed, SHIFT_MS, Skew, View},
+};
+use rand::Rng;
+use skewproof_hypercube::{Partitioning, Planner, Routes, Traffic};
+
+const VIEWS: [View; 2] = [View::Peaks, View::TaskPeaks];
+const MACHINE: usize = 0;
+const JOB: usize = 1;
+
+fn start(feed: Feed, workers: usize) -> Cluster {
+    Cluster::new(feed, workers, Partitioning::SkewAware, 7)
+}
+
+#[track_caller]
+fn assert_within(cluster: &mut Cluster, imbalance: f64, copies: f64) {
+    let figures = cluster.figures();
+    assert!(
+        figures.imbalance <= imbalance && figures.copies <= copies,
+        "{figures:?} at {} ms under {:?} after {:#?}",
+        cluster.now_ms,
+        cluster.plan.explain(&cluster.feed.graph),
+        cluster.moves
+    );
+}
+
+#[test]
+fn each_new_hot_job_is_spread_over_200_workers_within_two_seconds() {
+    for (view, copies) in [(View::Peaks, 1.2), (View::TaskPeaks, 1.5)] {
+        let mut cluster = start(feeds::corvane(view, Skew::Corvane), 200);
+        cluster.rate = 2_000_000;
+        cluster.run_until(SHIFT_MS);
+        let shape = cluster.plan.shape(&cluster.feed.graph);
+        for shift in 1..=3 {
+            cluster.run_until(shift * SHIFT_MS + 2000);
+            assert_within(&mut cluster, 1.3, copies);
+        }
+        assert_eq!(cluster.plan.shape(&cluster.feed.graph), shape);
+        let groups_stay_whole = cluster.plan.is_decided_by(&[MACHINE, JOB]);
+        assert_eq!(groups_stay_whole, view == View::Peaks);
+    }
+}
+
+#[test]
+fn a_thousand_workers_are_balanced_too() {
+    for (view, copies) in [(View::Peaks, 1.4), (View::TaskPeaks, 3.0)] {
+        let mut cluster = start(feeds::corvane(view, Skew::Corvane), 1000);
+        cluster.rate = 2_000_000;
+        cluster.run_until(SHIFT_MS + 2000);
+        assert_within(&mut cluster, 1.5, copies);
+    }
+}
+
+#[test]
+fn awkward_hot_jobs_leave_no_worker_at_twice_the_mean() {
+    for view in VIEWS {
+        for skew in [Skew::Narrow, Skew::OneTask, Skew::Roaming, Skew::Many] {
+            let mut cluster = start(feeds::corvane(view, skew), 64);
+            cluster.run_until(SHIFT_MS + 4500);
+            assert_within(&mut cluster, 1.7, 1.2);
+        }
+    }
+}
+
+#[test]
+fn a_value_that_combining_flattens_is_left_alone() {
+    let mut cluster = start(feeds::corvane(View::Peaks, Skew::OneTask), 64);
+    cluster.run_until(8000);
+    let job = (JOB, feeds::hot_job(0));
+    assert_eq!(cluster.plan.span(&[job]), cluster.plan.share(MACHINE));
+}
+
+#[test]
+fn a_many_to_many_key_is_split_on_both_sides() {
+    let mut cluster = start(feeds::many_to_many(0.3), 64);
+    cluster.run_until(3000);
+    // An 8 by 8 split copies 30% of the rows 8 times. Splitting one side would make 10 copies.
+    assert_within(&mut cluster, 1.1, 3.2);
+}
+
+#[test]
+fn the_hubs_of_a_graph_are_spread_for_triangles() {
+    let mut cluster = start(feeds::triangles(), 1000);
+    cluster.run_until(5000);
+    assert_within(&mut cluster, 1.5, 17.0);
+}
+
+#[test]
+fn a_rare_key_is_spread_once_it_keeps_a_worker_busy() {
+    let mut cluster = start(feeds::many_to_many(0.001), 64);
+    cluster
+        .cells
+        .iter_mut()
+        .for_each(|cell| cell.busy_fraction = 0.1);
+    cluster.run_until(10_000);
+    assert_eq!(cluster.moves, []);
+    let cell = cluster.plan.cells_meeting(&[(0, 7)])[0];
+    cluster.cells[cell].busy_fraction = 0.9;
+    cluster.run_until(14_000);
+    assert!(cluster.plan.span(&[(0, 7)]) >= 32, "{:?}", cluster.plan);
+}
+
+#[test]
+fn a_slow_worker_alone_causes_no_move() {
+    let mut cluster = start(feeds::many_to_many(0.0), 64);
+    cluster.cells[5].busy_fraction = 1.0;
+    cluster.run_until(20_000);
+    assert_eq!(cluster.moves, []);
+}
+
+#[test]
+fn uniform_traffic_causes_no_move_after_warm_up() {
+    for view in VIEWS {
+        for workers in [7, 200, 1000] {
+            let mut cluster = start(feeds::corvane(view, Skew::Uniform), workers);
+            cluster.run_until(40_000);
+            let early = |&(at_ms, _): &(u64, String)| at_ms < 10_000;
+            assert!(cluster.moves.iter().all(early), "{:?}", cluster.moves);
+        }
+    }
+}
+
+#[test]
+fn a_flapping_job_causes_at_most_three_moves_in_two_minutes() {
+    for view in VIEWS {
+        let mut cluster = start(feeds::corvane(view, Skew::Flapping), 200);
+        cluster.run_until(120_000);
+        assert!(cluster.moves.len() <= 3, "{:#?}", cluster.moves);
+        assert_eq!(
+            cluster.plan.span(&[(JOB, feeds::hot_job(0))]),
+            cluster.plan.cells()
+        );
+    }
+}
+
+#[test]
+fn a_trickle_causes_no_move_however_skewed() {
+    let mut cluster = start(feeds::corvane(View::TaskPeaks, Skew::Corvane), 16);
+    cluster.rate = 160;
+    cluster.run_until(120_000);
+    assert_eq!(cluster.moves, []);
+}
+
+#[test]
+fn more_state_takes_a_longer_lasting_gain_to_move() {
+    let delay_ms = |state_bytes| {
+        let mut cluster = start(feeds::corvane(View::Peaks, Skew::Corvane), 64);
+        cluster.run_until(SHIFT_MS);
+        cluster
+            .cells
+            .iter_mut()
+            .for_each(|cell| cell.state_bytes = state_bytes);
+        cluster.moves.clear();
+        cluster.run_until(2 * SHIFT_MS);
+        cluster.moves[0].0 - SHIFT_MS
+    };
+    assert!(delay_ms(50_000_000) > 2 * delay_ms(0));
+}
+
+#[test]
+fn the_shape_follows_the_mix_of_streams() {
+    let mut cluster = start(feeds::corvane(View::Peaks, Skew::Uniform), 64);
+    cluster.run_until(5000);
+    // Job events grow to a third of the feed, so copying them to every machine's row is dear.
+    let usual = feeds::corvane(View::Peaks, Skew::Uniform).draw;
+    cluster.feed.draw = Box::new(move |rng, now_ms| match rng.random_range(0..3) {
+        0 => (1, rng.random()),
+        _ => usual(rng, now_ms),
+    });
+    cluster.run_until(15_000);
+    assert_eq!(cluster.plan.shape(&cluster.feed.graph), "job 64");
+}
+
+#[test]
+fn the_plan_follows_the_workers_with_no_traffic_and_keeps_its_hot_values() {
+    for view in VIEWS {
+        let mut cluster = start(feeds::corvane(view, Skew::Corvane), 8);
+        cluster.run_until(3000);
+        cluster.rate = 0;
+        for (workers, end_ms) in [(16, 10_000), (199, 14_000), (13, 14_250), (8, 14_500)] {
+            cluster.workers = workers;
+            cluster.run_until(end_ms);
+            let cells = cluster.plan.cells();
+            assert!(
+                cells <= workers && cells * 10 > workers * 9,
+                "{cells} of {workers}"
+            );
+            assert_eq!(cluster.plan.span(&[(JOB, feeds::hot_job(0))]), cells);
+        }
+    }
+}
+
+#[test]
+fn a_new_planner_leaves_a_good_plan_alone_and_reports_its_hot_values() {
+    for view in VIEWS {
+        let mut cluster = start(feeds::corvane(view, Skew::Corvane), 200);
+        cluster.run_until(5000);
+        cluster.planner = Planner::new(cluster.feed.graph.clone(), Partitioning::SkewAware);
+        cluster.moves.clear();
+        cluster.decide();
+        cluster.run_until(SHIFT_MS - 250);
+        assert_eq!(cluster.moves, []);
+        let top = &cluster.planner.heavy_hitters(&cluster.plan)[0];
+        assert_eq!(
+            (&*top.variable, &top.value),
+            ("job", &feeds::hot_job(0).to_string())
+        );
+        assert_eq!(top.cells, cluster.plan.cells());
+        assert!((top.records_per_second / cluster.rate as f64 - 0.3).abs() < 0.03);
+        let expected = cluster.planner.expected_copies(&cluster.plan);
+        assert!((expected - cluster.figures().copies).abs() < 0.1);
+    }
+}
+
+#[test]
+fn a_dropped_proposal_is_made_again_after_a_pause() {
+    let mut cluster = start(feeds::corvane(View::TaskPeaks, Skew::Corvane), 64);
+    let first = cluster.plan.clone();
+    while cluster.now_ms < 9000 {
+        cluster.report();
+        cluster.decide();
+        cluster.plan = first.clone();
+    }
+    assert!(
+        (3..=5).contains(&cluster.moves.len()),
+        "{:#?}",
+        cluster.moves
+    );
+}
+
+#[test]
+fn a_cooled_key_leaves_the_list_at_once_and_the_plan_at_a_later_move() {
+    let key_is = |hot: u64| {
+        let mut feed = feeds::many_to_many(0.3);
+        let usual = feed.draw;
+        feed.draw = Box::new(move |rng, now_ms| {
+            let (alias, [key, x, y]) = usual(rng, now_ms);
+            (alias, [if key == 7 { hot } else { key }, x, y])
+        });
+        feed
+    };
+    let mut cluster = start(key_is(7), 4);
+    cluster.rate = 100_000;
+    cluster.run_until(4000);
+    assert_eq!(cluster.planner.heavy_hitters(&cluster.plan).len(), 1);
+    cluster.feed = feeds::many_to_many(0.0);
+    cluster.run_until(18_000);
+    assert_eq!(cluster.planner.heavy_hitters(&cluster.plan), []);
+    cluster.run_until(80_000);
+    assert_eq!(cluster.moves.len(), 1);
+    cluster.feed = key_is(8);
+    cluster.run_until(90_000);
+    let spans = [7, 8].map(|key| cluster.plan.span(&[(0, key)]));
+    assert_eq!(spans, [1, 4]);
+}
+
+#[test]
+fn the_baselines_never_spread_a_value() {
+    for (name, shape) in [
+        ("hash", "job 64"),
+        ("hash:machine", "machine 64"),
+        ("static", ""),
+    ] {
+        let partitioning: Partitioning = name.parse().unwrap();
+        assert_eq!(partitioning.to_string(), name);
+        let mut cluster = Cluster::new(
+            feeds::corvane(View::Peaks, Skew::Corvane),
+            64,
+            partitioning,
+            7,
+        );
+        cluster.run_until(8000);
+        assert_eq!(cluster.plan.hot_values(), 0);
+        assert!(cluster.plan.shape(&cluster.feed.graph).starts_with(shape));
+    }
+}
+
+#[test]
+fn merged_reports_lead_to_the_same_hot_value_and_foreign_ones_are_ignored() {
+    let mut cluster = start(feeds::many_to_many(0.3), 16);
+    let graph = cluster.feed.graph.clone();
+    let mut merged = Traffic::new(&graph);
+    let mut foreign = Traffic::new(&feeds::triangles().graph);
+    foreign.observe(2, 1, &[vec![1], vec![2]], &|_, _| String::new());
+    for rows in [100, 200_000, 5000] {
+        let mut report = Traffic::new(&graph);
+        for (alias, columns) in cluster.draw(rows).iter().enumerate() {
+            report.observe(alias, columns[0].len(), columns, &|_, _| "seven".to_owned());
+        }
+        merged.merge(&report);
+        merged.merge(&foreign);
+    }
+    cluster.planner.observe(0, &merged);
+    cluster.planner.observe(0, &foreign);
+    cluster.decide();
+    let hitters = cluster.planner.heavy_hitters(&cluster.plan);
+    assert_eq!(hitters[0].value, "seven");
+    assert!((hitters[0].records_per_second / (4.0 * 205_100.0) - 0.3).abs() < 0.05);
+}
+
+#[test]
+fn consecutive_integers_fill_a_grid_evenly() {
+    let graph = feeds::corvane(View::Peaks, Skew::Uniform).graph;
+    let plan = Planner::new(graph.clone(), Partitioning::Static).initial(64);
+    let numbers: Vec<u64> = (0..640_000).collect();
+    let mut out = vec![Vec::new(); plan.cells()];
+    let columns = [numbers.clone(), numbers.clone(), numbers];
+    Routes::new(&graph, &plan).route(2, 640_000, &columns, &mut out);
+    assert!(out.iter().all(|rows| rows.len().abs_diff(10_000) < 500));
+}
