@@ -1,5 +1,7 @@
 //! Why a log operation failed. Each kind tells the caller what to do next.
 
+use std::{io, ops::Range};
+
 use serde::{Deserialize, Serialize};
 
 use crate::Partition;
@@ -32,7 +34,7 @@ pub enum LogError {
 }
 
 impl LogError {
-    pub(crate) fn outside(partition: Partition, offset: u64, held: &std::ops::Range<u64>) -> Self {
+    pub(crate) fn outside(partition: Partition, offset: u64, held: &Range<u64>) -> Self {
         let cause = if offset < held.start {
             "it was trimmed"
         } else {
@@ -42,6 +44,16 @@ impl LogError {
             partition,
             offset,
             reason: format!("{cause}, and holds entries {held:?}"),
+        }
+    }
+}
+
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge => Self::Full(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
         }
     }
 }

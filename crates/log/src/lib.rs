@@ -3,21 +3,32 @@
 //! [`Log`] is the one interface. A cluster keeps it in Kafka, one host in an embedded file log
 //! (see [`serve`]), and the simulator in a [`MemoryLog`]. One conformance suite tests all three.
 
+mod embedded;
 mod error;
+#[cfg(feature = "kafka")]
+mod kafka;
 mod memory;
 mod partition;
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
+pub use embedded::serve;
 pub use error::LogError;
 pub use memory::MemoryLog;
 pub use partition::{Partition, Partitions, Topic};
 
 /// The largest entry that every log accepts.
 pub const MAX_ENTRY_BYTES: usize = 32 << 20;
+
+/// How long any one request to a log may take.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// One record of a partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,20 +92,25 @@ pub enum Location {
 /// counts that it has: ask [`Log::partitions`]. [`LogError::Unavailable`] is worth a retry.
 pub async fn open(
     location: &Location,
-    _partitions: Partitions,
-    _create: bool,
+    partitions: Partitions,
+    create: bool,
 ) -> Result<Arc<dyn Log>, LogError> {
-    Err(LogError::Misconfigured(format!("cannot open {location:?}")))
+    match location {
+        Location::Embedded(address) => Ok(Arc::new(embedded::Client::connect(address).await?)),
+        Location::Kafka { brokers, prefix } => {
+            kafka::open(brokers, prefix, create.then_some(partitions)).await
+        }
+    }
 }
 
-/// Serves the file log in `dir`, creating it with `partitions` if it is new. Runs until it fails.
-pub async fn serve(
-    dir: impl AsRef<Path>,
-    _partitions: Partitions,
-    _listener: tokio::net::TcpListener,
-) -> Result<(), LogError> {
-    let dir = dir.as_ref().display();
-    Err(LogError::Misconfigured(format!("cannot serve {dir}")))
+#[cfg(not(feature = "kafka"))]
+mod kafka {
+    use super::{Arc, Log, LogError, Partitions};
+
+    pub async fn open(_: &str, _: &str, _: Option<Partitions>) -> Result<Arc<dyn Log>, LogError> {
+        let reason = "this build lacks the `kafka` feature";
+        Err(LogError::Misconfigured(reason.into()))
+    }
 }
 
 fn check_size(entry: &[u8]) -> Result<(), LogError> {
@@ -105,4 +121,9 @@ fn check_size(entry: &[u8]) -> Result<(), LogError> {
         )));
     }
     Ok(())
+}
+
+/// Locks a mutex. No critical section in this crate can panic halfway through a change.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

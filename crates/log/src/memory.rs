@@ -5,14 +5,14 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
-use crate::{Entry, Log, LogError, Partition, Partitions, Reader, Topic, check_size};
+use crate::{Entry, Log, LogError, Partition, Partitions, Reader, Topic, check_size, lock};
 
 /// A log that lasts as long as any clone of it.
 #[derive(Clone)]
@@ -41,7 +41,7 @@ impl Held {
 
 impl Shared {
     fn held(&self) -> MutexGuard<'_, Held> {
-        self.held.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.held)
     }
 
     /// The entry at an offset, or `None` if it is the next to be appended.

@@ -90,6 +90,11 @@ impl Partitions {
         }
     }
 
+    pub(crate) fn check(self, partition: Partition) -> Result<(), LogError> {
+        let exists = partition.index < self.of(partition.topic);
+        exists.then_some(()).ok_or_else(|| partition.unknown())
+    }
+
     /// Every partition, in order.
     pub fn all(self) -> impl Iterator<Item = Partition> {
         Topic::ALL

@@ -1,0 +1,161 @@
+//! The embedded log as its users see it: a pool of connections for each topic.
+//!
+//! A request is sent at most once. A connection goes back to its pool only after a whole reply, so
+//! cancelling a request just closes it. Nothing is spawned, and idle connections belong to no
+//! runtime, so threads with runtimes of their own can share a client.
+
+use std::{io, ops::Range, sync::Mutex, time::Duration};
+
+use async_trait::async_trait;
+use bytes::{Buf, Bytes};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+
+use super::{
+    reader::Follower,
+    store::Label,
+    wire::{self, Reply, Request},
+};
+use crate::{Log, LogError, PATIENCE, Partition, Reader, Topic, check_size, lock};
+
+const CONNECTIONS_PER_TOPIC: usize = 64;
+pub const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
+
+pub struct Client {
+    address: String,
+    label: Label,
+    pools: [Pool; Topic::ALL.len()],
+}
+
+struct Pool {
+    slots: Semaphore,
+    idle: Mutex<Vec<std::net::TcpStream>>,
+}
+
+impl Client {
+    pub async fn connect(address: &str) -> Result<Self, LogError> {
+        let (_, label) =
+            patiently(address, async { Ok(dial_until_answered(address).await) }).await?;
+        Ok(Self {
+            address: address.to_owned(),
+            label,
+            pools: Topic::ALL.map(|_| Pool {
+                slots: Semaphore::new(CONNECTIONS_PER_TOPIC),
+                idle: Mutex::default(),
+            }),
+        })
+    }
+
+    async fn call(&self, topic: Topic, request: Request, entry: &[u8]) -> Result<Reply, LogError> {
+        let pool = &self.pools[topic as usize];
+        patiently(&self.address, async {
+            let _slot = pool.slots.acquire().await;
+            let mut socket = match pool.take_open() {
+                Some(socket) => TcpStream::from_std(socket)?,
+                None => self.dial().await?,
+            };
+            let request = wire::encode(&request)?;
+            let mut message = Buf::chain(request.as_slice(), entry);
+            socket.write_all_buf(&mut message).await?;
+            let reply = receive(&mut socket).await?;
+            lock(&pool.idle).extend(socket.into_std());
+            Ok(reply)
+        })
+        .await
+    }
+
+    async fn dial(&self) -> Result<TcpStream, LogError> {
+        let (socket, label) = dial_until_answered(&self.address).await;
+        if label.identity != self.label.identity {
+            let reason = format!("another log has replaced the one at {}", self.address);
+            return Err(LogError::Corrupt(reason));
+        }
+        Ok(socket)
+    }
+}
+
+impl Pool {
+    /// An idle connection that the server has not closed.
+    fn take_open(&self) -> Option<std::net::TcpStream> {
+        let quiet = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        std::iter::from_fn(|| lock(&self.idle).pop())
+            .find(|socket| socket.peek(&mut [0]).is_err_and(quiet))
+    }
+}
+
+#[async_trait]
+impl Log for Client {
+    fn partitions(&self, topic: Topic) -> u32 {
+        self.label.partitions.of(topic)
+    }
+
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        check_size(&bytes)?;
+        let length = bytes.len() as u32;
+        let request = Request::Append { partition, length };
+        match self.call(partition.topic, request, &bytes).await? {
+            Reply::Appended(offset) => Ok(Some(offset)),
+            other => Err(other.into_error()),
+        }
+    }
+
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
+        self.label.partitions.check(partition)?;
+        let follower = Follower::new(&self.address, self.label.identity, partition, from);
+        Ok(follower.into_reader())
+    }
+
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
+        let request = Request::Bounds(partition);
+        match self.call(partition.topic, request, &[]).await? {
+            Reply::Bounds(bounds) => Ok(bounds),
+            other => Err(other.into_error()),
+        }
+    }
+
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
+        let request = Request::Trim { partition, before };
+        match self.call(partition.topic, request, &[]).await? {
+            Reply::Trimmed => Ok(()),
+            other => Err(other.into_error()),
+        }
+    }
+}
+
+pub async fn dial(address: &str) -> Result<(TcpStream, Label), LogError> {
+    let mut socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    socket.write_all(wire::GREETING).await?;
+    match receive(&mut socket).await? {
+        Reply::Label(label) => Ok((socket, label)),
+        other => Err(other.into_error()),
+    }
+}
+
+async fn dial_until_answered(address: &str) -> (TcpStream, Label) {
+    loop {
+        match dial(address).await {
+            Ok(answer) => return answer,
+            Err(error) => tracing::debug!(address, %error, "cannot reach the log"),
+        }
+        sleep(RECONNECT_PAUSE).await;
+    }
+}
+
+pub async fn receive(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Reply> {
+    let mut body = vec![0; socket.read_u16_le().await?.into()];
+    socket.read_exact(&mut body).await?;
+    wire::decode(&body)
+}
+
+pub async fn patiently<T>(
+    address: &str,
+    work: impl Future<Output = Result<T, LogError>>,
+) -> Result<T, LogError> {
+    let silent = |_| LogError::Unavailable(format!("no answer from {address} in {PATIENCE:?}"));
+    timeout(PATIENCE, work).await.map_err(silent)?
+}

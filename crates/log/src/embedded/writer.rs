@@ -1,0 +1,166 @@
+//! Appends to one partition, on a thread of its own, with one fsync for all that are waiting.
+//!
+//! A group is published whole or not at all. After any failure the file is cut back to the last
+//! published record before it is written again, so a failed fsync is never trusted a second time.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc,
+        mpsc::{Receiver, SyncSender},
+    },
+};
+
+use super::{
+    format::{Cursor, HEADER_BYTES, Header, Summary},
+    ledger::Ledger,
+    segment,
+};
+use crate::{LogError, Topic};
+
+const SEGMENT_BYTES: u64 = 32 << 20;
+/// Bounds the walk that finds an offset, and lets a partition of small entries be trimmed.
+const SEGMENT_ENTRIES: u64 = 4096;
+const GROUP_BYTES: usize = 16 << 20;
+/// Bulk topics leave up to this much of the disk free. See [`Writer::check_room`].
+const RESERVE_BYTES: u64 = 256 << 20;
+/// The control partition writes over zeros laid down earlier. Its fsyncs then change no file
+/// size, so they do not wait for the file system's journal, which waits for the bulk topics.
+static ZEROS: [u8; 256 << 10] = [0; _];
+
+pub struct Append {
+    pub entry: Vec<u8>,
+    pub reply: SyncSender<Result<u64, LogError>>,
+}
+
+pub struct Writer {
+    ledger: Arc<Ledger>,
+    file: File,
+    summary: Summary,
+    /// Where the zeros after the last record end, or `None` if anything else may be there.
+    clean_to: Option<u64>,
+}
+
+impl Writer {
+    /// Cuts off a torn tail, and makes durable whatever recovery kept.
+    pub fn resume(ledger: Arc<Ledger>, summary: Summary) -> io::Result<Self> {
+        let path = segment::path(&ledger.dir, summary.first.offset);
+        let mut writer = Self {
+            ledger,
+            file: File::options().write(true).open(&path)?,
+            summary,
+            clean_to: None,
+        };
+        writer.cut_back()?;
+        segment::sync_parent(&path)?;
+        writer.write_summary(summary);
+        Ok(writer)
+    }
+
+    /// Serves appends until every sender is gone.
+    pub fn run(mut self, appends: &Receiver<Append>) {
+        while let Ok(first) = appends.recv() {
+            let mut bytes = first.entry.len();
+            let mut group = vec![first];
+            while bytes < GROUP_BYTES
+                && let Ok(next) = appends.try_recv()
+            {
+                bytes += next.entry.len();
+                group.push(next);
+            }
+            let first_offset = self.commit(&group, bytes as u64);
+            for (append, index) in group.into_iter().zip(0..) {
+                let _ = append.reply.send(first_offset.clone().map(|n| n + index));
+            }
+        }
+    }
+
+    fn commit(&mut self, group: &[Append], bytes: u64) -> Result<u64, LogError> {
+        let clean_to = self.cut_back()?;
+        self.check_room(bytes)?;
+        let Summary { first, end, .. } = self.summary;
+        let full = end.position >= SEGMENT_BYTES || end.offset - first.offset >= SEGMENT_ENTRIES;
+        let clean_to = if full { self.roll()? } else { clean_to };
+        self.clean_to = None;
+        self.summary.end = self.write(group, clean_to).inspect_err(|error| {
+            tracing::warn!(partition = %self.ledger.partition, %error, "cannot append");
+            let _ = self.cut_back(); // Frees the space now. The next append tries again.
+        })?;
+        self.write_summary(self.summary);
+        self.ledger.publish(self.summary);
+        Ok(end.offset)
+    }
+
+    fn write(&mut self, group: &[Append], mut clean_to: u64) -> io::Result<Cursor> {
+        let mut end = self.summary.end;
+        for Append { entry, .. } in group {
+            let header = Header::after(end.link, entry);
+            self.file
+                .write_all_at(header.encode().as_flattened(), end.position)?;
+            self.file
+                .write_all_at(entry, end.position + HEADER_BYTES as u64)?;
+            end = end.past(header);
+        }
+        if self.ledger.partition.topic == Topic::Control && end.position > clean_to {
+            self.file.write_all_at(&ZEROS, end.position)?;
+            clean_to = end.position + ZEROS.len() as u64;
+        }
+        self.file.sync_data()?;
+        self.clean_to = Some(clean_to);
+        Ok(end)
+    }
+
+    /// Makes sure that nothing but zeros follows the last published record.
+    fn cut_back(&mut self) -> io::Result<u64> {
+        if let Some(clean_to) = self.clean_to {
+            return Ok(clean_to);
+        }
+        self.file.set_len(self.summary.end.position)?;
+        self.file.sync_all()?;
+        Ok(*self.clean_to.insert(self.summary.end.position))
+    }
+
+    /// Starts a new segment, and returns its length.
+    fn roll(&mut self) -> io::Result<u64> {
+        let end = self.summary.end;
+        let (file, summary) = segment::create(&self.ledger.dir, end.offset, end.link)?;
+        self.write_summary(Summary {
+            sealed: true,
+            ..self.summary
+        });
+        (self.file, self.summary) = (file, summary);
+        self.ledger.publish(summary);
+        Ok(summary.end.position)
+    }
+
+    /// An older summary is still true, so this needs no fsync and may fail.
+    fn write_summary(&self, summary: Summary) {
+        if let Err(error) = self.file.write_all_at(&summary.encode(), 0) {
+            tracing::warn!(partition = %self.ledger.partition, %error, "cannot write a summary");
+        }
+    }
+
+    /// Freeing space takes a checkpoint and then a control entry. So as the disk fills, input is
+    /// refused first, then checkpoints, and control entries only when a write fails.
+    fn check_room(&self, bytes: u64) -> Result<(), LogError> {
+        let topic = self.ledger.partition.topic;
+        let halves = match topic {
+            Topic::Control => return Ok(()),
+            Topic::Checkpoints => 1,
+            Topic::Input => 2,
+        };
+        let disk = rustix::fs::fstatvfs(&self.file).map_err(io::Error::from)?;
+        let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 8) * halves / 2;
+        let free = disk.f_bavail * disk.f_frsize;
+        if disk.f_blocks > 0 && free < reserve + bytes {
+            let reason = format!(
+                "{} MiB free on its disk: too little for {topic}",
+                free >> 20
+            );
+            return Err(LogError::Full(reason));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! The log in Kafka: three topics, with no transactions and no consumer groups.
+//!
+//! A broker serves one request at a time on each connection, so the topics share no client, and a
+//! control entry never queues behind a bulk one. Each client costs a thread and a connection for
+//! every broker, so none is made before it is needed.
+
+mod consumers;
+mod producers;
+mod settings;
+mod topics;
+
+use std::{fmt::Display, ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::{Log, LogError, Partition, Partitions, Reader, Topic, check_size};
+use consumers::Consumers;
+use producers::Producers;
+use topics::Topics;
+
+struct KafkaLog {
+    counts: Partitions,
+    topics: Topics,
+    producers: [Producers; Topic::ALL.len()],
+    consumers: [Consumers; Topic::ALL.len()],
+}
+
+/// Checks the topics, first making them if they are absent and `create` gives their sizes.
+pub async fn open(
+    brokers: &str,
+    prefix: &str,
+    create: Option<Partitions>,
+) -> Result<Arc<dyn Log>, LogError> {
+    let topics = Topics::connect(brokers, prefix)?;
+    if let Some(counts) = create {
+        topics.create_if_absent(counts).await?;
+    }
+    Ok(Arc::new(KafkaLog {
+        counts: topics.check().await?,
+        producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
+        consumers: Topic::ALL.map(|topic| Consumers::new(brokers, topic, topics.name(topic))),
+        topics,
+    }))
+}
+
+#[async_trait]
+impl Log for KafkaLog {
+    fn partitions(&self, topic: Topic) -> u32 {
+        self.counts.of(topic)
+    }
+
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        self.counts.check(partition)?;
+        check_size(&bytes)?;
+        let producers = &self.producers[partition.topic as usize];
+        producers.append(partition.index, &bytes).await
+    }
+
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
+        self.counts.check(partition)?;
+        self.consumers[partition.topic as usize].read(partition, from)
+    }
+
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
+        self.counts.check(partition)?;
+        self.topics.bounds(partition).await
+    }
+
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
+        let held = self.bounds(partition).await?;
+        if before <= held.start {
+            return Ok(());
+        }
+        self.topics.trim(partition, before.min(held.end)).await
+    }
+}
+
+fn unavailable(error: impl Display) -> LogError {
+    LogError::Unavailable(format!("Kafka: {error}"))
+}

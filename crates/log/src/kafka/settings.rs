@@ -1,0 +1,140 @@
+//! The settings that the promises need, and those that make failover quick. See docs/kafka.md.
+
+use rdkafka::ClientConfig;
+
+use crate::{MAX_ENTRY_BYTES, PATIENCE, Topic};
+
+pub const REPLICAS: usize = 3;
+const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
+
+/// A topic setting, what goes wrong without it, and which other values are as good.
+pub struct Requirement {
+    pub name: &'static str,
+    pub value: &'static str,
+    pub otherwise: &'static str,
+    or_more: bool,
+}
+
+impl Requirement {
+    const fn exactly(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
+        Self {
+            name,
+            value,
+            otherwise,
+            or_more: false,
+        }
+    }
+
+    const fn at_least(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
+        Self {
+            or_more: true,
+            ..Self::exactly(name, value, otherwise)
+        }
+    }
+
+    pub fn is_met_by(&self, found: &str) -> bool {
+        match (found.parse::<i64>(), self.value.parse::<i64>()) {
+            (Ok(found), Ok(least)) if self.or_more => found >= least,
+            _ => found == self.value,
+        }
+    }
+}
+
+#[rustfmt::skip]
+pub const REQUIREMENTS: [Requirement; 7] = [
+    Requirement::at_least("min.insync.replicas", "2", "one disk may hold the only copy"),
+    Requirement::exactly("flush.messages", "1", "a power loss erases acknowledged entries"),
+    Requirement::exactly("unclean.leader.election.enable", "false", "a stale copy may take over"),
+    Requirement::exactly("cleanup.policy", "delete", "compaction leaves gaps"),
+    Requirement::exactly("retention.ms", "-1", "entries still needed are deleted by age"),
+    Requirement::exactly("retention.bytes", "-1", "entries still needed are deleted by size"),
+    Requirement::at_least("max.message.bytes", "34603008", "the largest entries are refused"),
+];
+
+/// Given to new topics, but not insisted on.
+pub const PREFERENCES: [(&str, &str); 3] = [
+    // Trimming frees whole segments, and a broker checks each last one after a crash.
+    ("segment.bytes", "67108864"),
+    ("file.delete.delay.ms", "1000"),
+    // Otherwise brokers refuse a producer whose clock is ahead.
+    ("message.timestamp.type", "LogAppendTime"),
+];
+
+pub fn client(brokers: &str) -> ClientConfig {
+    let mut config = ClientConfig::new();
+    config
+        .set("bootstrap.servers", brokers)
+        .set("client.id", "skewproof")
+        .set("allow.auto.create.topics", "false")
+        .set("enable.metrics.push", "false")
+        .set("socket.nagle.disable", "true")
+        .set("socket.timeout.ms", "1000")
+        .set("socket.connection.setup.timeout.ms", "1000")
+        .set("topic.metadata.refresh.interval.ms", "500")
+        .set("metadata.max.age.ms", "60000")
+        .set("retry.backoff.ms", "20")
+        .set("retry.backoff.max.ms", "100")
+        .set("reconnect.backoff.ms", "20")
+        .set("reconnect.backoff.max.ms", "200");
+    config
+}
+
+/// How long a broker may be silent before another is tried. Larger entries get longer.
+fn timeout_ms(topic: Topic) -> &'static str {
+    match topic {
+        Topic::Control => "1000",
+        Topic::Input => "2000",
+        Topic::Checkpoints => "3000",
+    }
+}
+
+pub fn producer(brokers: &str, topic: Topic) -> ClientConfig {
+    let mut config = client(brokers);
+    config
+        .set("acks", "all")
+        .set("enable.idempotence", "true")
+        .set("linger.ms", "0")
+        // Requests are served in turn, each with its own fsyncs. Held back, entries share one.
+        .set(
+            "max.in.flight",
+            std::env::var("INFLIGHT").unwrap_or("1".into()),
+        )
+        .set("batch.size", (4 << 20).to_string())
+        .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
+        .set("queue.buffering.max.kbytes", (256 << 10).to_string())
+        .set("message.timeout.ms", PATIENCE.as_millis().to_string())
+        .set("request.timeout.ms", timeout_ms(topic))
+        .set("socket.timeout.ms", timeout_ms(topic));
+    config
+}
+
+pub fn consumer(brokers: &str, topic: Topic) -> ClientConfig {
+    let mut config = client(brokers);
+    config
+        // The client insists on a group's name, but never joins it or commits to it.
+        .set("group.id", "skewproof")
+        .set("enable.auto.commit", "false")
+        .set("enable.auto.offset.store", "false")
+        .set("auto.offset.reset", "error")
+        .set("isolation.level", "read_uncommitted")
+        .set("check.crcs", "true")
+        .set("fetch.wait.max.ms", "100")
+        .set("fetch.error.backoff.ms", "20")
+        .set("fetch.queue.backoff.ms", "5")
+        .set("max.partition.fetch.bytes", (4 << 20).to_string())
+        .set("fetch.max.bytes", (16 << 20).to_string())
+        .set("queued.max.messages.kbytes", (16 << 10).to_string())
+        .set("socket.timeout.ms", timeout_ms(topic));
+    config
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn topics_take_whatever_producers_may_send() {
+        let limit = REQUIREMENTS.iter().find(|r| r.name == "max.message.bytes");
+        assert_eq!(limit.unwrap().value, MAX_MESSAGE_BYTES.to_string());
+    }
+}
