@@ -10,6 +10,8 @@ use rdkafka::{
 use super::{settings, unavailable};
 use crate::{LogError, PATIENCE, Topic, lock};
 
+const INPUT_LANES: usize = 4;
+
 pub struct Producers {
     config: ClientConfig,
     name: String,
@@ -19,7 +21,7 @@ pub struct Producers {
 impl Producers {
     pub fn new(brokers: &str, topic: Topic, name: String) -> Self {
         let lanes = match topic {
-            Topic::Input => std::env::var("LANES").map_or(4, |n| n.parse().unwrap_or(4)),
+            Topic::Input => INPUT_LANES,
             Topic::Control | Topic::Checkpoints => 1,
         };
         Self {

@@ -95,10 +95,7 @@ pub fn producer(brokers: &str, topic: Topic) -> ClientConfig {
         .set("enable.idempotence", "true")
         .set("linger.ms", "0")
         // Requests are served in turn, each with its own fsyncs. Held back, entries share one.
-        .set(
-            "max.in.flight",
-            std::env::var("INFLIGHT").unwrap_or("1".into()),
-        )
+        .set("max.in.flight", "1")
         .set("batch.size", (4 << 20).to_string())
         .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
         .set("queue.buffering.max.kbytes", (256 << 10).to_string())

@@ -1,0 +1,68 @@
+//! A small ext4 file system on a loop device, which can fill up and lose power.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use tempfile::NamedTempFile;
+
+use super::run;
+
+/// `EXT4_IOC_SHUTDOWN` with `NOLOGFLUSH`: nothing more reaches the device, not even the journal.
+const CUT_POWER: &str = "import fcntl, os, struct, sys
+fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack('I', 2))";
+
+pub struct Disk {
+    image: NamedTempFile,
+    at: PathBuf,
+}
+
+impl Disk {
+    /// Needs Linux and root. Without them it says that the test is skipped, and returns `None`.
+    pub fn mount(at: &Path, mebibytes: u64) -> Option<Self> {
+        let disk = Self {
+            image: NamedTempFile::new().unwrap(),
+            at: at.to_owned(),
+        };
+        disk.image.as_file().set_len(mebibytes << 20).unwrap();
+        std::fs::create_dir_all(at).unwrap();
+        let mut format = Command::new("mkfs.ext4");
+        format.args(["-q", "-m0", "-b4096"]).arg(disk.image.path());
+        let succeeds = |mut command: Command| command.status().is_ok_and(|end| end.success());
+        if !succeeds(format) || !succeeds(disk.mount_command()) {
+            // Not `eprintln!`, which the test runner would hide.
+            let notice = b"SKIPPED a disk fault test: it needs root and a loop device\n";
+            std::io::Write::write_all(&mut std::io::stderr(), notice).unwrap();
+            return None;
+        }
+        std::fs::remove_dir(at.join("lost+found")).unwrap();
+        Some(disk)
+    }
+
+    /// From now on every write fails, and whatever was not fsynced is gone.
+    pub fn cut_power(&self) {
+        run(Command::new("python3")
+            .args(["-c", CUT_POWER])
+            .arg(&self.at));
+    }
+
+    pub fn reboot(&self) {
+        // The server's threads may take a moment to close their files.
+        let unmount = r#"for _ in $(seq 100); do umount "$0" && exit; sleep 0.1; done; false"#;
+        run(Command::new("sh").args(["-c", unmount]).arg(&self.at));
+        run(&mut self.mount_command());
+    }
+
+    fn mount_command(&self) -> Command {
+        let mut command = Command::new("mount");
+        command.arg("-oloop").arg(self.image.path()).arg(&self.at);
+        command
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("-l").arg(&self.at).output();
+    }
+}

@@ -1,0 +1,181 @@
+//! A real three-broker Kafka cluster, run by `scripts/kafka`.
+
+use std::{path::PathBuf, process::Command, sync::Arc};
+
+use skewproof_log::{Location, Log, LogError};
+use tempfile::TempDir;
+
+use super::{PARTITIONS, eventually, run};
+
+pub const PREFIX: &str = "test";
+
+pub struct Kafka {
+    dir: TempDir,
+}
+
+impl Kafka {
+    /// Formats the disks, and starts nothing.
+    pub fn create() -> Self {
+        let dir = TempDir::with_prefix("kafka").unwrap();
+        let kafka = Self { dir };
+        kafka.script("create");
+        kafka
+    }
+
+    pub fn start() -> Self {
+        let kafka = Self::create();
+        kafka.script("start");
+        kafka
+    }
+
+    /// Runs a command of the script, given without its directory.
+    pub fn script(&self, line: &str) -> String {
+        tokio::task::block_in_place(|| run(&mut self.command(line)))
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut words = line.split_whitespace();
+        let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/kafka"));
+        command.args(words.next()).arg(self.dir.path()).args(words);
+        command
+    }
+
+    pub fn status(&self) -> serde_json::Value {
+        serde_json::from_str(&self.script("status --json")).unwrap()
+    }
+
+    /// A field of one node's status, or "" if it has no value.
+    pub fn node(&self, id: usize, field: &str) -> String {
+        match &self.status()["brokers"][id - 1][field] {
+            serde_json::Value::String(text) => text.clone(),
+            serde_json::Value::Null => String::new(),
+            other => other.to_string(),
+        }
+    }
+
+    pub fn signal(&self, id: usize, signal: &str) {
+        let line = format!("kill -{signal} {}", self.node(id, "pid"));
+        run(Command::new("sh").args(["-c", &line]));
+    }
+
+    pub fn data(&self, id: usize) -> PathBuf {
+        self.dir.path().join(format!("broker-{id}/data"))
+    }
+
+    /// A snapshot of a running node's disk.
+    pub fn copy_disk(&self, id: usize) -> TempDir {
+        let copy = TempDir::new().unwrap();
+        self.signal(id, "STOP");
+        run(Command::new("cp")
+            .arg("-a")
+            .arg(self.data(id))
+            .arg(copy.path()));
+        self.signal(id, "CONT");
+        copy
+    }
+
+    /// Gives a stopped node a snapshot, or else a newly formatted disk.
+    pub fn replace_disk(&self, id: usize, copy: Option<&TempDir>) {
+        std::fs::remove_dir_all(self.data(id)).unwrap();
+        match copy {
+            Some(copy) => std::fs::rename(copy.path().join("data"), self.data(id)).unwrap(),
+            None => drop(self.script(&format!("format {id}"))),
+        }
+    }
+
+    /// Waits until a node's guard is holding it back for this reason.
+    pub async fn await_hold(&self, id: usize, reason: &str) {
+        eventually(|| async {
+            let found = self.node(id, "waiting_for");
+            let held = found.contains(reason).then_some(());
+            held.ok_or(LogError::Unavailable(found))
+        })
+        .await;
+    }
+
+    pub fn bootstrap(&self) -> String {
+        self.status()["bootstrap"].as_str().unwrap().to_owned()
+    }
+
+    pub async fn try_open(&self, prefix: &str, create: bool) -> Result<Arc<dyn Log>, LogError> {
+        let (brokers, prefix) = (self.bootstrap(), prefix.to_owned());
+        skewproof_log::open(&Location::Kafka { brokers, prefix }, PARTITIONS, create).await
+    }
+
+    pub async fn create_log(&self) -> Arc<dyn Log> {
+        eventually(|| self.try_open(PREFIX, true)).await
+    }
+
+    pub async fn open(&self) -> Arc<dyn Log> {
+        eventually(|| self.try_open(PREFIX, false)).await
+    }
+}
+
+#[cfg(feature = "kafka")]
+mod clients {
+    use std::time::Duration;
+
+    use rdkafka::{
+        ClientConfig,
+        admin::{AdminClient, AdminOptions, NewTopic},
+        client::DefaultClientContext,
+    };
+
+    use super::{Kafka, LogError, PREFIX, eventually};
+
+    impl Kafka {
+        pub fn client(&self) -> ClientConfig {
+            let mut config = ClientConfig::new();
+            config.set("bootstrap.servers", self.bootstrap());
+            config
+        }
+
+        pub fn admin(&self) -> AdminClient<DefaultClientContext> {
+            self.client().create().unwrap()
+        }
+
+        pub async fn create_topic(&self, topic: NewTopic<'_>) {
+            let (admin, options) = (self.admin(), AdminOptions::new());
+            let created = admin.create_topics([&topic], &options).await;
+            created.unwrap().remove(0).unwrap();
+        }
+
+        /// Waits until one broker says that each of the log's partitions has such a leader and
+        /// such in-sync replicas.
+        pub async fn await_partitions(&self, broker: usize, wanted: impl Fn(i32, &[i32]) -> bool) {
+            let mut config = self.client();
+            config.set("bootstrap.servers", self.node(broker, "broker"));
+            eventually(|| async {
+                let admin: AdminClient<_> = config.create().unwrap();
+                let metadata = admin.inner().fetch_metadata(None, Duration::from_secs(2));
+                let metadata = metadata.map_err(|e| LogError::Unavailable(e.to_string()))?;
+                let topics = metadata.topics().iter();
+                let ours = topics.filter(|topic| topic.name().starts_with(PREFIX));
+                let partitions = ours.flat_map(|topic| topic.partitions());
+                let found: Vec<_> = partitions.map(|p| (p.leader(), p.isr())).collect();
+                let done = !found.is_empty() && found.iter().all(|p| wanted(p.0, p.1));
+                let waiting = LogError::Unavailable(format!("{found:?}"));
+                done.then_some(()).ok_or(waiting)
+            })
+            .await;
+        }
+    }
+}
+
+impl Drop for Kafka {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for id in 1..=3 {
+                let log = std::fs::read_to_string(self.data(id).with_file_name("kafka.log"));
+                let log = log.unwrap_or_default();
+                let guard = log
+                    .lines()
+                    .filter(|line| line.contains(" INFO ") || line.contains(" ERROR "));
+                guard
+                    .take(200)
+                    .for_each(|line| eprintln!("node {id}: {line}"));
+            }
+        }
+        let _ = self.command("kill").status();
+    }
+}

@@ -1,0 +1,102 @@
+package skewproof;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides when this node's broker may start, and finds leaders for partitions that have none.
+ *
+ * <p>When every replica of a partition has crashed, Kafka gives it to its last leader, the <i>heir</i>,
+ * whatever that broker's disk now holds, and the others cut their logs to match. So an heir starts only if no
+ * copy is further on than its own. Otherwise it first has the furthest copy elected, and is then heir no more.
+ * A broker that is not an heir is harmless: Kafka will not let it lead before it has caught up.
+ */
+record BrokerGate(int self, List<Integer> voters, Peers peers, Elections elections) {
+    void check() throws Hold {
+        Report.Metadata metadata = metadata();
+        if (metadata.unfenced().contains(self)) {
+            // Until then it can still become an heir.
+            throw new Hold("Kafka to notice that this broker had stopped");
+        }
+        boolean elected = false;
+        Hold hold = null;
+        for (Report.Leaderless partition : metadata.leaderless()) {
+            if (!partition.heirs().contains(self)) {
+                continue;
+            }
+            List<Integer> furthest = furthest(partition);
+            // Two heirs can each wait for the other. An intact heir holds all that was acknowledged, so
+            // an operator's word that the disks are intact ends that wait.
+            boolean mayBeWaitingToo = furthest.stream().allMatch(id -> isHeir(id, metadata));
+            if (furthest.contains(self) || (peers.isVouchedFor() && mayBeWaitingToo)) {
+                continue;
+            }
+            try {
+                elect(partition, furthest);
+                elected = true;
+            } catch (Hold later) {
+                hold = later;
+            }
+        }
+        if (hold != null || elected) {
+            throw hold != null ? hold : new Hold("the new leaders to be confirmed");
+        }
+    }
+
+    /** Elects the furthest copy of each leaderless partition, and returns once none is left. */
+    void recover() throws Hold {
+        List<Report.Leaderless> leaderless = metadata().leaderless();
+        for (Report.Leaderless partition : leaderless) {
+            elect(partition, furthest(partition));
+        }
+        if (!leaderless.isEmpty()) {
+            throw new Hold("the new leaders to be confirmed");
+        }
+    }
+
+    private static boolean isHeir(int id, Report.Metadata metadata) {
+        return !metadata.unfenced().contains(id)
+                && metadata.leaderless().stream().anyMatch(partition -> partition.heirs().contains(id));
+    }
+
+    private List<Integer> furthest(Report.Leaderless partition) throws Hold {
+        Map<Integer, Position> positions = peers.positions(partition);
+        Position best = positions.values().stream().reduce(Position.EMPTY, Position::furthest);
+        return partition.replicas().stream().filter(id -> best.equals(positions.get(id))).toList();
+    }
+
+    private void elect(Report.Leaderless partition, List<Integer> candidates) throws Hold {
+        List<Integer> serving = candidates.stream().filter(this::isServing).toList();
+        if (serving.isEmpty()) {
+            throw new Hold("one of brokers " + candidates + ", which hold the most of " + partition.name());
+        }
+        int winner = serving.get(0);
+        elections.steer(partition, winner, order -> {
+            Report.Metadata now = metadata();
+            boolean reordered = now.leaderless().stream()
+                    .anyMatch(found -> found.name().equals(partition.name()) && found.replicas().equals(order));
+            if (!reordered || !now.unfenced().contains(winner)) {
+                throw new Hold("broker " + winner + " to be first in line for " + partition.name());
+            }
+        });
+    }
+
+    private boolean isServing(int id) {
+        return peers.report(id).filter(report -> report.stage() == Report.Stage.SERVING).isPresent();
+    }
+
+    /** What the active controller knows, if a majority agree that it is the active one. */
+    private Report.Metadata metadata() throws Hold {
+        var quorums = peers.reports(voters).values().stream()
+                .map(Report::quorum)
+                .filter(quorum -> quorum != null)
+                .toList();
+        for (Report.Quorum active : quorums) {
+            long backers = quorums.stream().filter(quorum -> quorum.epoch() == active.epoch()).count();
+            if (active.metadata() != null && 2 * backers > voters.size()) {
+                return active.metadata();
+            }
+        }
+        throw new Hold("an active controller");
+    }
+}

@@ -1,0 +1,106 @@
+package skewproof;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Reads from Kafka's files how far each log will go once Kafka has recovered it. Writes nothing. */
+record Disk(Path dir) {
+    // Where the fields of a record batch start. The checksum covers everything from the attributes on.
+    private static final int LENGTH = 8;
+    private static final int LEADER_EPOCH = 12;
+    private static final int CHECKSUM = 17;
+    private static final int ATTRIBUTES = 21;
+    private static final int LAST_OFFSET_DELTA = 23;
+    private static final int HEADER_BYTES = 61;
+
+    /** The controller's log, or its latest snapshot. */
+    Position metadata() throws IOException {
+        Path folder = dir.resolve("__cluster_metadata-0");
+        Position position = lastBatch(folder);
+        for (Path snapshot : newestFirst(folder, "\\d+-\\d+\\.checkpoint")) {
+            String[] name = snapshot.getFileName().toString().split("[-.]");
+            long offset = Long.parseLong(name[0]);
+            if (offset > 0) {
+                position = position.furthest(new Position(Integer.parseInt(name[1]), offset));
+            }
+        }
+        return position;
+    }
+
+    /** A partition's log. A folder left from an earlier topic of the same name counts as empty. */
+    Position partition(String name, String topicId) throws IOException {
+        Path folder = dir.resolve(name);
+        List<Path> segments = newestFirst(folder, "\\d+\\.log");
+        Path label = folder.resolve("partition.metadata");
+        if (segments.isEmpty() || (Files.exists(label) && !Files.readString(label).contains(topicId))) {
+            return Position.EMPTY;
+        }
+        Position position = lastBatch(folder);
+        long start = Long.parseLong(segments.get(0).getFileName().toString().replace(".log", ""));
+        return position.equals(Position.EMPTY) && start > 0 ? whenAllTrimmed(folder, start) : position;
+    }
+
+    private static Position whenAllTrimmed(Path folder, long offset) throws IOException {
+        Path epochs = folder.resolve("leader-epoch-checkpoint");
+        int epoch = -1;
+        for (String line : Files.exists(epochs) ? Files.readAllLines(epochs) : List.<String>of()) {
+            String[] epochAndStart = line.split(" ");
+            if (epochAndStart.length == 2 && Long.parseLong(epochAndStart[1]) <= offset) {
+                epoch = Integer.parseInt(epochAndStart[0]);
+            }
+        }
+        return new Position(epoch, offset);
+    }
+
+    private static Position lastBatch(Path folder) throws IOException {
+        for (Path segment : newestFirst(folder, "\\d+\\.log")) {
+            Position position = lastIntactBatch(segment);
+            if (!position.equals(Position.EMPTY)) {
+                return position;
+            }
+        }
+        return Position.EMPTY;
+    }
+
+    /** Stops at the first bad checksum, as Kafka's recovery will. */
+    private static Position lastIntactBatch(Path segment) throws IOException {
+        Position position = Position.EMPTY;
+        try (FileChannel file = FileChannel.open(segment)) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            ByteBuffer chunk = ByteBuffer.allocate(1 << 16);
+            for (long start = 0; file.read(header.clear(), start) == HEADER_BYTES; ) {
+                long end = start + LEADER_EPOCH + header.getInt(LENGTH);
+                CRC32C checksum = new CRC32C();
+                long at = start + ATTRIBUTES;
+                while (at < end && file.read(chunk.clear().limit((int) Math.min(chunk.capacity(), end - at)), at) > 0) {
+                    at += chunk.position();
+                    checksum.update(chunk.flip());
+                }
+                if (at != end || end < start + HEADER_BYTES || (int) checksum.getValue() != header.getInt(CHECKSUM)) {
+                    break;
+                }
+                long lastOffset = header.getLong(0) + header.getInt(LAST_OFFSET_DELTA);
+                position = new Position(header.getInt(LEADER_EPOCH), lastOffset + 1);
+                start = end;
+            }
+        }
+        return position;
+    }
+
+    private static List<Path> newestFirst(Path folder, String pattern) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        try (var files = Files.list(folder)) {
+            return files.filter(file -> file.getFileName().toString().matches(pattern))
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
+        }
+    }
+}

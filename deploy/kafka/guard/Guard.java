@@ -1,0 +1,160 @@
+package skewproof;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import kafka.Kafka;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a Kafka node, holding back its controller and then its broker until neither can erase acknowledged
+ * entries. It takes the place of {@code kafka.Kafka}, with the same arguments. See docs/kafka.md.
+ *
+ * <p>It needs two more settings, {@code skewproof.guards} and {@code skewproof.brokers}, each a list of
+ * {@code id@host:port} for every node. On its port it answers the other guards and the operator:
+ *
+ * <pre>
+ * GET  /report                       a {@link Report}
+ * GET  /position/metadata            a {@link Position}
+ * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * POST /recover/ID                   go on without that node; answers what is still awaited, or ""
+ * </pre>
+ */
+public final class Guard {
+    private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+    private static final long POLL_MS = 100;
+
+    private final int self;
+    private final List<Integer> voters;
+    private final Disk disk;
+    private final Node node;
+    private final Peers peers;
+    private final BrokerGate brokerGate;
+    private volatile Report.Stage stage = Report.Stage.HELD;
+    private volatile String waitingFor = "";
+
+    private interface Gate {
+        void check() throws Hold;
+    }
+
+    private Guard(Properties settings) throws IOException, ReflectiveOperationException {
+        self = Integer.parseInt(settings.getProperty("node.id"));
+        voters = List.copyOf(addresses(settings, "controller.quorum.voters").keySet());
+        disk = new Disk(Path.of(settings.getProperty("log.dirs")));
+        if (voters.size() != 3 || disk.dir().toString().contains(",") || settings.containsKey("metadata.log.dir")) {
+            throw new IllegalArgumentException("the guard needs three controllers, and one directory for each node");
+        }
+        Map<Integer, String> guards = addresses(settings, "skewproof.guards");
+        peers = new Peers(guards);
+        brokerGate = new BrokerGate(self, voters, peers, new Elections(addresses(settings, "skewproof.brokers")));
+        node = new Node(self, settings);
+
+        URI address = URI.create("http://" + guards.get(self));
+        HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
+        server.createContext("/", this::answer);
+        server.setExecutor(Executors.newFixedThreadPool(8));
+        server.start();
+    }
+
+    public static void main(String[] arguments) {
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        try {
+            new Guard(Kafka.getPropsFromArgs(arguments)).run();
+        } catch (Throwable failure) {
+            LOG.error("Cannot run Kafka", failure);
+            Runtime.getRuntime().halt(1);
+        }
+        System.exit(0);
+    }
+
+    private void run() throws InterruptedException {
+        if (voters.contains(self)) {
+            await(new ControllerGate(self, voters, peers)::check);
+        }
+        stage = Report.Stage.VOTING;
+        if (voters.contains(self)) {
+            waitingFor = "a second controller";
+            node.startController();
+        }
+        await(brokerGate::check);
+        node.startBroker();
+        Runtime.getRuntime().addShutdownHook(new Thread(node::shutdown));
+        stage = Report.Stage.SERVING;
+        LOG.info("Serving");
+        node.awaitShutdown();
+    }
+
+    private void await(Gate gate) throws InterruptedException {
+        while (true) {
+            try {
+                gate.check();
+                waitingFor = "";
+                return;
+            } catch (Hold hold) {
+                if (!hold.getMessage().equals(waitingFor)) {
+                    LOG.info("Waiting for {}", hold.getMessage());
+                }
+                waitingFor = hold.getMessage();
+            }
+            Thread.sleep(POLL_MS);
+        }
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+            String[] path = request.split("/");
+            Object answer;
+            if (request.equals("GET /report")) {
+                answer = new Report(stage, waitingFor, stage == Report.Stage.HELD ? null : node.quorum());
+            } else if (request.equals("GET /position/metadata")) {
+                answer = disk.metadata();
+            } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
+                answer = disk.partition(path[2], path[3]);
+            } else if (request.matches("POST /recover/\\d{1,9}")) {
+                answer = recoverWithout(Integer.parseInt(path[2]));
+            } else {
+                exchange.sendResponseHeaders(404, -1);
+                return;
+            }
+            byte[] body = Peers.JSON.writeValueAsBytes(answer);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    /** A held node goes on by itself once it knows whom not to wait for. A serving one holds the elections. */
+    private synchronized String recoverWithout(int gone) {
+        peers.giveUpOn(gone);
+        if (stage != Report.Stage.SERVING) {
+            return waitingFor.isEmpty() ? "its broker to start" : waitingFor;
+        }
+        try {
+            brokerGate.recover();
+            return "";
+        } catch (Hold hold) {
+            return hold.getMessage();
+        }
+    }
+
+    private static Map<Integer, String> addresses(Properties settings, String name) {
+        Map<Integer, String> addresses = new TreeMap<>();
+        for (String item : settings.getProperty(name, "").split(",")) {
+            String[] idAndAddress = item.trim().split("@");
+            if (idAndAddress.length != 2) {
+                throw new IllegalArgumentException(name + " must list id@host:port");
+            }
+            addresses.put(Integer.parseInt(idAndAddress[0]), idAndAddress[1]);
+        }
+        return addresses;
+    }
+}

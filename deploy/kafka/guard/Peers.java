@@ -1,0 +1,84 @@
+package skewproof;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks the cluster's guards, this node's among them. */
+final class Peers {
+    private static final int REPORT_TIMEOUT_MS = 500;
+    private static final int DISK_TIMEOUT_MS = 10_000;
+    static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Map<Integer, String> addresses;
+    /** Nodes that an operator has given up on, vouching that the others' disks are intact. */
+    private final Set<Integer> gone = ConcurrentHashMap.newKeySet();
+
+    Peers(Map<Integer, String> addresses) {
+        this.addresses = addresses;
+    }
+
+    void giveUpOn(int id) {
+        gone.clear();
+        gone.add(id);
+    }
+
+    boolean isVouchedFor() {
+        return !gone.isEmpty();
+    }
+
+    Optional<Report> report(int id) {
+        return get(id, "/report", Report.class, REPORT_TIMEOUT_MS);
+    }
+
+    /** The reports of those that answer. */
+    Map<Integer, Report> reports(List<Integer> ids) {
+        Map<Integer, Report> reports = new ConcurrentHashMap<>();
+        ids.parallelStream().forEach(id -> report(id).ifPresent(report -> reports.put(id, report)));
+        return reports;
+    }
+
+    Map<Integer, Position> metadataPositions(List<Integer> voters) throws Hold {
+        return positions(voters, "/position/metadata");
+    }
+
+    Map<Integer, Position> positions(Report.Leaderless partition) throws Hold {
+        return positions(partition.replicas(), "/position/" + partition.name() + "/" + partition.topicId());
+    }
+
+    /** Every copy must be heard from, for the silent one may be the only one that is whole. */
+    private Map<Integer, Position> positions(List<Integer> ids, String path) throws Hold {
+        Map<Integer, Position> positions = new HashMap<>();
+        for (int id : ids) {
+            var position = report(id).flatMap(alive -> get(id, path, Position.class, DISK_TIMEOUT_MS));
+            if (position.isPresent()) {
+                positions.put(id, position.get());
+            } else if (!gone.contains(id)) {
+                throw new Hold("node " + id + " to say what its disk holds. If it is gone for good, run recover");
+            }
+        }
+        return positions;
+    }
+
+    private <T> Optional<T> get(int id, String path, Class<T> type, int timeoutMs) {
+        try {
+            var url = URI.create("http://" + addresses.get(id) + path).toURL();
+            var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(REPORT_TIMEOUT_MS);
+            connection.setReadTimeout(timeoutMs);
+            try (var body = connection.getInputStream()) {
+                return Optional.of(JSON.readValue(body, type));
+            }
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
+    }
+}
