@@ -17,7 +17,7 @@ use skewproof_query::{Type, Value};
 
 use crate::plan::Relation;
 use crate::storage::Rows;
-use crate::word::{SIGN, Word, fits, is_plain};
+use crate::word::{SIGN, Word, fits, is_plain, is_plain_of};
 use crate::{Inputs, Program};
 
 const VALUES: u8 = 9;
@@ -153,7 +153,7 @@ fn take_column(
                 *word = inputs.boxes.push(value);
             }
         }
-        (size @ 1..=8, _) if ty != Some(Type::Text) => {
+        (size @ 1..=8, _) => {
             let (size, all) = (usize::from(size), *bytes);
             bytes.split_off(..len * size).ok_or(CUT_SHORT)?;
             let mut all_plain = true;
@@ -164,7 +164,7 @@ fn take_column(
                 } else {
                     number
                 };
-                all_plain &= ty.is_none() || is_plain(*word);
+                all_plain &= ty.is_none_or(|ty| is_plain_of(*word, ty));
             });
             if !all_plain {
                 return Err(WRONG_TYPE);

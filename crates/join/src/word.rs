@@ -42,6 +42,24 @@ pub(crate) fn of_double(double: f64) -> Word {
     if bits & SIGN == 0 { bits ^ SIGN } else { !bits }
 }
 
+/// Whether the word is the plain word of some value of type `ty`.
+#[inline]
+pub(crate) fn is_plain_of(word: Word, ty: Type) -> bool {
+    let int = (word ^ SIGN).cast_signed();
+    match ty {
+        Type::Text => false,
+        Type::Boolean => int == 0 || int == 1,
+        Type::Int | Type::Date => i32::try_from(int).is_ok(),
+        Type::Double => of_double(to_double(word)) == word,
+        Type::BigInt | Type::Timestamp | Type::Decimal { .. } => is_plain(word),
+    }
+}
+
+#[inline]
+fn to_double(word: Word) -> f64 {
+    f64::from_bits(if word & SIGN == 0 { !word } else { word ^ SIGN })
+}
+
 fn of_plain(value: &Value) -> Option<Word> {
     let word = match *value {
         Value::Null => return Some(NULL),
@@ -112,9 +130,7 @@ impl Boxes {
         let int = (word ^ SIGN).cast_signed();
         match ty {
             Type::Int | Type::BigInt => Value::Int(int),
-            Type::Double => {
-                Value::Double(f64::from_bits(if int < 0 { !word } else { word ^ SIGN }))
-            }
+            Type::Double => Value::Double(to_double(word)),
             Type::Boolean => Value::Boolean(int != 0),
             Type::Decimal { scale, .. } => Value::Decimal {
                 digits: int.into(),

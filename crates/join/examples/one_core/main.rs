@@ -1,0 +1,283 @@
+//! Times each step of a view's maintenance on one core. Making the records is not timed.
+//!
+//! ```text
+//! cargo run --release -p skewproof-join --example one_core -- peaks
+//! cargo run --release -p skewproof-join --example one_core -- task_peaks --cells 200 --routers 8
+//! cargo run --release -p skewproof-join --example one_core -- triangles --feed triangles --seconds 1
+//! cargo run --release -p skewproof-join --example one_core -- q5
+//! ```
+
+mod orders;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use arrow::array::RecordBatch;
+use clap::Parser;
+use rustix::time::{ClockId, clock_gettime};
+use skewproof_feed::{Feed, SECOND, Settings};
+use skewproof_hypercube::{JoinGraph, Partitioning, Planner, Routes};
+use skewproof_join::{Cell, Program, Ranked, Ranking, Watch};
+use skewproof_query::{Catalog, View};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const VERSIONS_A_SECOND: u64 = 25;
+const RETAINED_VERSIONS: u64 = 4;
+
+#[derive(Parser)]
+struct Args {
+    /// A view of the feed, or `q3` or `q5`.
+    view: String,
+    /// How much of the feed to take.
+    #[arg(long, default_value_t = 15)]
+    seconds: u64,
+    /// Cells to route to. They all share the core.
+    #[arg(long, default_value_t = 1)]
+    cells: usize,
+    /// Parts that each version's records are projected in.
+    #[arg(long, default_value_t = 1)]
+    routers: usize,
+    #[command(flatten)]
+    feed: Settings,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Project,
+    Route,
+    Encode,
+    Decode,
+    Insert,
+    Seal,
+    Rank,
+}
+
+#[derive(Default)]
+struct Totals {
+    times: [Duration; 7],
+    events: usize,
+    bytes: usize,
+}
+
+/// This thread's, so that other work on the host disturbs the figures less.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime)
+        .try_into()
+        .unwrap_or_default()
+}
+
+impl Totals {
+    fn time<T>(&mut self, step: Step, work: impl FnOnce() -> T) -> T {
+        let start = cpu_time();
+        let result = work();
+        self.times[step as usize] += cpu_time() - start;
+        result
+    }
+}
+
+/// A cell, and a standing search for its ten highest entries by the view's last aggregate.
+struct Worker {
+    cell: Cell,
+    frames: Vec<(usize, Vec<u8>)>,
+    watch: Watch,
+    threshold: f64,
+}
+
+impl Worker {
+    fn apply(
+        &mut self,
+        version: u64,
+        ranking: &Ranking,
+        totals: &mut Totals,
+    ) -> anyhow::Result<()> {
+        let cell = &mut self.cell;
+        totals.bytes += self
+            .frames
+            .iter()
+            .map(|(_, bytes)| bytes.len())
+            .sum::<usize>();
+        let decoded = self
+            .frames
+            .drain(..)
+            .map(|(alias, bytes)| cell.program().decode(alias, &bytes));
+        let decoded: Vec<_> = totals.time(Step::Decode, || decoded.collect::<Result<_, _>>())?;
+        totals.time(Step::Insert, || {
+            decoded.into_iter().for_each(|inputs| cell.insert(&inputs))
+        });
+        totals.time(Step::Seal, || {
+            cell.seal(version);
+            cell.retain(version.saturating_sub(RETAINED_VERSIONS), &[]);
+        });
+        let reading = cell.at(version).context("the version was just sealed")?;
+        totals.time(Step::Rank, || {
+            let mut scores = Vec::new();
+            reading.above(&mut self.watch, self.threshold, |entry| {
+                scores.push(entry.score(ranking));
+                ControlFlow::Continue(())
+            });
+            if scores.len() > 10 {
+                self.threshold = *scores.select_nth_unstable_by(9, |a, b| b.total_cmp(a)).1;
+            }
+        });
+        Ok(())
+    }
+}
+
+fn join_graph(view: &View) -> JoinGraph {
+    let bound = view.aliases.iter().map(|alias| {
+        alias
+            .bindings
+            .iter()
+            .map(|(variable, _)| *variable)
+            .collect()
+    });
+    JoinGraph {
+        variables: view
+            .variables
+            .iter()
+            .map(|variable| variable.name.clone())
+            .collect(),
+        aliases: bound.collect(),
+        grouped: view.keys[..view.group_keys]
+            .iter()
+            .filter_map(|key| key.as_column())
+            .collect(),
+    }
+}
+
+fn send(
+    program: &Program,
+    routes: &Routes,
+    alias: usize,
+    records: RecordBatch,
+    workers: &mut [Worker],
+    totals: &mut Totals,
+) {
+    let inputs = totals.time(Step::Project, || program.project(alias, &[records]));
+    let mut rows = vec![Vec::new(); workers.len()];
+    totals.time(Step::Route, || {
+        let bindings = program.view().aliases[alias].bindings.iter();
+        let prints: Vec<_> = bindings
+            .map(|(variable, _)| inputs.fingerprints(*variable))
+            .collect();
+        routes.route(alias, inputs.len(), &prints, &mut rows);
+    });
+    totals.time(Step::Encode, || {
+        for (worker, rows) in workers
+            .iter_mut()
+            .zip(&rows)
+            .filter(|(_, rows)| !rows.is_empty())
+        {
+            let mut bytes = Vec::with_capacity(48 * rows.len());
+            inputs.encode(rows, &mut bytes);
+            worker.frames.push((alias, bytes));
+        }
+    });
+}
+
+fn main() -> anyhow::Result<()> {
+    let args = Args::parse();
+    let mut catalog = Catalog::default();
+    catalog.apply_all(args.feed.variant.schema())?;
+    catalog.apply_all(orders::SCHEMA)?;
+    let view = catalog.view(&args.view).context("no such view")?;
+    let (program, feed, graph) = (
+        Program::new(Arc::clone(view)),
+        Feed::new(args.feed),
+        join_graph(view),
+    );
+    let plan = Planner::new(graph.clone(), Partitioning::Static).initial(args.cells);
+    let routes = Routes::new(&graph, &plan);
+    let ranking = Ranking {
+        by: Ranked::Aggregate(view.aggregates.len() - 1),
+        descending: true,
+        nulls_first: false,
+    };
+    let worker = |_| Worker {
+        cell: Cell::new(Arc::clone(&program)),
+        frames: Vec::new(),
+        watch: Watch::new(ranking, Vec::new()),
+        threshold: f64::NEG_INFINITY,
+    };
+    let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
+    let (mut totals, versions, tick) = (
+        Totals::default(),
+        args.seconds * VERSIONS_A_SECOND,
+        SECOND / VERSIONS_A_SECOND,
+    );
+    for version in 0..versions {
+        for (index, alias) in view.aliases.iter().enumerate() {
+            let records = match feed
+                .streams()
+                .iter()
+                .position(|stream| stream.name == alias.stream.name)
+            {
+                Some(stream) => feed.between(stream, version * tick..(version + 1) * tick),
+                None => orders::part(&alias.stream, version, versions)?,
+            };
+            let (len, is_repeat) = (
+                records.num_rows(),
+                view.aliases[..index]
+                    .iter()
+                    .any(|other| other.stream == alias.stream),
+            );
+            totals.events += if is_repeat { 0 } else { len };
+            for router in 0..args.routers {
+                let (start, end) = (
+                    len * router / args.routers,
+                    len * (router + 1) / args.routers,
+                );
+                send(
+                    &program,
+                    &routes,
+                    index,
+                    records.slice(start, end - start),
+                    &mut workers,
+                    &mut totals,
+                );
+            }
+        }
+        for worker in &mut workers {
+            worker.apply(version, &ranking, &mut totals)?;
+        }
+    }
+    report(&totals, &mut workers);
+    Ok(())
+}
+
+fn report(totals: &Totals, workers: &mut [Worker]) {
+    use Step::{Decode, Encode, Insert, Project, Rank, Route, Seal};
+    let events = totals.events as f64;
+    let seconds = |step: Step| totals.times[step as usize].as_secs_f64();
+    for step in [Project, Route, Encode, Decode, Insert, Seal, Rank] {
+        print!("{step:?} {:.1}  ", seconds(step) * 1e9 / events);
+    }
+    println!(
+        "ns an event; {:.1} bytes sent an event",
+        totals.bytes as f64 / events
+    );
+    let bytes: usize = workers.iter().map(|worker| worker.cell.state_bytes()).sum();
+    let program = Arc::clone(workers[0].cell.program());
+    let mut stored = vec![0; program.view().aliases.len()];
+    let mut rebuilding = Duration::ZERO;
+    for worker in workers {
+        let (mut copy, start) = (Cell::new(Arc::clone(&program)), cpu_time());
+        for inputs in worker.cell.snapshot().iter().map(|page| page.inputs()) {
+            stored[inputs.alias()] += inputs.len();
+            copy.insert(&inputs);
+        }
+        rebuilding += cpu_time() - start;
+    }
+    let most = stored.iter().copied().max().unwrap_or(0).max(1);
+    println!(
+        "{} MB, {} bytes for each row of the largest alias; rows {stored:?}, rebuilt in {rebuilding:.2?}",
+        bytes / 1_000_000,
+        bytes / most
+    );
+    let rate = events / (seconds(Project) + seconds(Insert) + seconds(Seal)) / 1e6;
+    println!("{events} events; project, insert and seal: {rate:.2} million a second");
+}

@@ -1,0 +1,93 @@
+//! What nested loops cannot check: bad bytes, huge counts and bounds on memory.
+
+use rand::prelude::*;
+use skewproof_join::{Cell, Program};
+use skewproof_query::{Row, Value};
+
+use crate::{draw, read_all};
+
+fn cell(select: &str) -> Cell {
+    Cell::new(Program::new(draw::view(select)))
+}
+
+/// Inserts records that have only the columns `a` and `t`.
+fn insert(cell: &mut Cell, alias: usize, records: impl Iterator<Item = (i64, String)>) {
+    let stream = &cell.program().view().aliases[alias].stream;
+    let record = |(a, t): (i64, String)| {
+        let mut record = vec![Value::Null; stream.columns.len()];
+        (record[0], record[3]) = (Value::Int(a), t.as_str().into());
+        record
+    };
+    let records: Vec<Row> = records.map(record).collect();
+    let inputs = cell
+        .program()
+        .project(alias, &[draw::batch(stream, &records)]);
+    cell.insert(&inputs);
+}
+
+#[test]
+fn damaged_bytes_never_panic() {
+    for seed in 0..400 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut cell = cell(&draw::select(rng, 3));
+        let program = cell.program().clone();
+        for (index, alias) in program.view().aliases.iter().enumerate() {
+            let records: Vec<_> = (0..4)
+                .map(|_| draw::record(rng, &alias.stream, 3))
+                .collect();
+            let inputs = program.project(index, &[draw::batch(&alias.stream, &records)]);
+            let mut bytes = Vec::new();
+            inputs.encode(&(0..inputs.len() as u32).collect::<Vec<_>>(), &mut bytes);
+            assert!((0..bytes.len()).all(|end| program.decode(index, &bytes[..end]).is_err()));
+            assert!(
+                program
+                    .decode(program.view().aliases.len(), &bytes)
+                    .is_err()
+            );
+            for _ in 0..40 {
+                let mut damaged = bytes.clone();
+                damaged[rng.random_range(0..bytes.len())] =
+                    [0, 1, 9, 255, rng.random()][rng.random_range(0..5)];
+                if let Ok(inputs) = program.decode(index, &damaged) {
+                    cell.insert(&inputs);
+                }
+            }
+        }
+        cell.seal(1);
+        read_all(cell.at(1).unwrap());
+        cell.snapshot().iter().for_each(|page| drop(page.inputs()));
+    }
+}
+
+#[test]
+fn counts_are_wider_than_bigint_and_then_saturate() {
+    for (aliases, expected) in [(7, 1 << 112), (9, u128::MAX)] {
+        let from: Vec<_> = (0..aliases).map(|alias| format!("s0 x{alias}")).collect();
+        let mut cell = cell(&format!("SELECT COUNT(*) FROM {}", from.join(", ")));
+        for alias in 0..aliases {
+            insert(&mut cell, alias, (0..1 << 16).map(|_| (1, String::new())));
+        }
+        cell.seal(1);
+        assert_eq!(cell.at(1).unwrap().get(&[]).unwrap().count, expected);
+    }
+}
+
+#[test]
+fn memory_follows_keys_even_under_a_pin() {
+    let mut cell = cell("SELECT a, COUNT(*), MIN(t) FROM s0 GROUP BY a");
+    assert_eq!(cell.state_bytes(), 0);
+    let mut sizes = Vec::new();
+    for version in 1..=300 {
+        insert(
+            &mut cell,
+            0,
+            (0..500).map(|a| (a, format!("{version:04} {a}"))),
+        );
+        cell.seal(version);
+        cell.retain(version, &[1]);
+        sizes.push(cell.state_bytes());
+    }
+    assert!(sizes[20..].iter().max() <= sizes[..20].iter().max());
+    assert_eq!(cell.at(1).unwrap().get(&[Value::Int(7)]).unwrap().count, 1);
+    assert!(cell.at(2).is_none());
+}
