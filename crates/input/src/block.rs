@@ -13,7 +13,7 @@ const ZSTD_LEVEL: i32 = 1;
 /// Below this, zstd's own header outweighs what it saves.
 const MIN_COMPRESSED_BYTES: usize = 64;
 /// What one entry may expand to, whatever it claims.
-const MAX_EXPANDED_BYTES: usize = 128 << 20;
+const MAX_EXPANDED_BYTES: usize = 256 << 20;
 
 thread_local! {
     static COMPRESSOR: RefCell<Option<Compressor<'static>>> =
@@ -57,7 +57,7 @@ impl Block {
         }
     }
 
-    /// The original bytes, aligned for any Arrow type.
+    /// The original bytes.
     pub fn expand(&self, allowance: &mut Allowance) -> Result<Buffer, Malformed> {
         match self {
             Self::Raw(bytes) => Ok(Buffer::from(&bytes[..])),

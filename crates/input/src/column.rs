@@ -3,15 +3,19 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, StringArray,
-    make_array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder,
+    Decimal128Array, PrimitiveArray, StringArray,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Field, Float64Type, Int32Type, Int64Type, TimeUnit,
+    TimestampMicrosecondType,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::block::{Allowance, Block};
+use crate::words::Words;
 
 #[derive(Serialize, Deserialize)]
 pub struct Column {
@@ -22,55 +26,26 @@ pub struct Column {
     values: Values,
 }
 
+/// Booleans and texts have a value for every row, and the others only for rows that are not NULL.
 #[derive(Serialize, Deserialize)]
 enum Values {
     Boolean(Block),
-    Text { lengths: Block, text: Block },
-    Fixed(Fixed, Block),
-}
-
-/// A type whose values all have one width. They are stored little-endian.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Fixed {
-    Int,
-    BigInt,
-    Double,
-    Decimal { precision: u8, scale: i8 },
-    Date,
-    Timestamp,
-}
-
-impl Fixed {
-    fn of(data_type: &DataType) -> Result<Self, Malformed> {
-        Ok(match *data_type {
-            DataType::Int32 => Self::Int,
-            DataType::Int64 => Self::BigInt,
-            DataType::Float64 => Self::Double,
-            DataType::Decimal128(precision, scale) => Self::Decimal { precision, scale },
-            DataType::Date32 => Self::Date,
-            DataType::Timestamp(TimeUnit::Microsecond, None) => Self::Timestamp,
-            _ => return Err(Malformed(format!("no stream has a column of {data_type}"))),
-        })
-    }
-
-    fn data_type(self) -> DataType {
-        match self {
-            Self::Int => DataType::Int32,
-            Self::BigInt => DataType::Int64,
-            Self::Double => DataType::Float64,
-            Self::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
-            Self::Date => DataType::Date32,
-            Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-        }
-    }
-
-    fn width(self) -> usize {
-        match self {
-            Self::Int | Self::Date => 4,
-            Self::BigInt | Self::Double | Self::Timestamp => 8,
-            Self::Decimal { .. } => 16,
-        }
-    }
+    Text {
+        lengths: Words,
+        text: Block,
+    },
+    Int(Words),
+    BigInt(Words),
+    Double(Words),
+    Date(Words),
+    Timestamp(Words),
+    /// The digits are `low + (high << 64)`, both signed, so `high` is mostly zero.
+    Decimal {
+        precision: u8,
+        scale: i8,
+        low: Words,
+        high: Words,
+    },
 }
 
 /// The bytes that `array` takes before compression.
@@ -94,9 +69,8 @@ fn text_of(strings: &StringArray) -> &[u8] {
 impl Column {
     /// Encodes `parts`, which all have the type of `field`, one after another.
     pub fn encode(field: &Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
-        let rows = parts.iter().map(|part| part.len()).sum();
         let validity = parts.iter().any(|part| part.null_count() > 0).then(|| {
-            let mut bits = BooleanBufferBuilder::new(rows);
+            let mut bits = BooleanBufferBuilder::new(0);
             for part in parts {
                 match part.nulls() {
                     Some(nulls) => bits.append_buffer(nulls.inner()),
@@ -105,7 +79,7 @@ impl Column {
             }
             Block::new(bits.as_slice())
         });
-        let values = Values::encode(field.data_type(), parts, rows)?;
+        let values = Values::encode(field.data_type(), parts)?;
         Ok(Self {
             name: field.name().clone(),
             nullable: field.is_nullable(),
@@ -121,7 +95,11 @@ impl Column {
     ) -> Result<(Field, ArrayRef), Malformed> {
         let validity = self.validity.map(|block| bits(&block, rows, allowance));
         let nulls = validity.transpose()?.map(NullBuffer::new);
-        let array = self.values.decode(rows, nulls, allowance)?;
+        let array = self.values.decode(Rows {
+            count: rows,
+            nulls,
+            allowance,
+        })?;
         Ok((
             Field::new(self.name, array.data_type().clone(), self.nullable),
             array,
@@ -130,76 +108,135 @@ impl Column {
 }
 
 impl Values {
-    fn encode(data_type: &DataType, parts: &[&dyn Array], rows: usize) -> Result<Self, Malformed> {
-        Ok(match data_type {
+    fn encode(data_type: &DataType, parts: &[&dyn Array]) -> Result<Self, Malformed> {
+        Ok(match *data_type {
             DataType::Boolean => {
-                let mut bits = BooleanBufferBuilder::new(rows);
+                let mut bits = BooleanBufferBuilder::new(0);
                 for part in parts {
                     bits.append_buffer(part.as_boolean().values());
                 }
                 Self::Boolean(Block::new(bits.as_slice()))
             }
             DataType::Utf8 => {
-                let (mut lengths, mut text) = (Vec::with_capacity(4 * rows), Vec::new());
+                let (mut lengths, mut text) = (Vec::new(), Vec::new());
                 for strings in parts.iter().map(|part| part.as_string::<i32>()) {
-                    lengths.extend(
-                        strings
-                            .offsets()
-                            .lengths()
-                            .flat_map(|n| (n as u32).to_le_bytes()),
-                    );
+                    lengths.extend(strings.offsets().lengths().map(|length| length as i64));
                     text.extend_from_slice(text_of(strings));
                 }
                 Self::Text {
-                    lengths: Block::new(&lengths),
+                    lengths: Words::encode(&lengths),
                     text: Block::new(&text),
                 }
             }
-            _ => {
-                let fixed = Fixed::of(data_type)?;
-                let mut bytes = Vec::with_capacity(rows * fixed.width());
-                for part in parts {
-                    let data = part.to_data();
-                    let values = &data.buffers()[0][data.offset() * fixed.width()..];
-                    bytes.extend_from_slice(&values[..data.len() * fixed.width()]);
-                }
-                Self::Fixed(fixed, Block::new(&bytes))
+            DataType::Int32 => Self::Int(words::<Int32Type>(parts, i64::from)),
+            DataType::Int64 => Self::BigInt(words::<Int64Type>(parts, |value| value)),
+            DataType::Float64 => {
+                Self::Double(words::<Float64Type>(parts, |value| value.to_bits() as i64))
             }
+            DataType::Date32 => Self::Date(words::<Date32Type>(parts, i64::from)),
+            DataType::Timestamp(TimeUnit::Microsecond, None) => {
+                Self::Timestamp(words::<TimestampMicrosecondType>(parts, |micros| micros))
+            }
+            DataType::Decimal128(precision, scale) => {
+                let high =
+                    |digits: i128| (digits.wrapping_sub((digits as i64).into()) >> 64) as i64;
+                let low = words::<Decimal128Type>(parts, |digits| digits as i64);
+                Self::Decimal {
+                    precision,
+                    scale,
+                    low,
+                    high: words::<Decimal128Type>(parts, high),
+                }
+            }
+            _ => return Err(Malformed(format!("no stream has a column of {data_type}"))),
         })
     }
 
-    fn decode(
-        &self,
-        rows: usize,
-        nulls: Option<NullBuffer>,
-        allowance: &mut Allowance,
-    ) -> Result<ArrayRef, Malformed> {
+    fn decode(&self, mut rows: Rows) -> Result<ArrayRef, Malformed> {
         match self {
             Self::Boolean(block) => Ok(Arc::new(BooleanArray::new(
-                bits(block, rows, allowance)?,
-                nulls,
+                bits(block, rows.count, rows.allowance)?,
+                rows.nulls,
             ))),
             Self::Text { lengths, text } => {
-                let lengths = lengths.expand(allowance)?;
-                let text = text.expand(allowance)?;
-                expect_length(lengths.len(), 4 * rows)?;
-                let lengths = lengths.typed_data::<u32>().iter().map(|&n| n as usize);
+                let lengths = lengths.decode(rows.count, rows.allowance)?;
+                let lengths = lengths.iter().map(|&length| length as u32 as usize);
+                let text = text.expand(rows.allowance)?;
                 expect_length(text.len(), lengths.clone().sum())?;
                 let strings =
-                    StringArray::try_new(OffsetBuffer::from_lengths(lengths), text, nulls);
+                    StringArray::try_new(OffsetBuffer::from_lengths(lengths), text, rows.nulls);
                 Ok(Arc::new(strings.map_err(Malformed::new)?))
             }
-            Self::Fixed(fixed, block) => {
-                let values = block.expand(allowance)?;
-                expect_length(values.len(), rows * fixed.width())?;
-                let data = ArrayData::builder(fixed.data_type())
-                    .len(rows)
-                    .add_buffer(values);
-                Ok(make_array(
-                    data.nulls(nulls).build().map_err(Malformed::new)?,
+            Self::Int(words) => rows.array::<Int32Type>(words, |word| word as i32),
+            Self::BigInt(words) => rows.array::<Int64Type>(words, |word| word),
+            Self::Double(words) => {
+                rows.array::<Float64Type>(words, |word| f64::from_bits(word as u64))
+            }
+            Self::Date(words) => rows.array::<Date32Type>(words, |word| word as i32),
+            Self::Timestamp(words) => rows.array::<TimestampMicrosecondType>(words, |word| word),
+            Self::Decimal {
+                precision,
+                scale,
+                low,
+                high,
+            } => {
+                let halves = rows.words(low)?.into_iter().zip(rows.words(high)?);
+                let digits =
+                    halves.map(|(low, high)| i128::from(low).wrapping_add(i128::from(high) << 64));
+                let array = Decimal128Array::new(digits.collect(), rows.nulls);
+                Ok(Arc::new(
+                    array.with_data_type(DataType::Decimal128(*precision, *scale)),
                 ))
             }
         }
+    }
+}
+
+/// The values that are not NULL.
+fn words<T: ArrowPrimitiveType>(parts: &[&dyn Array], word: impl Fn(T::Native) -> i64) -> Words {
+    let mut words = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
+    for part in parts {
+        let values = part.as_primitive::<T>().values();
+        match part.nulls() {
+            Some(nulls) => words.extend(nulls.valid_indices().map(|row| word(values[row]))),
+            None => words.extend(values.iter().map(|&value| word(value))),
+        }
+    }
+    Words::encode(&words)
+}
+
+/// The rows of a column that is being decoded.
+struct Rows<'a> {
+    count: usize,
+    nulls: Option<NullBuffer>,
+    allowance: &'a mut Allowance,
+}
+
+impl Rows<'_> {
+    /// A word for every row, zero where it is NULL.
+    fn words(&mut self, words: &Words) -> Result<Vec<i64>, Malformed> {
+        let Some(nulls) = &self.nulls else {
+            return words.decode(self.count, self.allowance);
+        };
+        self.allowance.spend(8 * nulls.null_count())?;
+        let present = words.decode(self.count - nulls.null_count(), self.allowance)?;
+        let mut spread = vec![0; self.count];
+        for (row, word) in nulls.valid_indices().zip(present) {
+            spread[row] = word;
+        }
+        Ok(spread)
+    }
+
+    fn array<T: ArrowPrimitiveType>(
+        mut self,
+        words: &Words,
+        value: impl Fn(i64) -> T::Native,
+    ) -> Result<ArrayRef, Malformed> {
+        let values: Vec<_> = self.words(words)?.into_iter().map(value).collect();
+        Ok(Arc::new(PrimitiveArray::<T>::new(
+            values.into(),
+            self.nulls,
+        )))
     }
 }
 

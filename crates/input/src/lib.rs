@@ -8,6 +8,7 @@ mod block;
 mod column;
 mod entry;
 mod seen;
+mod words;
 
 use std::sync::Arc;
 

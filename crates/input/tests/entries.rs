@@ -116,17 +116,19 @@ proptest! {
 
     #[test]
     fn any_values_come_back(
-        values in prop::collection::vec(prop_oneof![any::<i64>(), -3..3i64], 1..40),
+        values in prop::collection::vec(prop_oneof![any::<i64>(), -3..3i64, Just(i64::MIN), Just(i64::MAX)], 1..200),
         picks in prop::collection::vec(any::<prop::sample::Index>(), 1..3000),
-        sorted: bool,
+        summed: bool,
+        narrowing in 0..64,
     ) {
-        let mut values: Vec<i64> = picks.iter().map(|pick| *pick.get(&values)).collect();
-        if sorted {
-            values.sort_unstable();
+        let mut values: Vec<i64> = picks.iter().map(|pick| *pick.get(&values) >> narrowing).collect();
+        for row in (1..values.len()).filter(|_| summed) {
+            values[row] = values[row].wrapping_add(values[row - 1]);
         }
         let batch = RecordBatch::try_from_iter([
             ("wide", Arc::new(Int64Array::from(values.clone())) as ArrayRef),
             ("narrow", Arc::new(values.iter().map(|&n| n as i32).collect::<Int32Array>())),
+            ("digits", Arc::new(values.iter().map(|&n| i128::from(n) * i128::from(values[0])).collect::<Decimal128Array>())),
             ("bits", Arc::new(values.iter().map(|&n| f64::from_bits(n as u64)).collect::<Float64Array>())),
         ]).unwrap();
         let entry = pack(&[Records { stream: 1, producer: "p".into(), sequence: 0, batch: batch.clone() }]).unwrap();
