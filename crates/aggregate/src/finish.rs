@@ -19,8 +19,8 @@ impl Group {
         }
         let mut inputs = Vec::with_capacity(key.len() + view.aggregates.len());
         inputs.extend_from_slice(key);
-        for (aggregate, state) in view.aggregates.iter().zip(&self.partial.states) {
-            inputs.push(self.value(view, aggregate, state)?);
+        for index in 0..view.aggregates.len() {
+            inputs.push(self.aggregate(view, index)?);
         }
         if let Some(having) = &view.having
             && having.eval(&inputs)? != Value::Boolean(true)
@@ -40,7 +40,9 @@ impl Group {
         Ok(Some((row, copies)))
     }
 
-    fn value(&self, view: &View, aggregate: &Aggregate, state: &State) -> Result<Value, SqlError> {
+    /// The value of one of the view's aggregates over these combinations.
+    pub fn aggregate(&self, view: &View, index: usize) -> Result<Value, SqlError> {
+        let (aggregate, state) = view.aggregates.get(index).zip(self.partial.states.get(index)).ok_or_else(|| SqlError::internal("a group lacks an aggregate"))?;
         match (state, &aggregate.argument) {
             (State::Implied, Argument::Distinct(key)) => {
                 let values = self.distinct.get(key - view.group_keys);

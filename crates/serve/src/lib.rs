@@ -1,51 +1,54 @@
-//! Exact reads and subscriptions. These are the signatures; the bodies follow.
-#![allow(missing_docs, unused_variables, dead_code)]
+//! Exact reads and subscriptions over groups that may span cells: merge on read.
+//!
+//! Workers never talk to each other. A gateway asks the cells that a selection can concern, and
+//! each sends only what may matter: rows that pass the filter and rank early enough, and hints of
+//! groups that it holds just a part of. The gateway completes such a group from all its cells
+//! before it filters or ranks it. A subscription then costs one round trip a version, or two when
+//! a new spanning group has to be completed.
+//!
+//! | on the gateway | both sides | in a cell |
+//! |---|---|---|
+//! | [`select`], [`Standing`]: rounds | `search`, `compile`: what is asked | [`Responder`]: a gateway's watches |
+//! | `tracker`: is the answer known? | `protocol`, `links`: messages | `watch`: what is worth telling? |
+//! | `held`: parts to rows | `rank`, `tally`: bounds | `local`: entries to groups |
+//!
+//! An error in a group reaches every read that has to finish that group. A read that can rule
+//! the group out by its keys or its rank may succeed.
+//!
+//! Nothing here does I/O, spawns a task or reads a clock.
 
 mod cells;
+mod compile;
+mod held;
+mod links;
+mod local;
+mod protocol;
+mod rank;
+mod responder;
+mod search;
+mod select;
+mod standing;
 mod subscription;
+mod tally;
+mod tracker;
+mod watch;
 
 pub use cells::{Cells, ReadError, Unavailable};
+pub use protocol::{Request, Response};
+pub use responder::Responder;
+pub use select::select;
+pub use standing::Standing;
 pub use subscription::{Feed, Subscription, Update};
 
-use skewproof_query::{Row, Selection, SqlError, View};
+use skewproof_query::SqlError;
+
+/// The most groups that a gateway holds for one selection, and the most rows that [`select`]
+/// returns. Beyond it the read fails with SQLSTATE 54000.
+pub const MAX_ROWS: usize = 20_000_000;
 
 type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
+type Set<K> = hashbrown::HashSet<K, foldhash::fast::FixedState>;
 
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Request;
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Response;
-#[derive(Default)]
-pub struct Responder(());
-impl Responder {
-    pub fn answer(
-        &mut self,
-        cell: &skewproof_join::Cell,
-        version: u64,
-        request: Request,
-    ) -> Response {
-        Response
-    }
-}
-pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row>, ReadError> {
-    Ok(Vec::new())
-}
-pub struct Standing(Feed);
-impl Standing {
-    pub fn new(view: std::sync::Arc<View>) -> Self {
-        Self(Feed::default())
-    }
-    pub fn subscribe(&mut self, selection: Selection, not_before: u64) -> Subscription {
-        self.0.subscribe(not_before)
-    }
-    pub fn is_idle(&self) -> bool {
-        self.0.is_idle()
-    }
-    pub fn version(&self) -> Option<u64> {
-        None
-    }
-    pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
-        Ok(())
-    }
-    pub fn close(&mut self, error: SqlError) {}
+fn too_large() -> SqlError {
+    SqlError::new("54000", format!("a result may have at most {MAX_ROWS} rows; add a filter or a limit"))
 }

@@ -1,0 +1,148 @@
+//! Works out how much of a selection the cells can decide by themselves.
+
+use skewproof_query::{Expr, Function, Operator, Selection, Shape, SortKey, Value, View};
+
+use crate::rank::{Direction, Place, Rank};
+use crate::search::{Lead, Parts, Search};
+use crate::tally::COARSEST;
+
+/// The search for a plan under which groups span cells, and the cut that its filter implies.
+pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
+    let view = &*selection.view;
+    let order = selection.order.iter().map(|key| (key.expr.clone(), direction(key)));
+    let is_ordered = !selection.order.is_empty() || has_window(selection);
+    let mut outputs = selection.outputs.iter().map(Expr::as_column);
+    let mut search = Search {
+        fixed: Vec::new(),
+        key_filter: Vec::new(),
+        filter: Vec::new(),
+        is_volatile: false,
+        order: is_ordered.then(|| order.collect()),
+        outputs: (!outputs.by_ref().eq((0..view.columns.len()).map(Some))).then(|| selection.outputs.clone()),
+        is_limited: false,
+        lead: Vec::new(),
+        parts: Parts::Streamed,
+    };
+    let on_aggregates = split_filter(selection, &mut search);
+    search.is_volatile = !on_aggregates.is_empty();
+    if view.shape == Shape::Total || search.fixed.len() == view.group_keys {
+        return (search, None);
+    }
+    let mut cut = None;
+    if selection.limit.is_some() {
+        search.is_limited = true;
+        search.lead = lead_of_order(selection);
+    } else if let Some((lead, place)) = on_aggregates.iter().find_map(|c| threshold(view, c)) {
+        search.lead = vec![lead];
+        cut = Some(vec![place, Place::Worst]);
+    }
+    search.parts = match search.lead.first() {
+        None | Some(Lead::Unknown) => Parts::Streamed,
+        Some(&Lead::Aggregate(index, direction)) if adds_up(view, index, direction) => {
+            Parts::Tallied { precision: COARSEST }
+        }
+        Some(_) => Parts::Nominated,
+    };
+    (search, cut)
+}
+
+/// Whether only some of the rows that pass the filter are returned.
+pub(crate) fn has_window(selection: &Selection) -> bool {
+    selection.limit.is_some() || selection.offset > 0
+}
+
+fn direction(key: &SortKey) -> Direction {
+    Direction { descending: key.descending, nulls_first: key.nulls_first }
+}
+
+/// Rewrites an expression over the view's columns as one over its group keys and aggregates.
+fn unfold(view: &View, expr: &Expr) -> Expr {
+    expr.substitute(&mut |column, _| view.outputs[column].clone())
+}
+
+fn needs_only_keys(view: &View, expr: &Expr) -> bool {
+    expr.columns().iter().all(|&column| column < view.group_keys)
+}
+
+/// Fills in the search's filters, and returns the conditions that read aggregates, HAVING's too.
+fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
+    let view = &*selection.view;
+    let mut conditions = view.having.as_ref().map_or(&[][..], Expr::conjuncts).to_vec();
+    for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
+        let unfolded = unfold(view, conjunct);
+        match unfolded.as_equality() {
+            Some((key, value)) if can_fix(view, &search.fixed, key, value) => {
+                search.fixed.push((key, value.clone()));
+            }
+            _ => {
+                search.filter.push(conjunct.clone());
+                conditions.push(unfolded);
+            }
+        }
+    }
+    search.fixed.sort();
+    let (on_keys, on_aggregates) = conditions.into_iter().partition(|c| needs_only_keys(view, c));
+    search.key_filter = on_keys;
+    on_aggregates
+}
+
+/// A decimal of another scale may be equal, but its fingerprint would name the wrong cells.
+fn can_fix(view: &View, fixed: &[(usize, Value)], key: usize, value: &Value) -> bool {
+    key < view.group_keys
+        && fixed.iter().all(|(other, _)| *other != key)
+        && !matches!(value, Value::Decimal { scale, .. } if *scale != view.keys[key].ty().scale())
+}
+
+/// Whether parts together can rank earlier than each does alone.
+fn adds_up(view: &View, index: usize, direction: Direction) -> bool {
+    match view.aggregates[index].function {
+        Function::Sum => true,
+        Function::Count => direction.descending,
+        Function::Avg | Function::Min | Function::Max => false,
+    }
+}
+
+/// Only one aggregate can lead, because a second might be at its best in a different part.
+fn lead_of_order(selection: &Selection) -> Vec<Lead> {
+    let view = &*selection.view;
+    let mut leads = Vec::new();
+    let mut has_aggregate = false;
+    for key in &selection.order {
+        let (term, direction) = (unfold(view, &key.expr), direction(key));
+        match term.as_column().and_then(|column| column.checked_sub(view.group_keys)) {
+            None if needs_only_keys(view, &term) => leads.push(Lead::Key(term, direction)),
+            Some(index) if !has_aggregate && (leads.is_empty() || !adds_up(view, index, direction)) => {
+                has_aggregate = true;
+                leads.push(Lead::Aggregate(index, direction));
+            }
+            _ => {
+                leads.push(Lead::Unknown);
+                return leads;
+            }
+        }
+    }
+    let keys = view.keys[..view.group_keys].iter().enumerate();
+    leads.extend(keys.map(|(index, key)| Lead::Key(Expr::Column(index, key.ty()), Direction::TIES)));
+    leads
+}
+
+/// Reads a comparison of an aggregate with a constant as "ranks no later than the constant".
+fn threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
+    let Expr::Call(operator, arguments, _) = condition else {
+        return None;
+    };
+    let (column, constant, is_flipped) = match &arguments[..] {
+        [Expr::Column(column, _), Expr::Literal(constant, _)] => (column, constant, false),
+        [Expr::Literal(constant, _), Expr::Column(column, _)] => (column, constant, true),
+        _ => return None,
+    };
+    let index = column.checked_sub(view.group_keys)?;
+    let descending = match operator {
+        Operator::Greater | Operator::GreaterOrEqual => !is_flipped,
+        Operator::Less | Operator::LessOrEqual => is_flipped,
+        Operator::Equal => view.aggregates[index].function != Function::Min,
+        _ => return None,
+    };
+    let direction = Direction { descending, nulls_first: false };
+    Some((Lead::Aggregate(index, direction), direction.place(constant.clone())))
+}

@@ -1,0 +1,124 @@
+//! The groups that a gateway holds for one search: merges parts, and keeps the rows they make.
+
+use skewproof_aggregate::{Count, Group};
+use skewproof_hypercube::CellIndex;
+use skewproof_query::{SqlError, View};
+
+use crate::Map;
+use crate::protocol::Key;
+use crate::rank::{Rank, makes};
+use crate::search::{Found, Outcome, Search};
+use crate::subscription::Changes;
+
+/// Where a held group lies.
+#[derive(Debug)]
+pub(crate) enum Source {
+    Whole(CellIndex),
+    /// The latest part from each cell that has one, by cell.
+    Parts(Vec<(CellIndex, Group)>),
+}
+
+#[derive(Debug)]
+pub(crate) struct HeldGroup {
+    pub source: Source,
+    pub row: Option<Found>,
+    is_stale: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Held {
+    pub groups: Map<Key, HeldGroup>,
+    /// Groups with parts that their row does not reflect yet.
+    stale: Vec<Key>,
+    /// The least error of any group.
+    failure: Option<SqlError>,
+    /// How the rows have changed, if anyone is counting.
+    pub changes: Option<Changes>,
+}
+
+impl Held {
+    pub fn contains(&self, key: &Key) -> bool {
+        self.groups.contains_key(key)
+    }
+
+    pub fn set_whole(&mut self, cell: CellIndex, key: Key, outcome: Outcome) {
+        let row = self.accept(outcome);
+        let old = match row {
+            Some(_) => self.groups.insert(key, HeldGroup { source: Source::Whole(cell), row, is_stale: false }),
+            None => self.groups.remove(&key),
+        };
+        self.count(old.and_then(|old| old.row).as_ref(), -1);
+    }
+
+    /// Starts to hold a spanning group, or notes that its parts are about to change.
+    pub fn touch(&mut self, key: Key) -> &mut Source {
+        let new = || HeldGroup { source: Source::Parts(Vec::new()), row: None, is_stale: false };
+        let group = self.groups.entry(key.clone()).or_insert_with(new);
+        if !std::mem::replace(&mut group.is_stale, true) {
+            self.stale.push(key);
+        }
+        &mut group.source
+    }
+
+    pub fn set_part(&mut self, cell: CellIndex, key: Key, part: Group) {
+        if let Source::Parts(parts) = self.touch(key) {
+            match parts.binary_search_by_key(&cell, |(cell, _)| *cell) {
+                Ok(index) => parts[index].1 = part,
+                Err(index) => parts.insert(index, (cell, part)),
+            }
+        }
+    }
+
+    /// Brings every row up to date. Call it only when all the parts asked for have come.
+    pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
+        for key in std::mem::take(&mut self.stale) {
+            let Some(HeldGroup { source: Source::Parts(parts), .. }) = self.groups.get(&key) else {
+                continue;
+            };
+            let mut merged = Group::empty(view);
+            parts.iter().for_each(|(_, part)| merged.merge(part));
+            let mut row = self.accept(search.finish(view, &key, &merged));
+            if let Some(group) = self.groups.get_mut(&key) {
+                group.is_stale = false;
+                std::mem::swap(&mut group.row, &mut row);
+            }
+            self.count(row.as_ref(), -1);
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn accept(&mut self, outcome: Outcome) -> Option<Found> {
+        let row = outcome.unwrap_or_else(|error| {
+            self.fail(error);
+            None
+        });
+        self.count(row.as_ref(), 1);
+        row
+    }
+
+    fn count(&mut self, row: Option<&Found>, sign: i64) {
+        if let (Some(changes), Some(row)) = (&mut self.changes, row) {
+            match narrow(row.copies) {
+                Ok(copies) => changes.add(row.values.clone(), copies * sign),
+                Err(error) => self.fail(error),
+            }
+        }
+    }
+
+    fn fail(&mut self, error: SqlError) {
+        self.failure = self.failure.take().into_iter().chain([error]).min();
+    }
+
+    /// The rows that make the cut, in order.
+    pub fn ranked(&self, cut: Option<&Rank>) -> Vec<&Found> {
+        let rows = self.groups.values().filter_map(|group| group.row.as_ref());
+        let mut rows: Vec<_> = rows.filter(|row| makes(&row.rank, cut)).collect();
+        rows.sort_unstable_by(|a, b| a.rank.cmp(&b.rank));
+        rows
+    }
+}
+
+/// A bag's count as a subscriber gets it.
+pub(crate) fn narrow(copies: Count) -> Result<i64, SqlError> {
+    i64::try_from(copies).map_err(|_| SqlError::out_of_range("bigint"))
+}

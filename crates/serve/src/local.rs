@@ -1,0 +1,83 @@
+//! One cell at one version, seen as groups.
+//!
+//! A cell has an entry for each value of all the view's keys. Without COUNT(DISTINCT) that is
+//! one entry a group. With it, a group's entries must be gathered first.
+
+use std::ops::ControlFlow;
+
+use skewproof_aggregate::Group;
+use skewproof_hypercube::Plan;
+use skewproof_join::{Entry, Reading};
+use skewproof_query::{Value, View};
+
+use crate::protocol::Key;
+use crate::search::known;
+use crate::{Map, Set};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Local<'a> {
+    pub reading: Reading<'a>,
+    pub view: &'a View,
+    pub plan: Option<&'a Plan>,
+}
+
+impl Local<'_> {
+    pub fn has_distinct(&self) -> bool {
+        self.view.keys.len() > self.view.group_keys
+    }
+
+    /// Replaces `key` with the entry's group keys.
+    pub fn read_key(&self, entry: Entry<'_>, key: &mut Vec<Value>) {
+        key.clear();
+        key.extend((0..self.view.group_keys).map(|index| entry.key_value(index)));
+    }
+
+    /// How many cells the group may lie in. `scratch` only saves an allocation.
+    pub fn span(&self, key: &[Value], scratch: &mut Vec<(usize, u64)>) -> usize {
+        scratch.clear();
+        scratch.extend(known(self.view, key.iter().enumerate()));
+        self.plan.map_or(1, |plan| plan.span(scratch))
+    }
+
+    /// Visits the entries with these fixed keys: those changed `since` a version, or else all.
+    pub fn visit(&self, since: Option<u64>, fixed: &[(usize, Value)], mut visit: impl FnMut(Entry<'_>)) {
+        let visit = |entry: Entry<'_>| {
+            visit(entry);
+            ControlFlow::Continue(())
+        };
+        match since {
+            Some(version) => self.reading.changed_since(version, fixed, visit),
+            None => self.reading.scan(fixed, visit),
+        }
+    }
+
+    /// This cell's share of each of these groups that it has any of.
+    pub fn groups(&self, keys: Set<Key>) -> Vec<(Key, Group)> {
+        if !self.has_distinct() {
+            let get = |key: Key| Some((self.reading.get(&key)?, key));
+            let found = keys.into_iter().filter_map(get);
+            return found.map(|(partial, key)| (key, Group::new(&[], partial))).collect();
+        }
+        let mut groups = Map::<Key, Group>::default();
+        let mut gather = |key: &Key, entry: Entry<'_>| {
+            let part = Group::new(&entry.key()[self.view.group_keys..], entry.partial());
+            groups.entry(key.clone()).or_insert_with(|| Group::empty(self.view)).merge(&part);
+        };
+        let group_keys: Vec<_> = (0..self.view.group_keys).collect();
+        if keys.len() <= 1 || self.reading.is_indexed(&group_keys) {
+            for key in &keys {
+                let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
+                self.visit(None, &fixed, |entry| gather(key, entry));
+            }
+        } else {
+            let mut key = Vec::new();
+            self.visit(None, &[], |entry| {
+                self.read_key(entry, &mut key);
+                if let Some(key) = keys.get(&key[..]) {
+                    gather(key, entry);
+                }
+            });
+        }
+        groups.into_iter().collect()
+    }
+}

@@ -1,0 +1,98 @@
+//! What a gateway and a cell say to each other.
+//!
+//! A standing query is a *watch* that the cell remembers, so a request in steady state is little
+//! more than two numbers. What the cell remembers depends only on the requests it has answered,
+//! and a [`Thread`] names that history by a digest. A request that is lost, late or repeated
+//! leaves the two sides with different digests, and then the gateway starts again.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_aggregate::Group;
+use skewproof_hypercube::Plan;
+use skewproof_query::{SqlError, Value};
+
+use crate::rank::Rank;
+use crate::search::{Outcome, Search};
+
+/// A group's GROUP BY keys.
+pub(crate) type Key = Arc<[Value]>;
+
+/// A watch's number, unique among the open watches of one gateway.
+pub(crate) type WatchId = u32;
+
+/// A gateway's message to one cell. Besides what its orders ask for, it gets a report from each
+/// open watch on what has changed since the last request's version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// `None` for a one-off read, which neither uses nor changes what the cell remembers.
+    pub(crate) thread: Option<Thread>,
+    /// Sent with the first watch that must tell whole groups from spanning ones.
+    pub(crate) plan: Option<Arc<Plan>>,
+    pub(crate) orders: Vec<(WatchId, Order)>,
+}
+
+/// Digests of the requests answered so far, without this one and with it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Thread {
+    /// `None` tells the cell to forget everything first.
+    pub before: Option<u64>,
+    pub after: u64,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Start a watch, or start it again, and report on every group.
+    Open {
+        search: Arc<Search>,
+        /// The most groups that one report may put forward for a limited search.
+        depth: usize,
+        cut: Option<Arc<Rank>>,
+    },
+    Close,
+    /// Nothing that ranks later than this is of interest any more.
+    Tighten(Arc<Rank>),
+    /// Send this spanning group's part, now and whenever it changes.
+    Follow(Key),
+    Unfollow(Key),
+}
+
+/// A cell's answer to one [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Response(pub(crate) Result<Vec<(WatchId, Report)>, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    /// The cell's digest is not the request's.
+    LostThread,
+    VersionGone,
+    /// The request is for another view.
+    Unsuitable,
+    /// An expression failed in a way that no row of the view can be trusted after.
+    Spoiled(SqlError),
+}
+
+/// One watch's news from one cell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Whole groups. The cell follows those that may have to be withdrawn.
+    pub rows: Vec<(Key, Outcome)>,
+    /// Parts that are streamed or followed.
+    pub parts: Vec<(Key, Group)>,
+    /// Spanning groups whose part makes the cut, with that part's rank.
+    pub nominees: Vec<(Key, Rank)>,
+    /// How far the ceilings of tallied parts have risen.
+    pub rises: Vec<(Key, f64)>,
+    /// The cell had more to put forward than the depth allows, and tightened its cut to this.
+    pub cut: Option<Rank>,
+}
+
+impl Report {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+            && self.parts.is_empty()
+            && self.nominees.is_empty()
+            && self.rises.is_empty()
+            && self.cut.is_none()
+    }
+}

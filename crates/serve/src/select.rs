@@ -1,0 +1,36 @@
+//! A read of one version. It runs as a subscription's first version does, but cells keep nothing.
+
+use skewproof_query::{Row, Selection};
+
+use crate::links::{Broken, Links};
+use crate::tracker::{Progress, Tracker};
+use crate::{Cells, MAX_ROWS, ReadError, Unavailable, too_large};
+
+/// The selection's rows, in order, with a bag's duplicates repeated. Rows that ORDER BY leaves
+/// tied come in order of their GROUP BY keys. It fails beyond [`MAX_ROWS`].
+pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row>, ReadError> {
+    let mut links = Links::new(&selection.view, cells.plan(), false);
+    let mut tracker = Tracker::new(0, selection.clone());
+    tracker.open(&mut links);
+    links.start_version();
+    loop {
+        let reports = links.round(cells).await.map_err(|broken| match broken {
+            Broken::Spoiled(error) => ReadError::Sql(error),
+            Broken::Unavailable(unavailable) => unavailable.into(),
+            Broken::LostThread => Unavailable("a cell answered another request".to_owned()).into(),
+        })?;
+        for (cell, _, report) in reports {
+            tracker.hear(cell, report);
+        }
+        if tracker.step(cells.version(), &mut links)? == Progress::Settled {
+            break;
+        }
+    }
+    let window = tracker.window();
+    let total = window.iter().fold(0, |total, (_, copies)| copies.saturating_add(total));
+    if total > MAX_ROWS as u128 {
+        return Err(too_large().into());
+    }
+    let repeated = window.into_iter().flat_map(|(row, copies)| (0..copies).map(|_| row.values.clone()));
+    Ok(repeated.collect())
+}

@@ -1,0 +1,179 @@
+//! All of a gateway's subscriptions to one view, advanced together.
+//!
+//! Equal selections share one tracker, and all trackers share each round trip. A selection is
+//! published as soon as it settles, so one that needs a second round delays no other.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skewproof_query::{Selection, SqlError, View};
+
+use crate::compile::has_window;
+use crate::held::narrow;
+use crate::links::{Broken, Links};
+use crate::protocol::WatchId;
+use crate::subscription::{Audience, Changes};
+use crate::tracker::{Progress, Tracker};
+use crate::{Cells, Map, Subscription, Unavailable};
+
+/// One selection and its readers.
+#[derive(Debug)]
+struct Shared {
+    tracker: Tracker,
+    audience: Audience,
+    is_open: bool,
+    /// Whether the tracker has anything to work on.
+    has_news: bool,
+}
+
+impl Shared {
+    fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
+        if !self.has_news {
+            self.audience.publish_changes(version, &Changes::default());
+            return Ok(Progress::Settled);
+        }
+        if self.tracker.step(version, links)? == Progress::Waiting {
+            return Ok(Progress::Waiting);
+        }
+        self.has_news = false;
+        if let Some(changes) = &mut self.tracker.held.changes {
+            self.audience.publish_changes(version, &std::mem::take(changes));
+        } else {
+            let window = self.tracker.window().into_iter();
+            let rows = window.map(|(row, copies)| Ok((row.values.clone(), narrow(copies)?)));
+            self.audience.publish_rows(version, rows.collect::<Result<_, SqlError>>()?);
+            // Without a window every held row is in the result, so their changes are its changes.
+            self.tracker.held.changes = (!has_window(&self.tracker.selection)).then(Changes::default);
+        }
+        Ok(Progress::Settled)
+    }
+}
+
+/// The subscriptions to one view on one gateway.
+#[derive(Debug)]
+pub struct Standing {
+    view: Arc<View>,
+    selections: BTreeMap<WatchId, Shared>,
+    ids: Map<Selection, WatchId>,
+    next_id: WatchId,
+    /// The links of the last advance and their generation, if it succeeded.
+    links: Option<(u64, Links)>,
+    version: Option<u64>,
+}
+
+impl Standing {
+    /// No subscriptions yet.
+    pub fn new(view: Arc<View>) -> Self {
+        Self { view, selections: BTreeMap::new(), ids: Map::default(), next_id: 0, links: None, version: None }
+    }
+
+    /// A subscription that starts with the next advance to `not_before` or later.
+    pub fn subscribe(&mut self, selection: Selection, not_before: u64) -> Subscription {
+        let id = *self.ids.entry(selection.clone()).or_insert_with(|| {
+            while self.selections.contains_key(&self.next_id) {
+                self.next_id = self.next_id.wrapping_add(1);
+            }
+            let id = self.next_id;
+            self.next_id = id.wrapping_add(1);
+            id
+        });
+        let new = || Shared {
+            tracker: Tracker::new(id, selection),
+            audience: Audience::default(),
+            is_open: false,
+            has_news: false,
+        };
+        self.selections.entry(id).or_insert_with(new).audience.join(not_before)
+    }
+
+    /// Whether nobody is subscribed.
+    pub fn is_idle(&self) -> bool {
+        self.selections.values().all(|shared| shared.audience.is_empty())
+    }
+
+    /// The version last advanced to. The next advance is cheaper if cells can still read it.
+    pub fn version(&self) -> Option<u64> {
+        self.version
+    }
+
+    /// Ends every subscription with `error`.
+    pub fn close(&mut self, error: SqlError) {
+        self.selections.values_mut().for_each(|shared| shared.audience.close(&error));
+        self.selections.clear();
+        self.ids.clear();
+        self.links = None;
+    }
+
+    /// Brings every subscription to the cells' version, which must not be earlier than the last
+    /// one tried. If this fails or is cancelled, the next advance opens every search again.
+    pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
+        let generation = cells.generation();
+        let mut kept = self.links.take().filter(|(of, links)| *of == generation && links.plan() == cells.plan());
+        loop {
+            let is_resync = kept.is_none();
+            let mut links = kept.take().map_or_else(|| self.new_links(cells), |(_, links)| links);
+            match self.run(cells, &mut links).await {
+                Ok(()) => self.links = Some((generation, links)),
+                Err(Broken::Spoiled(error)) => self.close(error),
+                Err(Broken::Unavailable(unavailable)) => return Err(unavailable),
+                Err(Broken::LostThread) if is_resync => {
+                    return Err(Unavailable("a cell keeps losing its watches".to_owned()));
+                }
+                Err(Broken::LostThread) => continue,
+            }
+            self.version = Some(cells.version());
+            return Ok(());
+        }
+    }
+
+    fn new_links(&mut self, cells: &impl Cells) -> Links {
+        self.selections.values_mut().for_each(|shared| shared.is_open = false);
+        Links::new(&self.view, cells.plan(), true)
+    }
+
+    async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), Broken> {
+        self.open_and_close(links);
+        links.start_version();
+        let mut waiting: Vec<WatchId> = self.selections.keys().copied().collect();
+        while !waiting.is_empty() {
+            for (cell, id, report) in links.round(cells).await? {
+                if let Some(shared) = self.selections.get_mut(&id) {
+                    shared.tracker.hear(cell, report);
+                    shared.has_news = true;
+                }
+            }
+            waiting.retain(|id| {
+                let Some(shared) = self.selections.get_mut(id) else { return false };
+                let progress = shared.step(cells.version(), links);
+                if let Err(error) = &progress {
+                    shared.audience.close(error);
+                    self.remove(*id, links);
+                }
+                progress == Ok(Progress::Waiting)
+            });
+        }
+        Ok(())
+    }
+
+    fn open_and_close(&mut self, links: &mut Links) {
+        let mut deserted = Vec::new();
+        for (&id, shared) in &mut self.selections {
+            if shared.audience.is_empty() {
+                deserted.push(id);
+            } else if !shared.is_open {
+                shared.tracker.open(links);
+                (shared.is_open, shared.has_news) = (true, true);
+            }
+        }
+        deserted.into_iter().for_each(|id| self.remove(id, links));
+    }
+
+    fn remove(&mut self, id: WatchId, links: &mut Links) {
+        if let Some(shared) = self.selections.remove(&id) {
+            self.ids.remove(&shared.tracker.selection);
+            if shared.is_open {
+                shared.tracker.close(links);
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Upper bounds on sums and counts that are spread over cells.
+//!
+//! Let `T` be the cut's score, `k` the number of cells that a group may span, and `s` the slack.
+//! A cell says nothing of a part while it is under the *floor* `sT/k`. Above that it announces a
+//! *ceiling* `1 + s` times the part's score, and is silent again until the part passes it.
+//! Parts under the floor come to `sT` at most, so a group can make the cut only if its ceilings
+//! come to `(1 - s)T`. Such a group is a *suspect*, and the gateway follows it exactly.
+//!
+//! `T` never falls while a watch is open, so old floors stay valid. A growing part is announced
+//! a logarithmic number of times, however often it changes.
+
+use crate::protocol::Key;
+use crate::rank::SCORE_ERROR;
+use crate::{Map, Set};
+use skewproof_query::Value;
+
+/// The precision, `1/s`, that a watch starts with.
+pub(crate) const COARSEST: u8 = 4;
+
+/// The precision beyond which fewer suspects are not worth more announcements.
+pub(crate) const FINEST: u8 = 64;
+
+/// A cell's side: the ceilings that it has announced.
+#[derive(Debug, Default)]
+pub(crate) struct Ceilings(Map<Key, f64>);
+
+impl Ceilings {
+    pub fn floor(threshold: f64, precision: u8, span: usize) -> f64 {
+        threshold.max(0.0) / (f64::from(precision) * span as f64)
+    }
+
+    /// Whether the gateway's bound already allows for this score.
+    pub fn covers(&self, key: &[Value], score: f64, floor: f64) -> bool {
+        score <= floor || self.0.get(key).is_some_and(|&ceiling| score <= ceiling)
+    }
+
+    /// Puts the ceiling above `score`, and returns how far it rose.
+    pub fn raise(&mut self, key: Key, score: f64, precision: u8) -> f64 {
+        let ceiling = score + score / f64::from(precision);
+        ceiling - self.0.insert(key, ceiling).unwrap_or(0.0)
+    }
+}
+
+/// The gateway's side: the sum of each group's ceilings.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    sums: Map<Key, f64>,
+    /// Groups that were suspects when they last rose, and have not been taken yet.
+    suspects: Set<Key>,
+}
+
+impl Tally {
+    /// The least sum of ceilings that makes a suspect.
+    pub fn bar(threshold: f64, precision: u8) -> f64 {
+        threshold.max(0.0) * (1.0 - 1.0 / f64::from(precision) - 4.0 * SCORE_ERROR)
+    }
+
+    pub fn add(&mut self, key: Key, rise: f64, bar: f64) {
+        let sum = self.sums.entry(key.clone()).or_default();
+        *sum += rise;
+        if *sum >= bar {
+            self.suspects.insert(key);
+        }
+    }
+
+    pub fn reaches(&self, key: &[Value], bar: f64) -> bool {
+        self.sums.get(key).is_some_and(|&sum| sum >= bar)
+    }
+
+    /// Drops the suspects that `bar` clears or that are followed already, and counts the rest.
+    pub fn review(&mut self, bar: f64, is_followed: impl Fn(&Key) -> bool) -> usize {
+        self.suspects.retain(|key| self.sums[key] >= bar && !is_followed(key));
+        self.suspects.len()
+    }
+
+    /// Takes the suspects with the highest bounds.
+    pub fn take(&mut self, most: usize) -> Vec<Key> {
+        let mut suspects: Vec<_> = self.suspects.drain().map(|key| (self.sums[&key], key)).collect();
+        if most < suspects.len() {
+            suspects.select_nth_unstable_by(most, |a, b| b.0.total_cmp(&a.0));
+            self.suspects.extend(suspects.drain(most..).map(|(_, key)| key));
+        }
+        suspects.into_iter().map(|(_, key)| key).collect()
+    }
+}

@@ -1,0 +1,315 @@
+//! One selection on the gateway: decides from the cells' reports whether the answer is known yet,
+//! and what to ask next if not.
+//!
+//! **Invariant:** every group that makes the cut is held, nominated or a suspect. Once the last
+//! two kinds have been completed from all their cells, the held rows that make the cut are exactly
+//! the first rows of the result. If they are too few, the search opens again and goes deeper.
+
+use std::sync::Arc;
+
+use skewproof_aggregate::Count;
+use skewproof_hypercube::CellIndex;
+use skewproof_query::{Expr, Selection, Shape, SqlError};
+
+use crate::compile::compile;
+use crate::held::{Held, HeldGroup, Source};
+use crate::links::Links;
+use crate::protocol::{Key, Order, Report, WatchId};
+use crate::rank::{self, Rank, makes};
+use crate::search::{Found, Parts, Search, cells_meeting};
+use crate::tally::{FINEST, Tally};
+use crate::{MAX_ROWS, Map, too_large};
+
+/// Suspects, beyond a few for each row wanted, that are worth following to keep bounds coarse.
+const SPARE_SUSPECTS: usize = 512;
+
+/// Following costs a key in every cell that a group may span, streaming a part only where there
+/// is one. Beyond this many followed groups, and a few for each row wanted, parts are streamed.
+const SPARE_FOLLOWED: usize = 8192;
+
+/// Versions after which a search that had to stream or refine its bounds tries without again.
+const RETRY_VERSIONS: u64 = 2048;
+
+/// Whether a tracker has its answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    /// It has queued orders, and needs another round.
+    Waiting,
+    Settled,
+}
+
+#[derive(Debug)]
+pub(crate) struct Tracker {
+    id: WatchId,
+    pub selection: Selection,
+    /// As compiled, before the plan or the data changed how parts are treated.
+    compiled: Search,
+    search: Arc<Search>,
+    cells: Vec<CellIndex>,
+    pub held: Held,
+    cut: Option<Rank>,
+    /// The cut that the cells were last told.
+    sent_cut: Option<Arc<Rank>>,
+    /// How many rows to keep within the cut. Any beyond those wanted replace rows that fall out.
+    depth: usize,
+    /// Whether it was opened only to find the first cut, which a tally needs.
+    is_seeding: bool,
+    /// Whether some cell kept candidates back while seeding.
+    was_cut_short: bool,
+    nominees: Map<Key, Rank>,
+    tally: Tally,
+    followed: usize,
+    /// Rounds of completion since it was last opened or settled.
+    completions: u32,
+    /// Whether it has settled since it was last opened.
+    has_settled: bool,
+    /// The version from which to go back to `compiled`.
+    retry_at: Option<u64>,
+}
+
+impl Tracker {
+    pub fn new(id: WatchId, selection: Selection) -> Self {
+        let (compiled, cut) = compile(&selection);
+        Self {
+            id,
+            search: Arc::new(compiled.clone()),
+            compiled,
+            cells: Vec::new(),
+            held: Held::default(),
+            cut,
+            sent_cut: None,
+            depth: wanted(&selection),
+            is_seeding: false,
+            was_cut_short: false,
+            nominees: Map::default(),
+            tally: Tally::default(),
+            followed: 0,
+            completions: 0,
+            has_settled: false,
+            retry_at: None,
+            selection,
+        }
+    }
+
+    /// Opens the search on links that do not have it. The last cut is kept as a good guess.
+    pub fn open(&mut self, links: &mut Links) {
+        let view = &*self.selection.view;
+        let fixed = self.compiled.fixed.iter().map(|(key, value)| (*key, value));
+        self.cells = cells_meeting(view, links.plan(), fixed);
+        let grouped: Vec<_> = view.keys[..view.group_keys].iter().filter_map(Expr::as_column).collect();
+        let is_whole = self.cells.len() == 1 || links.plan().is_decided_by(&grouped);
+        let parts = if is_whole && view.shape != Shape::Total { Parts::Absent } else { self.compiled.parts };
+        self.retry_at = None;
+        self.start(parts, links);
+    }
+
+    pub fn close(&self, links: &mut Links) {
+        links.send(&self.cells, self.id, &Order::Close);
+    }
+
+    fn reopen(&mut self, parts: Parts, links: &mut Links) -> Progress {
+        self.close(links);
+        self.start(parts, links);
+        Progress::Waiting
+    }
+
+    fn start(&mut self, parts: Parts, links: &mut Links) {
+        self.search = Arc::new(Search { parts, ..self.compiled.clone() });
+        self.held = Held::default();
+        if self.selection.view.shape == Shape::Total {
+            self.held.touch(Key::from([]));
+        }
+        (self.nominees, self.tally) = Default::default();
+        (self.followed, self.completions) = (0, 0);
+        (self.has_settled, self.was_cut_short) = (false, false);
+        self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.cut.is_none();
+        self.sent_cut = self.cut.clone().map(Arc::new);
+        let (search, depth, cut) = (self.search.clone(), self.depth, self.sent_cut.clone());
+        links.send(&self.cells, self.id, &Order::Open { search, depth, cut });
+    }
+
+    pub fn hear(&mut self, cell: CellIndex, report: Report) {
+        match report.cut {
+            Some(_) if self.is_seeding => self.was_cut_short = true,
+            Some(cut) if makes(&cut, self.cut.as_ref()) => self.cut = Some(cut),
+            _ => {}
+        }
+        let width = self.selection.view.group_keys;
+        for (key, outcome) in report.rows.into_iter().filter(|(key, _)| key.len() == width) {
+            self.held.set_whole(cell, key, outcome);
+        }
+        for (key, part) in report.parts.into_iter().filter(|(key, _)| key.len() == width) {
+            self.held.set_part(cell, key, part);
+        }
+        for (key, rank) in report.nominees.into_iter().filter(|(key, _)| key.len() == width) {
+            if self.nominees.get(&key).is_none_or(|best| rank < *best) {
+                self.nominees.insert(key, rank);
+            }
+        }
+        let bar = self.bar();
+        for (key, rise) in report.rises.into_iter().filter(|(key, _)| key.len() == width) {
+            self.tally.add(key, rise, bar);
+        }
+    }
+
+    /// Call after hearing a whole round.
+    pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
+        if self.held.groups.len() > MAX_ROWS {
+            return Err(too_large());
+        }
+        self.held.finish(&self.selection.view, &self.search)?;
+        let has_enough = self.tighten();
+        if let Some(parts) = self.cheaper_parts(version) {
+            return Ok(self.reopen(parts, links));
+        }
+        if self.complete(links) {
+            return Ok(Progress::Waiting);
+        }
+        if !has_enough {
+            let least = wanted(&self.selection).saturating_mul(2).saturating_add(16);
+            self.depth = if self.has_settled { least } else { self.depth.saturating_mul(4).max(least) };
+            self.cut = None;
+            return Ok(self.reopen(self.search.parts, links));
+        }
+        if self.is_seeding && self.cut.is_some() {
+            return Ok(self.reopen(self.search.parts, links));
+        }
+        if self.search.is_limited {
+            self.evict(links);
+        }
+        (self.completions, self.has_settled) = (0, true);
+        Ok(Progress::Settled)
+    }
+
+    /// Moves the cut up to the last row within the depth. Returns whether the rows that make it
+    /// are all that the reader wants.
+    fn tighten(&mut self) -> bool {
+        if !self.search.is_limited {
+            return true;
+        }
+        let mut rows: Count = 0;
+        let reaches_depth = |row: &&Found| {
+            rows = rows.saturating_add(row.copies);
+            rows >= self.depth as Count
+        };
+        if let Some(last) = self.held.ranked(self.cut.as_ref()).into_iter().find(reaches_depth) {
+            self.cut = Some(last.rank.clone());
+        }
+        match self.cut {
+            Some(_) => rows >= wanted(&self.selection) as Count,
+            None => !self.was_cut_short,
+        }
+    }
+
+    /// The least sum of ceilings that makes a suspect.
+    fn bar(&self) -> f64 {
+        match (self.search.parts, self.search.ranking()) {
+            (Parts::Tallied { precision }, Some(ranking)) => {
+                Tally::bar(rank::least_score(&ranking, self.cut.as_ref()), precision)
+            }
+            _ => f64::INFINITY,
+        }
+    }
+
+    /// Drops the nominees and suspects that need no completing, and says how to treat parts if
+    /// too many remain. The first completion may well clear most of them, so it gets its chance.
+    fn cheaper_parts(&mut self, version: u64) -> Option<Parts> {
+        let bar = self.bar();
+        let (held, cut) = (&self.held, self.cut.as_ref());
+        self.nominees.retain(|key, rank| makes(rank, cut) && !held.contains(key));
+        let pending = self.nominees.len() + self.tally.review(bar, |key| held.contains(key));
+        if self.retry_at.take_if(|retry_at| *retry_at <= version).is_some() {
+            return Some(self.compiled.parts);
+        }
+        if pending == 0 || (self.search.is_limited && self.completions == 0 && !self.has_settled) {
+            return None;
+        }
+        let allowance = if self.search.is_limited { self.depth.saturating_mul(4) } else { 0 };
+        let excess = (self.followed + pending).saturating_sub(allowance);
+        let parts = match self.search.parts {
+            Parts::Tallied { precision } if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding => {
+                Parts::Tallied { precision: precision * 4 }
+            }
+            _ if excess > SPARE_FOLLOWED => Parts::Streamed,
+            _ => return None,
+        };
+        self.retry_at = Some(version.saturating_add(RETRY_VERSIONS));
+        Some(parts)
+    }
+
+    /// Asks for all the parts of the most promising groups. Returns whether there were any.
+    fn complete(&mut self, links: &mut Links) -> bool {
+        let most = if self.search.is_limited {
+            self.depth.saturating_mul(4_usize.saturating_pow(self.completions))
+        } else {
+            usize::MAX
+        };
+        let mut nominees: Vec<_> = self.nominees.drain().collect();
+        if most < nominees.len() {
+            nominees.select_nth_unstable_by(most, |a, b| a.1.cmp(&b.1));
+            self.nominees.extend(nominees.drain(most..));
+        }
+        let suspects = self.tally.take(most.saturating_add(SPARE_SUSPECTS));
+        let before = self.followed;
+        for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
+            if !self.held.contains(&key) {
+                let cells = cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
+                links.send(&cells, self.id, &Order::Follow(key.clone()));
+                self.held.touch(key);
+                self.followed += 1;
+            }
+        }
+        self.completions += 1;
+        self.followed > before
+    }
+
+    /// Lets go of the groups that the cells will bring up again should they make the cut.
+    fn evict(&mut self, links: &mut Links) {
+        let bar = self.bar();
+        let Some(cut) = &self.cut else { return };
+        if self.sent_cut.as_deref() != Some(cut) {
+            let cut = self.sent_cut.insert(Arc::new(cut.clone()));
+            links.send(&self.cells, self.id, &Order::Tighten(cut.clone()));
+        }
+        let (view, search) = (&*self.selection.view, &*self.search);
+        self.held.groups.retain(|key, HeldGroup { source, row, .. }| {
+            if row.as_ref().is_some_and(|row| row.rank <= *cut) {
+                return true;
+            }
+            let nominates = |rank: Rank| rank <= *cut && search.tallied_score(&rank).is_none();
+            let cells = match source {
+                Source::Whole(cell) => vec![*cell],
+                Source::Parts(_) if search.parts == Parts::Streamed || self.tally.reaches(key, bar) => return true,
+                Source::Parts(parts) if parts.iter().any(|(_, part)| nominates(search.rank_part(view, key, part))) => {
+                    return true;
+                }
+                Source::Parts(_) => {
+                    self.followed = self.followed.saturating_sub(1);
+                    cells_meeting(view, links.plan(), key.iter().enumerate())
+                }
+            };
+            links.send(&cells, self.id, &Order::Unfollow(key.clone()));
+            false
+        });
+    }
+
+    /// The settled result, in order, with the copies of each row that OFFSET and LIMIT leave.
+    pub fn window(&self) -> Vec<(&Found, Count)> {
+        let mut skip = self.selection.offset as Count;
+        let mut room = self.selection.limit.map_or(Count::MAX, |limit| limit as Count);
+        let rows = self.held.ranked(self.cut.as_ref().filter(|_| self.search.is_limited));
+        let clip = |row: &Found| {
+            let copies = row.copies.saturating_sub(skip).min(room);
+            skip = skip.saturating_sub(row.copies);
+            room -= copies;
+            copies
+        };
+        let copies: Vec<_> = rows.iter().copied().map(clip).collect();
+        rows.into_iter().zip(copies).filter(|(_, copies)| *copies > 0).collect()
+    }
+}
+
+/// How many of the first rows a limited selection needs.
+fn wanted(selection: &Selection) -> usize {
+    selection.offset.saturating_add(selection.limit.unwrap_or(0)).max(1)
+}
