@@ -1,6 +1,6 @@
 //! Works out how much of a selection the cells can decide by themselves.
 
-use skewproof_query::{Expr, Function, Operator, Selection, Shape, SortKey, Value, View};
+use skewproof_query::{Comparison, Expr, Function, Operator, Selection, Shape, SortKey, Value, View};
 
 use crate::rank::{Direction, Place, Rank};
 use crate::search::{Lead, Parts, Search};
@@ -11,14 +11,14 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
     let view = &*selection.view;
     let order = selection.order.iter().map(|key| (key.expr.clone(), direction(key)));
     let is_ordered = !selection.order.is_empty() || has_window(selection);
-    let mut outputs = selection.outputs.iter().map(Expr::as_column);
+    let is_star = selection.outputs.iter().map(Expr::as_column).eq((0..view.columns.len()).map(Some));
     let mut search = Search {
         fixed: Vec::new(),
         key_filter: Vec::new(),
         filter: Vec::new(),
         is_volatile: false,
         order: is_ordered.then(|| order.collect()),
-        outputs: (!outputs.by_ref().eq((0..view.columns.len()).map(Some))).then(|| selection.outputs.clone()),
+        outputs: (!is_star).then(|| selection.outputs.clone()),
         is_limited: false,
         lead: Vec::new(),
         parts: Parts::Streamed,
@@ -128,7 +128,7 @@ fn lead_of_order(selection: &Selection) -> Vec<Lead> {
 
 /// Reads a comparison of an aggregate with a constant as "ranks no later than the constant".
 fn threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
-    let Expr::Call(operator, arguments, _) = condition else {
+    let Expr::Call(Operator::Compare(comparison), arguments, _) = condition else {
         return None;
     };
     let (column, constant, is_flipped) = match &arguments[..] {
@@ -137,11 +137,11 @@ fn threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
         _ => return None,
     };
     let index = column.checked_sub(view.group_keys)?;
-    let descending = match operator {
-        Operator::Greater | Operator::GreaterOrEqual => !is_flipped,
-        Operator::Less | Operator::LessOrEqual => is_flipped,
-        Operator::Equal => view.aggregates[index].function != Function::Min,
-        _ => return None,
+    let descending = match comparison {
+        Comparison::Greater | Comparison::GreaterOrEqual => !is_flipped,
+        Comparison::Less | Comparison::LessOrEqual => is_flipped,
+        Comparison::Equal => view.aggregates[index].function != Function::Min,
+        Comparison::NotEqual => return None,
     };
     let direction = Direction { descending, nulls_first: false };
     Some((Lead::Aggregate(index, direction), direction.place(constant.clone())))

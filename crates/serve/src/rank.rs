@@ -64,5 +64,5 @@ pub(crate) fn score(ranking: &Ranking, rank: &[Place]) -> f64 {
 /// A score that no row making the cut is under, whatever was lost to rounding.
 pub(crate) fn least_score(ranking: &Ranking, cut: Option<&Rank>) -> f64 {
     let score = cut.map_or(f64::NEG_INFINITY, |cut| score(ranking, cut));
-    score * (1.0 - SCORE_ERROR.copysign(score))
+    score * (1.0 - SCORE_ERROR.copysign(score)) - 1e-15
 }

@@ -59,12 +59,14 @@ pub struct Standing {
     /// The links of the last advance and their generation, if it succeeded.
     links: Option<(u64, Links)>,
     version: Option<u64>,
+    /// The latest version that any reader may have been sent.
+    tried: u64,
 }
 
 impl Standing {
     /// No subscriptions yet.
     pub fn new(view: Arc<View>) -> Self {
-        Self { view, selections: BTreeMap::new(), ids: Map::default(), next_id: 0, links: None, version: None }
+        Self { view, selections: BTreeMap::new(), ids: Map::default(), next_id: 0, links: None, version: None, tried: 0 }
     }
 
     /// A subscription that starts with the next advance to `not_before` or later.
@@ -104,9 +106,13 @@ impl Standing {
         self.links = None;
     }
 
-    /// Brings every subscription to the cells' version, which must not be earlier than the last
-    /// one tried. If this fails or is cancelled, the next advance opens every search again.
+    /// Brings every subscription to the cells' version, unless a later one has been tried.
+    /// If this fails or is cancelled, the next advance opens every search again.
     pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
+        if cells.version() < self.tried {
+            return Err(Unavailable("subscriptions are past this version".to_owned()));
+        }
+        self.tried = cells.version();
         let generation = cells.generation();
         let mut kept = self.links.take().filter(|(of, links)| *of == generation && links.plan() == cells.plan());
         loop {

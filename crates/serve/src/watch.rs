@@ -147,10 +147,11 @@ impl Watch {
     fn look_at_leaders(&mut self, local: Local<'_>, ranking: Ranking) {
         let since = self.since;
         let is_news = |entry: &Entry<'_>| since.is_none_or(|since| entry.changed_since(since));
+        let mut fixed = Vec::new();
         for key in &self.followed {
-            if local.reading.entry(key).is_some_and(|entry| is_news(&entry)) {
-                self.touched.insert(key.clone());
-            }
+            fixed.clear();
+            fixed.extend(key.iter().cloned().enumerate());
+            local.visit(since, &fixed, |_| drop(self.touched.insert(key.clone())));
         }
         let new = || skewproof_join::Watch::new(ranking, self.search.fixed.clone());
         let mut leaders = self.leaders.take().unwrap_or_else(new);

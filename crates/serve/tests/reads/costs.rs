@@ -1,0 +1,118 @@
+//! What reads ship and how many round trips they take, on views too large to ship.
+
+use skewproof_query::Row;
+
+use crate::world::{World, record, sorted};
+
+const GROUPS: i64 = 20_000;
+
+/// Each group has two parts, of the values that `x` gives.
+fn world(x: impl Fn(i64) -> i64) -> World {
+    let mut world = World::new(
+        "SELECT k, sum(x) AS total, max(x) AS most, count(*) AS n FROM a JOIN b ON a.t = b.t GROUP BY k",
+    );
+    world.scatter_groups();
+    world.insert("b", (0..16).map(|t| record(t, 0, 0, 0)[..3].to_vec()).collect());
+    world.insert("a", (0..GROUPS * 2).map(|i| record(i / 2, 0, i % 15, x(i))).collect());
+    world.grid.seal(1);
+    world
+}
+
+fn heavy_tail(i: i64) -> i64 {
+    10_000_000 / (1 + i * 7919 % (GROUPS * 2))
+}
+
+fn response_bytes(world: &World, sql: &str) -> usize {
+    world.grid.take_cost();
+    assert_eq!(sorted(world.select(sql).expect(sql)), sorted(world.expected(sql)), "{sql}");
+    world.grid.take_cost().response_bytes
+}
+
+#[test]
+fn filtered_and_limited_reads_ship_little_of_the_view() {
+    let world = world(heavy_tail);
+    let whole = response_bytes(&world, "SELECT * FROM v");
+    for clauses in [
+        "WHERE k = 7",
+        "WHERE k % 1000 = 0",
+        "WHERE most > 100000",
+        "WHERE total >= 1000000",
+        "ORDER BY most DESC LIMIT 10",
+        "ORDER BY total DESC LIMIT 10",
+        "ORDER BY k DESC LIMIT 10 OFFSET 5",
+        "LIMIT 10",
+    ] {
+        let bytes = response_bytes(&world, &format!("SELECT * FROM v {clauses}"));
+        assert!(bytes * 20 < whole, "{clauses}: {bytes} bytes of {whole}");
+    }
+}
+
+#[test]
+fn ties_on_a_maximum_are_broken_in_the_cells() {
+    let world = world(|_| 1);
+    assert!(response_bytes(&world, "SELECT * FROM v ORDER BY most DESC LIMIT 10") < 10_000);
+}
+
+#[test]
+fn searches_that_cannot_prune_stay_exact() {
+    let mut world = world(|i| 100 + i % 7);
+    let mut readers = [
+        "ORDER BY n DESC LIMIT 10",
+        "ORDER BY total DESC LIMIT 10",
+        "ORDER BY total LIMIT 10",
+        "ORDER BY total - most DESC LIMIT 10",
+        "ORDER BY most DESC, total LIMIT 10",
+        "WHERE n < 3",
+        "WHERE total > 209",
+    ]
+    .map(|clauses| world.subscribe(&format!("SELECT * FROM v {clauses}")));
+    for version in 0..4 {
+        world.insert("a", (0..300).map(|i| record(i * 13, 0, (i + version) % 16, version - 2)).collect());
+        world.publish();
+        for reader in &mut readers {
+            assert_eq!(reader.read(), sorted(world.expected(&reader.sql)), "{}", reader.sql);
+        }
+    }
+    // Long enough for each of them to try its first way again.
+    (0..2100).for_each(|_| world.publish());
+    world.insert("a", vec![record(5, 0, 3, 1000)]);
+    world.publish();
+    for reader in &mut readers {
+        assert_eq!(reader.read(), sorted(world.expected(&reader.sql)), "{}", reader.sql);
+    }
+}
+
+#[test]
+fn a_version_takes_one_small_round_trip_unless_a_group_must_be_completed() {
+    let mut world = world(heavy_tail);
+    let queries = ["ORDER BY most DESC LIMIT 10", "ORDER BY total DESC LIMIT 10", "WHERE k = 7"];
+    let mut readers = queries.map(|clauses| world.subscribe(&format!("SELECT * FROM v {clauses}")));
+    world.publish();
+    world.publish();
+    let mut cost_of = |rows: Vec<Row>| {
+        world.grid.take_cost();
+        world.insert("a", rows);
+        world.publish();
+        for reader in &mut readers {
+            assert_eq!(reader.read(), sorted(world.expected(&reader.sql)));
+        }
+        world.grid.take_cost()
+    };
+    let quiet = cost_of((100..1100).map(|k| record(k, 0, k % 16, 0)).collect());
+    assert_eq!(quiet.round_trips, 1);
+    assert!(quiet.request_bytes + quiet.response_bytes < 64 * quiet.requests, "{quiet:?}");
+    assert_eq!(cost_of(vec![record(9999, 0, 1, 900_000_000)]).round_trips, 2);
+    assert_eq!(cost_of(vec![record(9999, 0, 2, 950_000_000)]).round_trips, 1);
+}
+
+#[test]
+fn equal_subscriptions_share_their_work() {
+    let bytes_for = |subscribers| {
+        let mut world = world(heavy_tail);
+        let sql = "SELECT * FROM v ORDER BY most DESC LIMIT 10";
+        let _readers: Vec<_> = (0..subscribers).map(|_| world.subscribe(sql)).collect();
+        world.publish();
+        world.grid.take_cost().response_bytes
+    };
+    assert_eq!(bytes_for(1), bytes_for(100));
+}

@@ -1,0 +1,90 @@
+//! What a subscriber sees: when it starts, when it is slow, and when something fails.
+
+use futures::FutureExt;
+use skewproof_query::{SqlError, Value};
+use skewproof_serve::{Feed, ReadError, Subscription, Update};
+
+use crate::world::{World, record};
+
+fn next(subscription: &mut Subscription) -> Option<Result<Update, SqlError>> {
+    subscription.next().now_or_never()
+}
+
+fn code(result: Result<impl std::fmt::Debug, ReadError>) -> String {
+    match result {
+        Err(ReadError::Sql(error)) => error.code,
+        other => panic!("expected an SQL error: {other:?}"),
+    }
+}
+
+#[test]
+fn a_slow_reader_gets_one_net_change() {
+    let row = |value| vec![Value::Int(value)];
+    let mut feed = Feed::default();
+    let mut subscription = feed.subscribe(2);
+    feed.publish(1, vec![row(1)]);
+    assert_eq!(next(&mut subscription), None);
+    feed.publish(2, vec![row(2), row(0)]);
+    let changes = vec![(row(0), 1), (row(2), 1)];
+    assert_eq!(next(&mut subscription), Some(Ok(Update { version: 2, changes })));
+
+    (3..=100).for_each(|version| feed.publish(version, vec![row(0), row(version as i64)]));
+    let changes = vec![(row(2), -1), (row(100), 1)];
+    assert_eq!(next(&mut subscription), Some(Ok(Update { version: 100, changes })));
+    assert_eq!(next(&mut subscription), None);
+    drop(subscription);
+    assert!(feed.is_idle());
+}
+
+#[test]
+fn closing_comes_after_the_last_update() {
+    let mut world = World::new("SELECT count(*) FROM a");
+    let mut reader = world.subscribe("SELECT * FROM v");
+    world.publish();
+    let dropped = SqlError::new("42P01", "dropped");
+    world.standing.close(dropped.clone());
+    assert_eq!(reader.read(), [[Value::Int(0)]]);
+    assert_eq!(next(&mut reader.subscription), Some(Err(dropped)));
+    assert!(world.standing.is_idle());
+}
+
+#[test]
+fn a_failed_group_ends_only_the_reads_that_need_it() {
+    let mut world = World::new("SELECT k, max(10 / x) AS most FROM a JOIN b ON a.t = b.t GROUP BY k");
+    world.scatter_groups();
+    world.insert("b", vec![record(1, 0, 0, 0)[..3].to_vec()]);
+    world.insert("a", (1..50).map(|k| record(k, 0, 1, k)).collect());
+    let mut top = world.subscribe("SELECT * FROM v ORDER BY most DESC LIMIT 1");
+    let mut other = world.subscribe("SELECT most FROM v WHERE k = 2");
+    world.publish();
+    top.read();
+    world.insert("a", vec![record(40, 0, 1, 0)]);
+    world.publish();
+
+    let ending = next(&mut top.subscription).expect("it has ended");
+    assert_eq!(code(ending.map_err(ReadError::Sql)), "22012");
+    assert_eq!(code(world.select("SELECT * FROM v")), "22012");
+    assert_eq!(other.read(), [[Value::Int(5)]]);
+}
+
+#[test]
+fn a_failed_filter_spoils_reads_of_every_cell() {
+    let mut world = World::new("SELECT k, count(*) FROM a WHERE 10 / x > 0 GROUP BY k");
+    let mut plans = (0..).map(|seed| skewproof_hypercube::Plan::arbitrary(&world.grid.graph, seed, 8, &[]));
+    world.migrate(plans.find(|plan| plan.cells() > 1).expect("endless"));
+    world.insert("a", vec![record(1, 0, 0, 0)]);
+    world.grid.seal(0);
+    for k in 0..20 {
+        assert_eq!(code(world.select(&format!("SELECT * FROM v WHERE k = {k}"))), "22012");
+    }
+}
+
+#[test]
+fn a_bag_too_large_to_list_is_refused_but_can_be_limited() {
+    let mut world = World::new("SELECT k FROM a JOIN b ON a.t = b.t");
+    world.insert("a", vec![record(1, 0, 1, 0); 10_000]);
+    world.insert("b", vec![record(1, 0, 0, 0)[..3].to_vec(); 10_000]);
+    world.grid.seal(0);
+    assert_eq!(code(world.select("SELECT * FROM v")), "54000");
+    assert_eq!(world.select("SELECT * FROM v LIMIT 2 OFFSET 99999999"), Ok(vec![vec![Value::Int(1)]]));
+}

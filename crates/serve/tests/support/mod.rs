@@ -1,0 +1,173 @@
+//! A view's cells in one process. Messages go through their real encoding, and are counted.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use futures::executor::block_on;
+use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
+use skewproof_join::{Cell, Inputs, Program};
+use skewproof_query::{Catalog, Selection, Statement, View, parse};
+use skewproof_serve::{Cells, Request, Responder, Response, Standing, Unavailable};
+
+pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
+    let Some(Statement::Other(statement)) = parse(sql).expect(sql).pop() else {
+        panic!("not a query: {sql}");
+    };
+    let skewproof_query::ast::Statement::Query(query) = *statement else {
+        panic!("not a query: {sql}");
+    };
+    Selection::bind(catalog, &query, &[]).expect(sql).expect(sql)
+}
+
+pub fn join_graph(view: &View) -> JoinGraph {
+    let bound = |alias: &skewproof_query::Alias| alias.bindings.iter().map(|binding| binding.0).collect();
+    JoinGraph {
+        variables: view.variables.iter().map(|variable| variable.name.clone()).collect(),
+        aliases: view.aliases.iter().map(bound).collect(),
+        grouped: view.keys[..view.group_keys].iter().filter_map(|key| key.as_column()).collect(),
+    }
+}
+
+/// What the requests so far have cost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub round_trips: usize,
+    pub requests: usize,
+    pub request_bytes: usize,
+    pub response_bytes: usize,
+    /// Time spent in cells, one after another, and in the slowest cell of each round.
+    pub in_cells: Duration,
+    pub in_slowest: Duration,
+}
+
+#[derive(Default)]
+pub struct Network {
+    pub responders: Vec<Responder>,
+    pub cost: Cost,
+    /// The round trip that fails, after delivering every other request.
+    pub failing_trip: Option<usize>,
+    /// The requests that it did not deliver.
+    pub delayed: Vec<(CellIndex, u64, Request)>,
+}
+
+pub struct Grid {
+    pub program: Arc<Program>,
+    pub graph: JoinGraph,
+    pub cells: Vec<Cell>,
+    plan: Plan,
+    generation: u64,
+    version: u64,
+    network: Mutex<Network>,
+}
+
+impl Grid {
+    pub fn new(view: &Arc<View>) -> Self {
+        let mut grid = Self {
+            program: Program::new(view.clone()),
+            graph: join_graph(view),
+            cells: Vec::new(),
+            plan: Plan::default(),
+            generation: 0,
+            version: 0,
+            network: Mutex::default(),
+        };
+        grid.replace_cells(Plan::default());
+        grid
+    }
+
+    pub fn network(&self) -> MutexGuard<'_, Network> {
+        self.network.lock().expect("no test panicked")
+    }
+
+    pub fn take_cost(&self) -> Cost {
+        std::mem::take(&mut self.network().cost)
+    }
+
+    /// Starts a generation of empty cells.
+    pub fn replace_cells(&mut self, plan: Plan) {
+        self.cells = (0..plan.cells()).map(|_| Cell::new(self.program.clone())).collect();
+        let responders = self.cells.iter().map(|_| Responder::default()).collect();
+        *self.network() = Network { responders, ..Network::default() };
+        (self.plan, self.generation) = (plan, self.generation + 1);
+    }
+
+    /// The inputs that a stream's records make, each with its fingerprints.
+    pub fn project(&self, stream: &str, batch: &RecordBatch) -> Vec<(Inputs, Vec<Vec<u64>>)> {
+        let aliases = self.program.view().aliases.iter().enumerate();
+        let project = |(alias, _)| {
+            let inputs = self.program.project(alias, std::slice::from_ref(batch));
+            let variables: &Vec<usize> = &self.graph.aliases[alias];
+            let fingerprints = variables.iter().map(|&v| inputs.fingerprints(v)).collect();
+            (inputs, fingerprints)
+        };
+        aliases.filter(|(_, alias)| alias.stream.name == stream).map(project).collect()
+    }
+
+    pub fn insert(&mut self, stream: &str, batch: &RecordBatch) {
+        let routes = Routes::new(&self.graph, &self.plan);
+        for (inputs, fingerprints) in self.project(stream, batch) {
+            let mut rows = vec![Vec::new(); self.cells.len()];
+            routes.route(inputs.alias(), inputs.len(), &fingerprints, &mut rows);
+            for (cell, rows) in self.cells.iter_mut().zip(rows) {
+                let mut bytes = Vec::new();
+                inputs.encode(&rows, &mut bytes);
+                cell.insert(&self.program.decode(inputs.alias(), &bytes).expect("just encoded"));
+            }
+        }
+    }
+
+    /// Ends a version, and keeps only this many before it readable.
+    pub fn seal(&mut self, kept: u64) {
+        self.version += 1;
+        for cell in &mut self.cells {
+            cell.seal(self.version);
+            cell.retain(self.version.saturating_sub(kept), &[]);
+        }
+    }
+
+    pub fn advance(&self, standing: &mut Standing) -> Result<(), Unavailable> {
+        block_on(standing.advance(self))
+    }
+}
+
+impl Cells for Grid {
+    fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
+        let network = &mut *self.network();
+        let fails = network.failing_trip.take_if(|trip| *trip == network.cost.round_trips).is_some();
+        network.cost.round_trips += 1;
+        let (mut responses, mut slowest) = (Vec::new(), Duration::ZERO);
+        for (index, (cell, request)) in requests.into_iter().enumerate() {
+            if fails && index % 2 == 0 {
+                network.delayed.push((cell, self.version, request));
+                continue;
+            }
+            let request = postcard::to_stdvec(&request).expect("encodes");
+            let start = Instant::now();
+            let decoded = postcard::from_bytes(&request).expect("decodes");
+            let response = network.responders[cell].answer(&self.cells[cell], self.version, decoded);
+            let bytes = postcard::to_stdvec(&response).expect("encodes");
+            drop(response);
+            network.cost.in_cells += start.elapsed();
+            slowest = slowest.max(start.elapsed());
+            network.cost.requests += 1;
+            network.cost.request_bytes += request.len();
+            network.cost.response_bytes += bytes.len();
+            responses.push(postcard::from_bytes(&bytes).expect("decodes"));
+        }
+        network.cost.in_slowest += slowest;
+        if fails { Err(Unavailable("the network failed".to_owned())) } else { Ok(responses) }
+    }
+}
