@@ -42,7 +42,11 @@ impl Group {
 
     /// The value of one of the view's aggregates over these combinations.
     pub fn aggregate(&self, view: &View, index: usize) -> Result<Value, SqlError> {
-        let (aggregate, state) = view.aggregates.get(index).zip(self.partial.states.get(index)).ok_or_else(|| SqlError::internal("a group lacks an aggregate"))?;
+        let (aggregate, state) = view
+            .aggregates
+            .get(index)
+            .zip(self.partial.states.get(index))
+            .ok_or_else(|| SqlError::internal("a group lacks an aggregate"))?;
         match (state, &aggregate.argument) {
             (State::Implied, Argument::Distinct(key)) => {
                 let values = self.distinct.get(key - view.group_keys);

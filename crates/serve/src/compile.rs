@@ -1,6 +1,8 @@
 //! Works out how much of a selection the cells can decide by themselves.
 
-use skewproof_query::{Comparison, Expr, Function, Operator, Selection, Shape, SortKey, Value, View};
+use skewproof_query::{
+    Comparison, Expr, Function, Operator, Selection, Shape, SortKey, Value, View,
+};
 
 use crate::rank::{Direction, Place, Rank};
 use crate::search::{Lead, Parts, Search};
@@ -9,9 +11,16 @@ use crate::tally::COARSEST;
 /// The search for a plan under which groups span cells, and the cut that its filter implies.
 pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
     let view = &*selection.view;
-    let order = selection.order.iter().map(|key| (key.expr.clone(), direction(key)));
+    let order = selection
+        .order
+        .iter()
+        .map(|key| (key.expr.clone(), direction(key)));
     let is_ordered = !selection.order.is_empty() || has_window(selection);
-    let is_star = selection.outputs.iter().map(Expr::as_column).eq((0..view.columns.len()).map(Some));
+    let is_star = selection
+        .outputs
+        .iter()
+        .map(Expr::as_column)
+        .eq((0..view.columns.len()).map(Some));
     let mut search = Search {
         fixed: Vec::new(),
         key_filter: Vec::new(),
@@ -39,7 +48,9 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
     search.parts = match search.lead.first() {
         None | Some(Lead::Unknown) => Parts::Streamed,
         Some(&Lead::Aggregate(index, direction)) if adds_up(view, index, direction) => {
-            Parts::Tallied { precision: COARSEST }
+            Parts::Tallied {
+                precision: COARSEST,
+            }
         }
         Some(_) => Parts::Nominated,
     };
@@ -52,7 +63,10 @@ pub(crate) fn has_window(selection: &Selection) -> bool {
 }
 
 fn direction(key: &SortKey) -> Direction {
-    Direction { descending: key.descending, nulls_first: key.nulls_first }
+    Direction {
+        descending: key.descending,
+        nulls_first: key.nulls_first,
+    }
 }
 
 /// Rewrites an expression over the view's columns as one over its group keys and aggregates.
@@ -61,13 +75,19 @@ fn unfold(view: &View, expr: &Expr) -> Expr {
 }
 
 fn needs_only_keys(view: &View, expr: &Expr) -> bool {
-    expr.columns().iter().all(|&column| column < view.group_keys)
+    expr.columns()
+        .iter()
+        .all(|&column| column < view.group_keys)
 }
 
 /// Fills in the search's filters, and returns the conditions that read aggregates, HAVING's too.
 fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
     let view = &*selection.view;
-    let mut conditions = view.having.as_ref().map_or(&[][..], Expr::conjuncts).to_vec();
+    let mut conditions = view
+        .having
+        .as_ref()
+        .map_or(&[][..], Expr::conjuncts)
+        .to_vec();
     for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
         let unfolded = unfold(view, conjunct);
         match unfolded.as_equality() {
@@ -81,7 +101,9 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
         }
     }
     search.fixed.sort();
-    let (on_keys, on_aggregates) = conditions.into_iter().partition(|c| needs_only_keys(view, c));
+    let (on_keys, on_aggregates) = conditions
+        .into_iter()
+        .partition(|c| needs_only_keys(view, c));
     search.key_filter = on_keys;
     on_aggregates
 }
@@ -109,9 +131,14 @@ fn lead_of_order(selection: &Selection) -> Vec<Lead> {
     let mut has_aggregate = false;
     for key in &selection.order {
         let (term, direction) = (unfold(view, &key.expr), direction(key));
-        match term.as_column().and_then(|column| column.checked_sub(view.group_keys)) {
+        match term
+            .as_column()
+            .and_then(|column| column.checked_sub(view.group_keys))
+        {
             None if needs_only_keys(view, &term) => leads.push(Lead::Key(term, direction)),
-            Some(index) if !has_aggregate && (leads.is_empty() || !adds_up(view, index, direction)) => {
+            Some(index)
+                if !has_aggregate && (leads.is_empty() || !adds_up(view, index, direction)) =>
+            {
                 has_aggregate = true;
                 leads.push(Lead::Aggregate(index, direction));
             }
@@ -122,7 +149,8 @@ fn lead_of_order(selection: &Selection) -> Vec<Lead> {
         }
     }
     let keys = view.keys[..view.group_keys].iter().enumerate();
-    leads.extend(keys.map(|(index, key)| Lead::Key(Expr::Column(index, key.ty()), Direction::TIES)));
+    leads
+        .extend(keys.map(|(index, key)| Lead::Key(Expr::Column(index, key.ty()), Direction::TIES)));
     leads
 }
 
@@ -143,6 +171,12 @@ fn threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
         Comparison::Equal => view.aggregates[index].function != Function::Min,
         Comparison::NotEqual => return None,
     };
-    let direction = Direction { descending, nulls_first: false };
-    Some((Lead::Aggregate(index, direction), direction.place(constant.clone())))
+    let direction = Direction {
+        descending,
+        nulls_first: false,
+    };
+    Some((
+        Lead::Aggregate(index, direction),
+        direction.place(constant.clone()),
+    ))
 }

@@ -44,7 +44,14 @@ impl Held {
     pub fn set_whole(&mut self, cell: CellIndex, key: Key, outcome: Outcome) {
         let row = self.accept(outcome);
         let old = match row {
-            Some(_) => self.groups.insert(key, HeldGroup { source: Source::Whole(cell), row, is_stale: false }),
+            Some(_) => self.groups.insert(
+                key,
+                HeldGroup {
+                    source: Source::Whole(cell),
+                    row,
+                    is_stale: false,
+                },
+            ),
             None => self.groups.remove(&key),
         };
         self.count(old.and_then(|old| old.row).as_ref(), -1);
@@ -52,7 +59,11 @@ impl Held {
 
     /// Starts to hold a spanning group, or notes that its parts are about to change.
     pub fn touch(&mut self, key: Key) -> &mut Source {
-        let new = || HeldGroup { source: Source::Parts(Vec::new()), row: None, is_stale: false };
+        let new = || HeldGroup {
+            source: Source::Parts(Vec::new()),
+            row: None,
+            is_stale: false,
+        };
         let group = self.groups.entry(key.clone()).or_insert_with(new);
         if !std::mem::replace(&mut group.is_stale, true) {
             self.stale.push(key);
@@ -72,7 +83,11 @@ impl Held {
     /// Brings every row up to date. Call it only when all the parts asked for have come.
     pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
         for key in std::mem::take(&mut self.stale) {
-            let Some(HeldGroup { source: Source::Parts(parts), .. }) = self.groups.get(&key) else {
+            let Some(HeldGroup {
+                source: Source::Parts(parts),
+                ..
+            }) = self.groups.get(&key)
+            else {
                 continue;
             };
             let mut merged = Group::empty(view);

@@ -50,5 +50,8 @@ type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
 type Set<K> = hashbrown::HashSet<K, foldhash::fast::FixedState>;
 
 fn too_large() -> SqlError {
-    SqlError::new("54000", format!("a result may have at most {MAX_ROWS} rows; add a filter or a limit"))
+    SqlError::new(
+        "54000",
+        format!("a result may have at most {MAX_ROWS} rows; add a filter or a limit"),
+    )
 }

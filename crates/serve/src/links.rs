@@ -45,7 +45,11 @@ impl Links {
     pub fn new(view: &View, plan: &Plan, is_standing: bool) -> Self {
         let bindings = view.aliases.iter().flat_map(|alias| &alias.bindings);
         let filters = view.aliases.iter().flat_map(|alias| &alias.filter);
-        let mut deciding = bindings.map(|(_, expr)| expr).chain(filters).chain(&view.conditions).chain(&view.keys);
+        let mut deciding = bindings
+            .map(|(_, expr)| expr)
+            .chain(filters)
+            .chain(&view.conditions)
+            .chain(&view.keys);
         Self {
             plan: Arc::new(plan.clone()),
             links: (0..plan.cells()).map(|_| Link::default()).collect(),
@@ -84,10 +88,18 @@ impl Links {
     }
 
     /// One round trip to the cells that have urgent orders.
-    pub async fn round(&mut self, cells: &impl Cells) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
-        let asked: Vec<_> = (0..self.links.len()).filter(|&cell| self.links[cell].is_urgent).collect();
+    pub async fn round(
+        &mut self,
+        cells: &impl Cells,
+    ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
+        let asked: Vec<_> = (0..self.links.len())
+            .filter(|&cell| self.links[cell].is_urgent)
+            .collect();
         let moment = (cells.generation(), cells.version());
-        let requests = asked.iter().map(|&cell| (cell, self.request(cell, moment))).collect();
+        let requests = asked
+            .iter()
+            .map(|&cell| (cell, self.request(cell, moment)))
+            .collect();
         let responses = cells.ask(requests).await.map_err(Broken::Unavailable)?;
         let unavailable = |why: &str| Broken::Unavailable(Unavailable(why.to_owned()));
         if responses.len() != asked.len() {
@@ -96,14 +108,24 @@ impl Links {
         let (mut reports, mut errors) = (Vec::new(), Vec::new());
         for (cell, response) in asked.into_iter().zip(responses) {
             match response.0 {
-                Ok(news) => reports.extend(news.into_iter().map(|(watch, report)| (cell, watch, report))),
+                Ok(news) => reports.extend(
+                    news.into_iter()
+                        .map(|(watch, report)| (cell, watch, report)),
+                ),
                 Err(Refusal::Spoiled(error)) => errors.push(error),
                 Err(Refusal::LostThread) => return Err(Broken::LostThread),
-                Err(Refusal::VersionGone) => return Err(unavailable("a cell no longer has this version")),
-                Err(Refusal::Unsuitable) => return Err(unavailable("a cell holds a different view")),
+                Err(Refusal::VersionGone) => {
+                    return Err(unavailable("a cell no longer has this version"));
+                }
+                Err(Refusal::Unsuitable) => {
+                    return Err(unavailable("a cell holds a different view"));
+                }
             }
         }
-        errors.into_iter().min().map_or(Ok(reports), |error| Err(Broken::Spoiled(error)))
+        errors
+            .into_iter()
+            .min()
+            .map_or(Ok(reports), |error| Err(Broken::Spoiled(error)))
     }
 
     fn request(&mut self, cell: CellIndex, moment: (u64, u64)) -> Request {
@@ -112,13 +134,18 @@ impl Links {
         let orders = std::mem::take(&mut link.orders);
         let thread = self.is_standing.then(|| {
             let after = FixedState::default().hash_one((link.digest, moment, &orders));
-            Thread { before: link.digest.replace(after), after }
+            Thread {
+                before: link.digest.replace(after),
+                after,
+            }
         });
-        let needs_plan = |(_, order): &(WatchId, Order)| {
-            matches!(order, Order::Open { search, .. } if search.parts != Parts::Absent)
-        };
+        let needs_plan = |(_, order): &(WatchId, Order)| matches!(order, Order::Open { search, .. } if search.parts != Parts::Absent);
         let plan = (!link.has_plan && orders.iter().any(needs_plan)).then(|| self.plan.clone());
         link.has_plan |= plan.is_some() && self.is_standing;
-        Request { thread, plan, orders }
+        Request {
+            thread,
+            plan,
+            orders,
+        }
     }
 }

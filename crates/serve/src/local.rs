@@ -40,7 +40,12 @@ impl Local<'_> {
     }
 
     /// Visits the entries with these fixed keys: those changed `since` a version, or else all.
-    pub fn visit(&self, since: Option<u64>, fixed: &[(usize, Value)], mut visit: impl FnMut(Entry<'_>)) {
+    pub fn visit(
+        &self,
+        since: Option<u64>,
+        fixed: &[(usize, Value)],
+        mut visit: impl FnMut(Entry<'_>),
+    ) {
         let visit = |entry: Entry<'_>| {
             visit(entry);
             ControlFlow::Continue(())
@@ -56,12 +61,17 @@ impl Local<'_> {
         if !self.has_distinct() {
             let get = |key: Key| Some((self.reading.get(&key)?, key));
             let found = keys.into_iter().filter_map(get);
-            return found.map(|(partial, key)| (key, Group::new(&[], partial))).collect();
+            return found
+                .map(|(partial, key)| (key, Group::new(&[], partial)))
+                .collect();
         }
         let mut groups = Map::<Key, Group>::default();
         let mut gather = |key: &Key, entry: Entry<'_>| {
             let part = Group::new(&entry.key()[self.view.group_keys..], entry.partial());
-            groups.entry(key.clone()).or_insert_with(|| Group::empty(self.view)).merge(&part);
+            groups
+                .entry(key.clone())
+                .or_insert_with(|| Group::empty(self.view))
+                .merge(&part);
         };
         let group_keys: Vec<_> = (0..self.view.group_keys).collect();
         if keys.len() <= 1 || self.reading.is_indexed(&group_keys) {

@@ -34,7 +34,10 @@ pub(crate) struct Direction {
 
 impl Direction {
     /// How group keys break ties.
-    pub const TIES: Self = Self { descending: false, nulls_first: false };
+    pub const TIES: Self = Self {
+        descending: false,
+        nulls_first: false,
+    };
 
     pub fn place(self, value: Value) -> Place {
         match value {

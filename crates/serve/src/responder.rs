@@ -37,7 +37,12 @@ impl Responder {
         Response(reports)
     }
 
-    fn run(&mut self, cell: &Cell, version: u64, request: Request) -> Result<Vec<(WatchId, Report)>, Refusal> {
+    fn run(
+        &mut self,
+        cell: &Cell,
+        version: u64,
+        request: Request,
+    ) -> Result<Vec<(WatchId, Report)>, Refusal> {
         let reading = cell.at(version).ok_or(Refusal::VersionGone)?;
         if let Some(error) = reading.failure() {
             return Err(Refusal::Spoiled(error.clone()));
@@ -45,24 +50,53 @@ impl Responder {
         let view = &**reading.view();
         let wanted = self.obey(view, request.orders)?;
         self.plan = request.plan.or(self.plan.take());
-        let local = Local { reading, view, plan: self.plan.as_deref() };
+        let local = Local {
+            reading,
+            view,
+            plan: self.plan.as_deref(),
+        };
 
-        let mut due: Vec<_> = self.watches.iter_mut().filter(|(_, w)| w.since != Some(version)).collect();
+        let mut due: Vec<_> = self
+            .watches
+            .iter_mut()
+            .filter(|(_, w)| w.since != Some(version))
+            .collect();
         look(local, &mut due);
-        let news = due.into_iter().filter_map(|(&id, watch)| Some((id, watch.report(local)?)));
-        let fetched = wanted.into_iter().map(|(id, keys)| (id, Report { parts: local.groups(keys), ..Report::default() }));
-        Ok(news.chain(fetched.filter(|(_, report)| !report.is_empty())).collect())
+        let news = due
+            .into_iter()
+            .filter_map(|(&id, watch)| Some((id, watch.report(local)?)));
+        let fetched = wanted.into_iter().map(|(id, keys)| {
+            (
+                id,
+                Report {
+                    parts: local.groups(keys),
+                    ..Report::default()
+                },
+            )
+        });
+        Ok(news
+            .chain(fetched.filter(|(_, report)| !report.is_empty()))
+            .collect())
     }
 
     /// Carries out the orders, and returns the groups whose parts each watch wants now.
-    fn obey(&mut self, view: &View, orders: Vec<(WatchId, Order)>) -> Result<BTreeMap<WatchId, Set<Key>>, Refusal> {
+    fn obey(
+        &mut self,
+        view: &View,
+        orders: Vec<(WatchId, Order)>,
+    ) -> Result<BTreeMap<WatchId, Set<Key>>, Refusal> {
         let mut wanted = BTreeMap::<_, Set<_>>::new();
         for (id, order) in orders {
             match (order, self.watches.get_mut(&id)) {
-                (Order::Open { search, .. }, _) if !search.suits(view) => return Err(Refusal::Unsuitable),
-                (Order::Follow(key), _) if key.len() != view.group_keys => return Err(Refusal::Unsuitable),
+                (Order::Open { search, .. }, _) if !search.suits(view) => {
+                    return Err(Refusal::Unsuitable);
+                }
+                (Order::Follow(key), _) if key.len() != view.group_keys => {
+                    return Err(Refusal::Unsuitable);
+                }
                 (Order::Open { search, depth, cut }, _) => {
-                    self.watches.insert(id, Watch::new(search, depth, cut.map(Arc::unwrap_or_clone)));
+                    self.watches
+                        .insert(id, Watch::new(search, depth, cut.map(Arc::unwrap_or_clone)));
                 }
                 (Order::Close, _) => drop(self.watches.remove(&id)),
                 (Order::Follow(key), watch) => {
@@ -91,8 +125,17 @@ fn look(local: Local<'_>, watches: &mut [(&WatchId, &mut Watch)]) {
         if keys.is_empty() || local.reading.is_indexed(&keys) {
             watch.look(local);
         } else {
-            let values = watch.fixed().iter().map(|(_, value)| value.clone()).collect();
-            passes.entry((watch.since, keys.clone())).or_default().entry(values).or_default().push(index);
+            let values = watch
+                .fixed()
+                .iter()
+                .map(|(_, value)| value.clone())
+                .collect();
+            passes
+                .entry((watch.since, keys.clone()))
+                .or_default()
+                .entry(values)
+                .or_default()
+                .push(index);
         }
     }
     let mut values = Row::new();

@@ -78,7 +78,9 @@ pub(crate) struct Search {
 impl Search {
     /// Whether a group with these keys can pass the filter. Errors wait for [`Search::finish`].
     pub fn admits(&self, key: &[Value]) -> bool {
-        self.key_filter.iter().all(|condition| condition.eval(key).map_or(true, |v| v.is_true()))
+        self.key_filter
+            .iter()
+            .all(|condition| condition.eval(key).map_or(true, |v| v.is_true()))
     }
 
     /// Judges a complete group.
@@ -100,10 +102,17 @@ impl Search {
             rank.extend(key.iter().map(|value| Direction::TIES.place(value.clone())));
         }
         let values = match &self.outputs {
-            Some(outputs) => outputs.iter().map(|output| output.eval(&row)).collect::<Result<_, _>>()?,
+            Some(outputs) => outputs
+                .iter()
+                .map(|output| output.eval(&row))
+                .collect::<Result<_, _>>()?,
             None => row,
         };
-        Ok(Some(Found { values, copies, rank }))
+        Ok(Some(Found {
+            values,
+            copies,
+            rank,
+        }))
     }
 
     /// The rank that one part gives its group. Unless positive parts add up, the earliest of a
@@ -113,7 +122,9 @@ impl Search {
         for lead in &self.lead {
             let place = match lead {
                 _ if part.partial.failure.is_some() => None,
-                Lead::Key(term, direction) => term.eval(key).ok().map(|value| direction.place(value)),
+                Lead::Key(term, direction) => {
+                    term.eval(key).ok().map(|value| direction.place(value))
+                }
                 Lead::Aggregate(index, direction) => place_part(view, part, *index, *direction),
                 Lead::Unknown => None,
             };
@@ -128,8 +139,13 @@ impl Search {
 
     /// What a part of this rank adds to its group's tally, if it is tallied and does not nominate.
     pub fn tallied_score(&self, rank: &Rank) -> Option<f64> {
-        let ranking = self.ranking().filter(|_| matches!(self.parts, Parts::Tallied { .. }))?;
-        let is_number = matches!(rank.first(), Some(Place::Ascending(_) | Place::Descending(_)));
+        let ranking = self
+            .ranking()
+            .filter(|_| matches!(self.parts, Parts::Tallied { .. }))?;
+        let is_number = matches!(
+            rank.first(),
+            Some(Place::Ascending(_) | Place::Descending(_))
+        );
         Some(rank::score(&ranking, rank)).filter(|&score| is_number && score > 0.0)
     }
 
@@ -140,14 +156,22 @@ impl Search {
             Lead::Aggregate(index, direction) => (Ranked::Aggregate(*index), direction),
             Lead::Unknown => return None,
         };
-        Some(Ranking { by, descending: direction.descending, nulls_first: direction.nulls_first })
+        Some(Ranking {
+            by,
+            descending: direction.descending,
+            nulls_first: direction.nulls_first,
+        })
     }
 
     /// Whether it names only keys, columns and aggregates that `view` has.
     pub fn suits(&self, view: &View) -> bool {
         let within = |width| move |expr: &Expr| expr.columns().iter().all(|&column| column < width);
         let order = self.order.iter().flatten().map(|(term, _)| term);
-        let mut over_columns = self.filter.iter().chain(order).chain(self.outputs.iter().flatten());
+        let mut over_columns = self
+            .filter
+            .iter()
+            .chain(order)
+            .chain(self.outputs.iter().flatten());
         over_columns.all(within(view.columns.len()))
             && self.key_filter.iter().all(within(view.group_keys))
             && self.fixed.iter().all(|(key, _)| *key < view.group_keys)
@@ -160,13 +184,20 @@ impl Search {
 }
 
 fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> Option<Place> {
-    let value = match (view.aggregates[index].function, part.aggregate(view, index).ok()?) {
+    let value = match (
+        view.aggregates[index].function,
+        part.aggregate(view, index).ok()?,
+    ) {
         // Infinities of both signs make NaN, which sorts beyond either.
         (Function::Sum | Function::Avg, Value::Double(value)) if !value.is_finite() => return None,
         // A mean is rounded twice, so a group's can pass all of its parts' by a hair.
         (Function::Avg, Value::Double(mean)) => {
             let hair = mean.abs() * 1e-14 + f64::MIN_POSITIVE;
-            Value::Double(if direction.descending { mean + hair } else { mean - hair })
+            Value::Double(if direction.descending {
+                mean + hair
+            } else {
+                mean - hair
+            })
         }
         (_, value) => value,
     };
@@ -178,7 +209,8 @@ pub(crate) fn known<'a>(
     view: &'a View,
     keys: impl IntoIterator<Item = (usize, &'a Value)> + 'a,
 ) -> impl Iterator<Item = (usize, u64)> + 'a {
-    keys.into_iter().filter_map(|(key, value)| Some((view.keys[key].as_column()?, value.fingerprint())))
+    keys.into_iter()
+        .filter_map(|(key, value)| Some((view.keys[key].as_column()?, value.fingerprint())))
 }
 
 /// The cells that can hold part of a group with these keys.

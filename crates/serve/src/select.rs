@@ -27,10 +27,14 @@ pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row
         }
     }
     let window = tracker.window();
-    let total = window.iter().fold(0, |total, (_, copies)| copies.saturating_add(total));
+    let total = window
+        .iter()
+        .fold(0, |total, (_, copies)| copies.saturating_add(total));
     if total > MAX_ROWS as u128 {
         return Err(too_large().into());
     }
-    let repeated = window.into_iter().flat_map(|(row, copies)| (0..copies).map(|_| row.values.clone()));
+    let repeated = window
+        .into_iter()
+        .flat_map(|(row, copies)| (0..copies).map(|_| row.values.clone()));
     Ok(repeated.collect())
 }

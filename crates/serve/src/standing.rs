@@ -37,13 +37,16 @@ impl Shared {
         }
         self.has_news = false;
         if let Some(changes) = &mut self.tracker.held.changes {
-            self.audience.publish_changes(version, &std::mem::take(changes));
+            self.audience
+                .publish_changes(version, &std::mem::take(changes));
         } else {
             let window = self.tracker.window().into_iter();
             let rows = window.map(|(row, copies)| Ok((row.values.clone(), narrow(copies)?)));
-            self.audience.publish_rows(version, rows.collect::<Result<_, SqlError>>()?);
+            self.audience
+                .publish_rows(version, rows.collect::<Result<_, SqlError>>()?);
             // Without a window every held row is in the result, so their changes are its changes.
-            self.tracker.held.changes = (!has_window(&self.tracker.selection)).then(Changes::default);
+            self.tracker.held.changes =
+                (!has_window(&self.tracker.selection)).then(Changes::default);
         }
         Ok(Progress::Settled)
     }
@@ -66,7 +69,15 @@ pub struct Standing {
 impl Standing {
     /// No subscriptions yet.
     pub fn new(view: Arc<View>) -> Self {
-        Self { view, selections: BTreeMap::new(), ids: Map::default(), next_id: 0, links: None, version: None, tried: 0 }
+        Self {
+            view,
+            selections: BTreeMap::new(),
+            ids: Map::default(),
+            next_id: 0,
+            links: None,
+            version: None,
+            tried: 0,
+        }
     }
 
     /// A subscription that starts with the next advance to `not_before` or later.
@@ -85,12 +96,18 @@ impl Standing {
             is_open: false,
             has_news: false,
         };
-        self.selections.entry(id).or_insert_with(new).audience.join(not_before)
+        self.selections
+            .entry(id)
+            .or_insert_with(new)
+            .audience
+            .join(not_before)
     }
 
     /// Whether nobody is subscribed.
     pub fn is_idle(&self) -> bool {
-        self.selections.values().all(|shared| shared.audience.is_empty())
+        self.selections
+            .values()
+            .all(|shared| shared.audience.is_empty())
     }
 
     /// The version last advanced to. The next advance is cheaper if cells can still read it.
@@ -100,7 +117,9 @@ impl Standing {
 
     /// Ends every subscription with `error`.
     pub fn close(&mut self, error: SqlError) {
-        self.selections.values_mut().for_each(|shared| shared.audience.close(&error));
+        self.selections
+            .values_mut()
+            .for_each(|shared| shared.audience.close(&error));
         self.selections.clear();
         self.ids.clear();
         self.links = None;
@@ -110,14 +129,21 @@ impl Standing {
     /// If this fails or is cancelled, the next advance opens every search again.
     pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
         if cells.version() < self.tried {
-            return Err(Unavailable("subscriptions are past this version".to_owned()));
+            return Err(Unavailable(
+                "subscriptions are past this version".to_owned(),
+            ));
         }
         self.tried = cells.version();
         let generation = cells.generation();
-        let mut kept = self.links.take().filter(|(of, links)| *of == generation && links.plan() == cells.plan());
+        let mut kept = self
+            .links
+            .take()
+            .filter(|(of, links)| *of == generation && links.plan() == cells.plan());
         loop {
             let is_resync = kept.is_none();
-            let mut links = kept.take().map_or_else(|| self.new_links(cells), |(_, links)| links);
+            let mut links = kept
+                .take()
+                .map_or_else(|| self.new_links(cells), |(_, links)| links);
             match self.run(cells, &mut links).await {
                 Ok(()) => self.links = Some((generation, links)),
                 Err(Broken::Spoiled(error)) => self.close(error),
@@ -133,7 +159,9 @@ impl Standing {
     }
 
     fn new_links(&mut self, cells: &impl Cells) -> Links {
-        self.selections.values_mut().for_each(|shared| shared.is_open = false);
+        self.selections
+            .values_mut()
+            .for_each(|shared| shared.is_open = false);
         Links::new(&self.view, cells.plan(), true)
     }
 
@@ -149,7 +177,9 @@ impl Standing {
                 }
             }
             waiting.retain(|id| {
-                let Some(shared) = self.selections.get_mut(id) else { return false };
+                let Some(shared) = self.selections.get_mut(id) else {
+                    return false;
+                };
                 let progress = shared.step(cells.version(), links);
                 if let Err(error) = &progress {
                     shared.audience.close(error);

@@ -69,16 +69,22 @@ impl Tally {
 
     /// Drops the suspects that `bar` clears or that are followed already, and counts the rest.
     pub fn review(&mut self, bar: f64, is_followed: impl Fn(&Key) -> bool) -> usize {
-        self.suspects.retain(|key| self.sums[key] >= bar && !is_followed(key));
+        self.suspects
+            .retain(|key| self.sums[key] >= bar && !is_followed(key));
         self.suspects.len()
     }
 
     /// Takes the suspects with the highest bounds.
     pub fn take(&mut self, most: usize) -> Vec<Key> {
-        let mut suspects: Vec<_> = self.suspects.drain().map(|key| (self.sums[&key], key)).collect();
+        let mut suspects: Vec<_> = self
+            .suspects
+            .drain()
+            .map(|key| (self.sums[&key], key))
+            .collect();
         if most < suspects.len() {
             suspects.select_nth_unstable_by(most, |a, b| b.0.total_cmp(&a.0));
-            self.suspects.extend(suspects.drain(most..).map(|(_, key)| key));
+            self.suspects
+                .extend(suspects.drain(most..).map(|(_, key)| key));
         }
         suspects.into_iter().map(|(_, key)| key).collect()
     }

@@ -96,9 +96,16 @@ impl Tracker {
         let view = &*self.selection.view;
         let fixed = self.compiled.fixed.iter().map(|(key, value)| (*key, value));
         self.cells = cells_meeting(view, links.plan(), fixed);
-        let grouped: Vec<_> = view.keys[..view.group_keys].iter().filter_map(Expr::as_column).collect();
+        let grouped: Vec<_> = view.keys[..view.group_keys]
+            .iter()
+            .filter_map(Expr::as_column)
+            .collect();
         let is_whole = self.cells.len() == 1 || links.plan().is_decided_by(&grouped);
-        let parts = if is_whole && view.shape != Shape::Total { Parts::Absent } else { self.compiled.parts };
+        let parts = if is_whole && view.shape != Shape::Total {
+            Parts::Absent
+        } else {
+            self.compiled.parts
+        };
         self.retry_at = None;
         self.start(parts, links);
     }
@@ -114,7 +121,10 @@ impl Tracker {
     }
 
     fn start(&mut self, parts: Parts, links: &mut Links) {
-        self.search = Arc::new(Search { parts, ..self.compiled.clone() });
+        self.search = Arc::new(Search {
+            parts,
+            ..self.compiled.clone()
+        });
         self.held = Held::default();
         if self.selection.view.shape == Shape::Total {
             self.held.touch(Key::from([]));
@@ -135,19 +145,35 @@ impl Tracker {
             _ => {}
         }
         let width = self.selection.view.group_keys;
-        for (key, outcome) in report.rows.into_iter().filter(|(key, _)| key.len() == width) {
+        for (key, outcome) in report
+            .rows
+            .into_iter()
+            .filter(|(key, _)| key.len() == width)
+        {
             self.held.set_whole(cell, key, outcome);
         }
-        for (key, part) in report.parts.into_iter().filter(|(key, _)| key.len() == width) {
+        for (key, part) in report
+            .parts
+            .into_iter()
+            .filter(|(key, _)| key.len() == width)
+        {
             self.held.set_part(cell, key, part);
         }
-        for (key, rank) in report.nominees.into_iter().filter(|(key, _)| key.len() == width) {
+        for (key, rank) in report
+            .nominees
+            .into_iter()
+            .filter(|(key, _)| key.len() == width)
+        {
             if self.nominees.get(&key).is_none_or(|best| rank < *best) {
                 self.nominees.insert(key, rank);
             }
         }
         let bar = self.bar();
-        for (key, rise) in report.rises.into_iter().filter(|(key, _)| key.len() == width) {
+        for (key, rise) in report
+            .rises
+            .into_iter()
+            .filter(|(key, _)| key.len() == width)
+        {
             self.tally.add(key, rise, bar);
         }
     }
@@ -167,7 +193,11 @@ impl Tracker {
         }
         if !has_enough {
             let least = wanted(&self.selection).saturating_mul(2).saturating_add(16);
-            self.depth = if self.has_settled { least } else { self.depth.saturating_mul(4).max(least) };
+            self.depth = if self.has_settled {
+                least
+            } else {
+                self.depth.saturating_mul(4).max(least)
+            };
             self.cut = None;
             return Ok(self.reopen(self.search.parts, links));
         }
@@ -192,7 +222,12 @@ impl Tracker {
             rows = rows.saturating_add(row.copies);
             rows >= self.depth as Count
         };
-        if let Some(last) = self.held.ranked(self.cut.as_ref()).into_iter().find(reaches_depth) {
+        if let Some(last) = self
+            .held
+            .ranked(self.cut.as_ref())
+            .into_iter()
+            .find(reaches_depth)
+        {
             self.cut = Some(last.rank.clone());
         }
         match self.cut {
@@ -216,19 +251,32 @@ impl Tracker {
     fn cheaper_parts(&mut self, version: u64) -> Option<Parts> {
         let bar = self.bar();
         let (held, cut) = (&self.held, self.cut.as_ref());
-        self.nominees.retain(|key, rank| makes(rank, cut) && !held.contains(key));
+        self.nominees
+            .retain(|key, rank| makes(rank, cut) && !held.contains(key));
         let pending = self.nominees.len() + self.tally.review(bar, |key| held.contains(key));
-        if self.retry_at.take_if(|retry_at| *retry_at <= version).is_some() {
+        if self
+            .retry_at
+            .take_if(|retry_at| *retry_at <= version)
+            .is_some()
+        {
             return Some(self.compiled.parts);
         }
         if pending == 0 || (self.search.is_limited && self.completions == 0 && !self.has_settled) {
             return None;
         }
-        let allowance = if self.search.is_limited { self.depth.saturating_mul(4) } else { 0 };
+        let allowance = if self.search.is_limited {
+            self.depth.saturating_mul(4)
+        } else {
+            0
+        };
         let excess = (self.followed + pending).saturating_sub(allowance);
         let parts = match self.search.parts {
-            Parts::Tallied { precision } if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding => {
-                Parts::Tallied { precision: precision * 4 }
+            Parts::Tallied { precision }
+                if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding =>
+            {
+                Parts::Tallied {
+                    precision: precision * 4,
+                }
             }
             _ if excess > SPARE_FOLLOWED => Parts::Streamed,
             _ => return None,
@@ -240,7 +288,8 @@ impl Tracker {
     /// Asks for all the parts of the most promising groups. Returns whether there were any.
     fn complete(&mut self, links: &mut Links) -> bool {
         let most = if self.search.is_limited {
-            self.depth.saturating_mul(4_usize.saturating_pow(self.completions))
+            self.depth
+                .saturating_mul(4_usize.saturating_pow(self.completions))
         } else {
             usize::MAX
         };
@@ -253,7 +302,8 @@ impl Tracker {
         let before = self.followed;
         for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
             if !self.held.contains(&key) {
-                let cells = cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
+                let cells =
+                    cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
                 links.send(&cells, self.id, &Order::Follow(key.clone()));
                 self.held.touch(key);
                 self.followed += 1;
@@ -272,32 +322,47 @@ impl Tracker {
             links.send(&self.cells, self.id, &Order::Tighten(cut.clone()));
         }
         let (view, search) = (&*self.selection.view, &*self.search);
-        self.held.groups.retain(|key, HeldGroup { source, row, .. }| {
-            if row.as_ref().is_some_and(|row| row.rank <= *cut) {
-                return true;
-            }
-            let nominates = |rank: Rank| rank <= *cut && search.tallied_score(&rank).is_none();
-            let cells = match source {
-                Source::Whole(cell) => vec![*cell],
-                Source::Parts(_) if search.parts == Parts::Streamed || self.tally.reaches(key, bar) => return true,
-                Source::Parts(parts) if parts.iter().any(|(_, part)| nominates(search.rank_part(view, key, part))) => {
+        self.held
+            .groups
+            .retain(|key, HeldGroup { source, row, .. }| {
+                if row.as_ref().is_some_and(|row| row.rank <= *cut) {
                     return true;
                 }
-                Source::Parts(_) => {
-                    self.followed = self.followed.saturating_sub(1);
-                    cells_meeting(view, links.plan(), key.iter().enumerate())
-                }
-            };
-            links.send(&cells, self.id, &Order::Unfollow(key.clone()));
-            false
-        });
+                let nominates = |rank: Rank| rank <= *cut && search.tallied_score(&rank).is_none();
+                let cells = match source {
+                    Source::Whole(cell) => vec![*cell],
+                    Source::Parts(_)
+                        if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
+                    {
+                        return true;
+                    }
+                    Source::Parts(parts)
+                        if parts
+                            .iter()
+                            .any(|(_, part)| nominates(search.rank_part(view, key, part))) =>
+                    {
+                        return true;
+                    }
+                    Source::Parts(_) => {
+                        self.followed = self.followed.saturating_sub(1);
+                        cells_meeting(view, links.plan(), key.iter().enumerate())
+                    }
+                };
+                links.send(&cells, self.id, &Order::Unfollow(key.clone()));
+                false
+            });
     }
 
     /// The settled result, in order, with the copies of each row that OFFSET and LIMIT leave.
     pub fn window(&self) -> Vec<(&Found, Count)> {
         let mut skip = self.selection.offset as Count;
-        let mut room = self.selection.limit.map_or(Count::MAX, |limit| limit as Count);
-        let rows = self.held.ranked(self.cut.as_ref().filter(|_| self.search.is_limited));
+        let mut room = self
+            .selection
+            .limit
+            .map_or(Count::MAX, |limit| limit as Count);
+        let rows = self
+            .held
+            .ranked(self.cut.as_ref().filter(|_| self.search.is_limited));
         let clip = |row: &Found| {
             let copies = row.copies.saturating_sub(skip).min(room);
             skip = skip.saturating_sub(row.copies);
@@ -305,11 +370,17 @@ impl Tracker {
             copies
         };
         let copies: Vec<_> = rows.iter().copied().map(clip).collect();
-        rows.into_iter().zip(copies).filter(|(_, copies)| *copies > 0).collect()
+        rows.into_iter()
+            .zip(copies)
+            .filter(|(_, copies)| *copies > 0)
+            .collect()
     }
 }
 
 /// How many of the first rows a limited selection needs.
 fn wanted(selection: &Selection) -> usize {
-    selection.offset.saturating_add(selection.limit.unwrap_or(0)).max(1)
+    selection
+        .offset
+        .saturating_add(selection.limit.unwrap_or(0))
+        .max(1)
 }

@@ -109,7 +109,9 @@ impl Watch {
     /// Looks at the cell by the cheapest way that this watch has by itself.
     pub fn look(&mut self, local: Local<'_>) {
         let search = self.search.clone();
-        let by_score = self.ranking.filter(|_| search.is_limited && !local.has_distinct());
+        let by_score = self
+            .ranking
+            .filter(|_| search.is_limited && !local.has_distinct());
         if let (Some(ranking), None) = (by_score, self.since) {
             self.guess_cut(local, &ranking);
         }
@@ -128,16 +130,23 @@ impl Watch {
             return;
         }
         let (mut seen, mut last) = (0, None);
-        local.reading.top(ranking, self.depth.saturating_add(1), &self.search.fixed, |entry| {
-            seen += 1;
-            let score = entry.score(ranking);
-            if last.as_ref().is_none_or(|&(least, _, _)| score < least) {
-                last = Some((score, entry.key(), entry.partial()));
-            }
-            ControlFlow::Continue(())
-        });
+        local.reading.top(
+            ranking,
+            self.depth.saturating_add(1),
+            &self.search.fixed,
+            |entry| {
+                seen += 1;
+                let score = entry.score(ranking);
+                if last.as_ref().is_none_or(|&(least, _, _)| score < least) {
+                    last = Some((score, entry.key(), entry.partial()));
+                }
+                ControlFlow::Continue(())
+            },
+        );
         if let Some((_, key, partial)) = last.filter(|_| seen > self.depth) {
-            let mut cut = self.search.rank_part(local.view, &key, &Group::new(&[], partial));
+            let mut cut = self
+                .search
+                .rank_part(local.view, &key, &Group::new(&[], partial));
             cut.truncate(1);
             cut.push(Place::Worst);
             self.cut_short(cut);
@@ -151,21 +160,25 @@ impl Watch {
         for key in &self.followed {
             fixed.clear();
             fixed.extend(key.iter().cloned().enumerate());
-            local.visit(since, &fixed, |_| drop(self.touched.insert(key.clone())));
+            local.visit(since, &fixed, |_| {
+                self.touched.insert(key.clone());
+            });
         }
         let new = || skewproof_join::Watch::new(ranking, self.search.fixed.clone());
         let mut leaders = self.leaders.take().unwrap_or_else(new);
         let mut seen = 0;
-        local.reading.above(&mut leaders, self.least_score, |entry| {
-            seen += 1;
-            if is_news(&entry) {
-                local.read_key(entry, &mut self.key);
-                if !self.touched.contains(&self.key[..]) {
-                    self.visit(local, entry);
+        local
+            .reading
+            .above(&mut leaders, self.least_score, |entry| {
+                seen += 1;
+                if is_news(&entry) {
+                    local.read_key(entry, &mut self.key);
+                    if !self.touched.contains(&self.key[..]) {
+                        self.visit(local, entry);
+                    }
                 }
-            }
-            ControlFlow::Continue(())
-        });
+                ControlFlow::Continue(())
+            });
         self.leaders = Some(leaders);
         self.is_crowded = seen > CROWD;
     }
@@ -229,7 +242,11 @@ impl Watch {
             Ok(None) if !self.followed.remove(&key) => {}
             Ok(Some(mut row)) if self.search.is_limited && !self.followed.contains(&key) => {
                 let rank = std::mem::take(&mut row.rank);
-                self.put_forward(Candidate { key, rank, row: Some(row) });
+                self.put_forward(Candidate {
+                    key,
+                    rank,
+                    row: Some(row),
+                });
             }
             _ => {
                 if self.search.is_volatile && matches!(outcome, Ok(Some(_))) {
@@ -253,7 +270,11 @@ impl Watch {
                 self.report.rises.push((key, rise));
             }
         } else if !is_followed {
-            self.put_forward(Candidate { key, rank, row: None });
+            self.put_forward(Candidate {
+                key,
+                rank,
+                row: None,
+            });
         }
     }
 
@@ -274,8 +295,9 @@ impl Watch {
 
     fn keep_best_candidates(&mut self) {
         if self.candidates.len() > self.depth {
-            let (_, last, _) =
-                self.candidates.select_nth_unstable_by(self.depth - 1, |a, b| a.rank.cmp(&b.rank));
+            let (_, last, _) = self
+                .candidates
+                .select_nth_unstable_by(self.depth - 1, |a, b| a.rank.cmp(&b.rank));
             let cut = last.rank.clone();
             self.candidates.truncate(self.depth);
             self.cut_short(cut);
@@ -299,7 +321,9 @@ impl Watch {
         for Candidate { key, rank, row } in self.candidates.drain(..) {
             if let Some(row) = row {
                 self.followed.insert(key.clone());
-                self.report.rows.push((key, Ok(Some(Found { rank, ..row }))));
+                self.report
+                    .rows
+                    .push((key, Ok(Some(Found { rank, ..row }))));
             } else {
                 self.report.nominees.push((key, rank));
             }

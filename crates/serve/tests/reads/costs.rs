@@ -12,8 +12,16 @@ fn world(x: impl Fn(i64) -> i64) -> World {
         "SELECT k, sum(x) AS total, max(x) AS most, count(*) AS n FROM a JOIN b ON a.t = b.t GROUP BY k",
     );
     world.scatter_groups();
-    world.insert("b", (0..16).map(|t| record(t, 0, 0, 0)[..3].to_vec()).collect());
-    world.insert("a", (0..GROUPS * 2).map(|i| record(i / 2, 0, i % 15, x(i))).collect());
+    world.insert(
+        "b",
+        (0..16).map(|t| record(t, 0, 0, 0)[..3].to_vec()).collect(),
+    );
+    world.insert(
+        "a",
+        (0..GROUPS * 2)
+            .map(|i| record(i / 2, 0, i % 15, x(i)))
+            .collect(),
+    );
     world.grid.seal(1);
     world
 }
@@ -24,7 +32,11 @@ fn heavy_tail(i: i64) -> i64 {
 
 fn response_bytes(world: &World, sql: &str) -> usize {
     world.grid.take_cost();
-    assert_eq!(sorted(world.select(sql).expect(sql)), sorted(world.expected(sql)), "{sql}");
+    assert_eq!(
+        sorted(world.select(sql).expect(sql)),
+        sorted(world.expected(sql)),
+        "{sql}"
+    );
     world.grid.take_cost().response_bytes
 }
 
@@ -67,10 +79,20 @@ fn searches_that_cannot_prune_stay_exact() {
     ]
     .map(|clauses| world.subscribe(&format!("SELECT * FROM v {clauses}")));
     for version in 0..4 {
-        world.insert("a", (0..300).map(|i| record(i * 13, 0, (i + version) % 16, version - 2)).collect());
+        world.insert(
+            "a",
+            (0..300)
+                .map(|i| record(i * 13, 0, (i + version) % 16, version - 2))
+                .collect(),
+        );
         world.publish();
         for reader in &mut readers {
-            assert_eq!(reader.read(), sorted(world.expected(&reader.sql)), "{}", reader.sql);
+            assert_eq!(
+                reader.read(),
+                sorted(world.expected(&reader.sql)),
+                "{}",
+                reader.sql
+            );
         }
     }
     // Long enough for each of them to try its first way again.
@@ -78,14 +100,23 @@ fn searches_that_cannot_prune_stay_exact() {
     world.insert("a", vec![record(5, 0, 3, 1000)]);
     world.publish();
     for reader in &mut readers {
-        assert_eq!(reader.read(), sorted(world.expected(&reader.sql)), "{}", reader.sql);
+        assert_eq!(
+            reader.read(),
+            sorted(world.expected(&reader.sql)),
+            "{}",
+            reader.sql
+        );
     }
 }
 
 #[test]
 fn a_version_takes_one_small_round_trip_unless_a_group_must_be_completed() {
     let mut world = world(heavy_tail);
-    let queries = ["ORDER BY most DESC LIMIT 10", "ORDER BY total DESC LIMIT 10", "WHERE k = 7"];
+    let queries = [
+        "ORDER BY most DESC LIMIT 10",
+        "ORDER BY total DESC LIMIT 10",
+        "WHERE k = 7",
+    ];
     let mut readers = queries.map(|clauses| world.subscribe(&format!("SELECT * FROM v {clauses}")));
     world.publish();
     world.publish();
@@ -100,9 +131,18 @@ fn a_version_takes_one_small_round_trip_unless_a_group_must_be_completed() {
     };
     let quiet = cost_of((100..1100).map(|k| record(k, 0, k % 16, 0)).collect());
     assert_eq!(quiet.round_trips, 1);
-    assert!(quiet.request_bytes + quiet.response_bytes < 64 * quiet.requests, "{quiet:?}");
-    assert_eq!(cost_of(vec![record(9999, 0, 1, 900_000_000)]).round_trips, 2);
-    assert_eq!(cost_of(vec![record(9999, 0, 2, 950_000_000)]).round_trips, 1);
+    assert!(
+        quiet.request_bytes + quiet.response_bytes < 64 * quiet.requests,
+        "{quiet:?}"
+    );
+    assert_eq!(
+        cost_of(vec![record(9999, 0, 1, 900_000_000)]).round_trips,
+        2
+    );
+    assert_eq!(
+        cost_of(vec![record(9999, 0, 2, 950_000_000)]).round_trips,
+        1
+    );
 }
 
 #[test]

@@ -13,24 +13,43 @@ pub fn groups(view: &View, tables: &Tables) -> BTreeMap<Row, Group> {
     if view.shape == Shape::Total {
         groups.insert(Row::new(), Group::empty(view));
     }
-    combine(view, tables, &[], &vec![None; view.variables.len()], &mut groups);
+    combine(
+        view,
+        tables,
+        &[],
+        &vec![None; view.variables.len()],
+        &mut groups,
+    );
     groups
 }
 
-fn combine(view: &View, tables: &Tables, chosen: &[&Row], bound: &[Option<Value>], groups: &mut BTreeMap<Row, Group>) {
+fn combine(
+    view: &View,
+    tables: &Tables,
+    chosen: &[&Row],
+    bound: &[Option<Value>],
+    groups: &mut BTreeMap<Row, Group>,
+) {
     let Some(alias) = view.aliases.get(chosen.len()) else {
         let variables: Row = bound.iter().flatten().cloned().collect();
         let key: Row = view.keys.iter().map(|key| eval(key, &variables)).collect();
-        let mut partial = Partial { count: 1, ..Partial::empty(view) };
+        let mut partial = Partial {
+            count: 1,
+            ..Partial::empty(view)
+        };
         for (index, aggregate) in view.aggregates.iter().enumerate() {
             match &aggregate.argument {
-                Argument::Local { alias, expr } => partial.states[index].add(&eval(expr, chosen[*alias]), 1),
+                Argument::Local { alias, expr } => {
+                    partial.states[index].add(&eval(expr, chosen[*alias]), 1)
+                }
                 Argument::Across(expr) => partial.states[index].add(&eval(expr, &variables), 1),
                 Argument::Star | Argument::Distinct(_) => {}
             }
         }
         let (key, arguments) = key.split_at(view.group_keys);
-        let group = groups.entry(key.to_vec()).or_insert_with(|| Group::empty(view));
+        let group = groups
+            .entry(key.to_vec())
+            .or_insert_with(|| Group::empty(view));
         return group.merge(&Group::new(arguments, partial));
     };
     for record in tables.get(&alias.stream.name).into_iter().flatten() {
@@ -57,11 +76,31 @@ pub fn answer(selection: &Selection, groups: &BTreeMap<Row, Group>) -> Result<Ve
             rows.extend((0..copies).map(|_| row.clone()));
         }
     }
-    rows.retain(|row| selection.filter.as_ref().is_none_or(|filter| eval(filter, row).is_true()));
+    rows.retain(|row| {
+        selection
+            .filter
+            .as_ref()
+            .is_none_or(|filter| eval(filter, row).is_true())
+    });
     // The sort is stable, so ties stay in key order.
-    rows.sort_by(|a, b| selection.order.iter().fold(Ordering::Equal, |so_far, key| so_far.then_with(|| compare(key, a, b))));
-    let window = rows.iter().skip(selection.offset).take(selection.limit.unwrap_or(usize::MAX));
-    Ok(window.map(|row| selection.outputs.iter().map(|output| eval(output, row)).collect()).collect())
+    rows.sort_by(|a, b| {
+        selection.order.iter().fold(Ordering::Equal, |so_far, key| {
+            so_far.then_with(|| compare(key, a, b))
+        })
+    });
+    let window = rows
+        .iter()
+        .skip(selection.offset)
+        .take(selection.limit.unwrap_or(usize::MAX));
+    Ok(window
+        .map(|row| {
+            selection
+                .outputs
+                .iter()
+                .map(|output| eval(output, row))
+                .collect()
+        })
+        .collect())
 }
 
 fn compare(key: &SortKey, a: &Row, b: &Row) -> Ordering {

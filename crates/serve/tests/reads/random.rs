@@ -19,13 +19,39 @@ fn view(dice: &mut StdRng) -> String {
     let keys = pick(dice, &["k, g", "k, g", "k", "k, h", "s, g", "a.t, k", "p"]);
     let mut aggregate = || {
         let any = [
-            "count(*)", "count(x)", "sum(x)", "sum(d)", "sum(p)", "sum(y)", "avg(x)", "avg(d)", "max(x)",
-            "min(x)", "max(d)", "min(p)", "max(s)", "sum(x) - count(*)", "sum(x + y)",
+            "count(*)",
+            "count(x)",
+            "sum(x)",
+            "sum(d)",
+            "sum(p)",
+            "sum(y)",
+            "avg(x)",
+            "avg(d)",
+            "max(x)",
+            "min(x)",
+            "max(d)",
+            "min(p)",
+            "max(s)",
+            "sum(x) - count(*)",
+            "sum(x + y)",
         ];
-        if dice.random_ratio(1, 12) { pick(dice, &["count(DISTINCT x)", "count(DISTINCT h)"]) } else { pick(dice, &any) }
+        if dice.random_ratio(1, 12) {
+            pick(dice, &["count(DISTINCT x)", "count(DISTINCT h)"])
+        } else {
+            pick(dice, &any)
+        }
     };
     let aggregates = format!("{} AS u, {} AS w", aggregate(), aggregate());
-    let having = pick(dice, &["count(*) > 6", "sum(x) >= 20", "min(x) < 2", "avg(x) < 5", "sum(y) < -3"]);
+    let having = pick(
+        dice,
+        &[
+            "count(*) > 6",
+            "sum(x) >= 20",
+            "min(x) < 2",
+            "avg(x) < 5",
+            "sum(y) < -3",
+        ],
+    );
     match dice.random_range(0..12) {
         0 => format!("SELECT {keys}, y AS u {from}"),
         1 => format!("SELECT {aggregates} {from}"),
@@ -42,20 +68,57 @@ fn query(dice: &mut StdRng, view: &View) -> String {
         true => format!("SELECT {} FROM v", column(dice).name),
         false => "SELECT * FROM v".to_owned(),
     };
-    for word in ["WHERE", "AND"].iter().take(dice.random_range(0_usize..5).saturating_sub(2)) {
+    for word in ["WHERE", "AND"]
+        .iter()
+        .take(dice.random_range(0_usize..5).saturating_sub(2))
+    {
         let column = column(dice);
         let operator = pick(dice, &["=", "=", ">", ">=", "<", "<=", "<>"]);
         let constant = pick(dice, &["0", "1", "2", "3", "8", "30"]);
         sql += &format!(" {word} {} {operator} '{constant}'", column.name);
     }
-    for word in [" ORDER BY", ","].iter().take(*[0, 1, 1, 1, 1, 2].choose(dice).expect("some")) {
+    for word in [" ORDER BY", ","]
+        .iter()
+        .take(*[0, 1, 1, 1, 1, 2].choose(dice).expect("some"))
+    {
         let late = &view.columns[view.columns.len() - dice.random_range(1..=2)];
-        let column = if dice.random_ratio(2, 3) { late } else { column(dice) };
-        let sign = if column.ty != Type::Text && dice.random_ratio(1, 10) { "-" } else { "" };
-        let direction = pick(dice, &["", "DESC", "DESC NULLS LAST", "DESC NULLS LAST", "NULLS FIRST"]);
+        let column = if dice.random_ratio(2, 3) {
+            late
+        } else {
+            column(dice)
+        };
+        let sign = if column.ty != Type::Text && dice.random_ratio(1, 10) {
+            "-"
+        } else {
+            ""
+        };
+        let direction = pick(
+            dice,
+            &[
+                "",
+                "DESC",
+                "DESC NULLS LAST",
+                "DESC NULLS LAST",
+                "NULLS FIRST",
+            ],
+        );
         sql += &format!("{word} {sign}{} {direction}", column.name);
     }
-    sql + &pick(dice, &["", "", " LIMIT 0", " LIMIT 1", " LIMIT 1", " LIMIT 3", " LIMIT 3", " LIMIT 8", " LIMIT 2 OFFSET 3", " OFFSET 2"])
+    sql + &pick(
+        dice,
+        &[
+            "",
+            "",
+            " LIMIT 0",
+            " LIMIT 1",
+            " LIMIT 1",
+            " LIMIT 3",
+            " LIMIT 3",
+            " LIMIT 8",
+            " LIMIT 2 OFFSET 3",
+            " OFFSET 2",
+        ],
+    )
 }
 
 /// Values are few, so that they tie, and `least` decides whether sums can fall.
@@ -66,16 +129,30 @@ fn records(dice: &mut StdRng, stream: &str, count: usize, least: i64) -> Vec<Row
             return vec![int(0..12), int(0..4), int(least..10)];
         }
         let mut row = vec![int(0..12), int(0..6), int(0..12), int(least..10)];
-        let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY].choose(dice).copied();
+        let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY]
+            .choose(dice)
+            .copied();
         let double = odd.filter(|_| dice.random_ratio(1, 150));
-        row.push(Value::Double(double.unwrap_or(dice.random_range(least..30) as f64 / 10.0)));
-        row.push(Value::Decimal { digits: i128::from(dice.random_range(least..40)) * 25, scale: 2 });
+        row.push(Value::Double(
+            double.unwrap_or(dice.random_range(least..30) as f64 / 10.0),
+        ));
+        row.push(Value::Decimal {
+            digits: i128::from(dice.random_range(least..40)) * 25,
+            scale: 2,
+        });
         row.push(Value::from(dice.random_range(0..15).to_string().as_str()));
         row
     };
     let with_nulls = |_| {
         let row = record(dice).into_iter();
-        row.map(|value| if dice.random_ratio(1, 15) { Value::Null } else { value }).collect()
+        row.map(|value| {
+            if dice.random_ratio(1, 15) {
+                Value::Null
+            } else {
+                value
+            }
+        })
+        .collect()
     };
     (0..count).map(with_nulls).collect()
 }
@@ -103,16 +180,27 @@ fn run(seed: u64) {
     let mut readers: Vec<Reader> = Vec::new();
     for step in 0..25 {
         if step == 0 || dice.random_ratio(1, 12) {
-            world.migrate(Plan::arbitrary(&world.grid.graph, dice.random(), 9, &[0, 1, 2, 3]));
+            world.migrate(Plan::arbitrary(
+                &world.grid.graph,
+                dice.random(),
+                9,
+                &[0, 1, 2, 3],
+            ));
         }
-        for (stream, most) in [("a", if step % 8 == 0 { 80 } else { 12 }), ("b", if step == 0 { 24 } else { 3 })] {
+        for (stream, most) in [
+            ("a", if step % 8 == 0 { 80 } else { 12 }),
+            ("b", if step == 0 { 24 } else { 3 }),
+        ] {
             let count = dice.random_range(0..most);
             world.insert(stream, records(dice, stream, count, least));
         }
         world.grid.seal(dice.random_range(0..4));
         readers.retain(|_| !dice.random_ratio(1, 30));
         while readers.len() < 8 {
-            let again = readers.choose(dice).filter(|_| dice.random_ratio(1, 6)).map(|reader| reader.sql.clone());
+            let again = readers
+                .choose(dice)
+                .filter(|_| dice.random_ratio(1, 6))
+                .map(|reader| reader.sql.clone());
             readers.push(world.subscribe(&again.unwrap_or_else(|| query(dice, &world.view))));
         }
         if dice.random_ratio(1, 8) {
@@ -127,13 +215,24 @@ fn run(seed: u64) {
         let groups = model::groups(&world.view, &world.tables);
         let expected = |sql: &str| model::answer(&world.selection(sql), &groups).expect(sql);
         let context = |sql: &str| format!("seed {seed}, step {step}: {sql} over {definition}");
-        for reader in readers.iter_mut().filter(|_| has_advanced && dice.random_ratio(3, 4)) {
-            assert_eq!(reader.read(), sorted(expected(&reader.sql)), "{}", context(&reader.sql));
+        for reader in readers
+            .iter_mut()
+            .filter(|_| has_advanced && dice.random_ratio(3, 4))
+        {
+            assert_eq!(
+                reader.read(),
+                sorted(expected(&reader.sql)),
+                "{}",
+                context(&reader.sql)
+            );
             assert_eq!(reader.version, world.grid.version());
         }
         let sql = query(dice, &world.view);
         let rows = world.select(&sql).expect(&sql);
-        match ["ORDER", "LIMIT", "OFFSET"].iter().any(|word| sql.contains(word)) {
+        match ["ORDER", "LIMIT", "OFFSET"]
+            .iter()
+            .any(|word| sql.contains(word))
+        {
             true => assert_eq!(rows, expected(&sql), "{}", context(&sql)),
             false => assert_eq!(sorted(rows), sorted(expected(&sql)), "{}", context(&sql)),
         }
@@ -143,7 +242,8 @@ fn run(seed: u64) {
 /// Set `SKEWPROOF_SEEDS` for a longer run.
 #[test]
 fn every_read_and_every_version_equals_the_model() {
-    let seeds = std::env::var("SKEWPROOF_SEEDS").map_or(400, |seeds| seeds.parse().expect("a number"));
+    let seeds =
+        std::env::var("SKEWPROOF_SEEDS").map_or(400, |seeds| seeds.parse().expect("a number"));
     std::thread::scope(|scope| {
         for first in 0..4 {
             scope.spawn(move || (first..seeds).step_by(4).for_each(run));

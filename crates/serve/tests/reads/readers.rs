@@ -26,11 +26,23 @@ fn a_slow_reader_gets_one_net_change() {
     assert_eq!(next(&mut subscription), None);
     feed.publish(2, vec![row(2), row(0)]);
     let changes = vec![(row(0), 1), (row(2), 1)];
-    assert_eq!(next(&mut subscription), Some(Ok(Update { version: 2, changes })));
+    assert_eq!(
+        next(&mut subscription),
+        Some(Ok(Update {
+            version: 2,
+            changes
+        }))
+    );
 
     (3..=100).for_each(|version| feed.publish(version, vec![row(0), row(version as i64)]));
     let changes = vec![(row(2), -1), (row(100), 1)];
-    assert_eq!(next(&mut subscription), Some(Ok(Update { version: 100, changes })));
+    assert_eq!(
+        next(&mut subscription),
+        Some(Ok(Update {
+            version: 100,
+            changes
+        }))
+    );
     assert_eq!(next(&mut subscription), None);
     drop(subscription);
     assert!(feed.is_idle());
@@ -50,7 +62,8 @@ fn closing_comes_after_the_last_update() {
 
 #[test]
 fn a_failed_group_ends_only_the_reads_that_need_it() {
-    let mut world = World::new("SELECT k, max(10 / x) AS most FROM a JOIN b ON a.t = b.t GROUP BY k");
+    let mut world =
+        World::new("SELECT k, max(10 / x) AS most FROM a JOIN b ON a.t = b.t GROUP BY k");
     world.scatter_groups();
     world.insert("b", vec![record(1, 0, 0, 0)[..3].to_vec()]);
     world.insert("a", (1..50).map(|k| record(k, 0, 1, k)).collect());
@@ -70,12 +83,16 @@ fn a_failed_group_ends_only_the_reads_that_need_it() {
 #[test]
 fn a_failed_filter_spoils_reads_of_every_cell() {
     let mut world = World::new("SELECT k, count(*) FROM a WHERE 10 / x > 0 GROUP BY k");
-    let mut plans = (0..).map(|seed| skewproof_hypercube::Plan::arbitrary(&world.grid.graph, seed, 8, &[]));
+    let mut plans =
+        (0..).map(|seed| skewproof_hypercube::Plan::arbitrary(&world.grid.graph, seed, 8, &[]));
     world.migrate(plans.find(|plan| plan.cells() > 1).expect("endless"));
     world.insert("a", vec![record(1, 0, 0, 0)]);
     world.grid.seal(0);
     for k in 0..20 {
-        assert_eq!(code(world.select(&format!("SELECT * FROM v WHERE k = {k}"))), "22012");
+        assert_eq!(
+            code(world.select(&format!("SELECT * FROM v WHERE k = {k}"))),
+            "22012"
+        );
     }
 }
 
@@ -86,5 +103,8 @@ fn a_bag_too_large_to_list_is_refused_but_can_be_limited() {
     world.insert("b", vec![record(1, 0, 0, 0)[..3].to_vec(); 10_000]);
     world.grid.seal(0);
     assert_eq!(code(world.select("SELECT * FROM v")), "54000");
-    assert_eq!(world.select("SELECT * FROM v LIMIT 2 OFFSET 99999999"), Ok(vec![vec![Value::Int(1)]]));
+    assert_eq!(
+        world.select("SELECT * FROM v LIMIT 2 OFFSET 99999999"),
+        Ok(vec![vec![Value::Int(1)]])
+    );
 }

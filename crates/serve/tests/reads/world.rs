@@ -29,15 +29,26 @@ impl World {
     /// The view is called `v`.
     pub fn new(query: &str) -> Self {
         let mut catalog = Catalog::default();
-        catalog.apply_all(&format!("{STREAMS} CREATE MATERIALIZED VIEW v AS {query}")).expect(query);
+        catalog
+            .apply_all(&format!("{STREAMS} CREATE MATERIALIZED VIEW v AS {query}"))
+            .expect(query);
         let view = catalog.view("v").expect("just made").clone();
         let (grid, standing) = (Grid::new(&view), Standing::new(view.clone()));
-        Self { catalog, view, grid, tables: Tables::new(), standing }
+        Self {
+            catalog,
+            view,
+            grid,
+            tables: Tables::new(),
+            standing,
+        }
     }
 
     pub fn insert(&mut self, stream: &str, rows: Vec<Row>) {
         self.grid.insert(stream, &self.batch(stream, &rows));
-        self.tables.entry(stream.to_owned()).or_default().extend(rows);
+        self.tables
+            .entry(stream.to_owned())
+            .or_default()
+            .extend(rows);
     }
 
     fn batch(&self, stream: &str, rows: &[Row]) -> RecordBatch {
@@ -58,9 +69,15 @@ impl World {
     /// Moves to a plan of at least eight cells, under which every group spans them all.
     pub fn scatter_groups(&mut self) {
         let graph = &self.grid.graph;
-        let known: Vec<_> = graph.grouped.iter().map(|&variable| (variable, 0)).collect();
+        let known: Vec<_> = graph
+            .grouped
+            .iter()
+            .map(|&variable| (variable, 0))
+            .collect();
         let mut plans = (0..10_000).map(|seed| Plan::arbitrary(graph, seed, 16, &[]));
-        let scatters = |plan: &Plan| plan.cells() >= 8 && plan.hot_values() == 0 && plan.span(&known) == plan.cells();
+        let scatters = |plan: &Plan| {
+            plan.cells() >= 8 && plan.hot_values() == 0 && plan.span(&known) == plan.cells()
+        };
         self.migrate(plans.find(scatters).expect("some plan scatters groups"));
     }
 
@@ -73,18 +90,29 @@ impl World {
     }
 
     pub fn expected(&self, sql: &str) -> Vec<Row> {
-        model::answer(&self.selection(sql), &model::groups(&self.view, &self.tables)).expect(sql)
+        model::answer(
+            &self.selection(sql),
+            &model::groups(&self.view, &self.tables),
+        )
+        .expect(sql)
     }
 
     pub fn subscribe(&mut self, sql: &str) -> Reader {
         let subscription = self.standing.subscribe(self.selection(sql), 0);
-        Reader { sql: sql.to_owned(), subscription, rows: BTreeMap::new(), version: 0 }
+        Reader {
+            sql: sql.to_owned(),
+            subscription,
+            rows: BTreeMap::new(),
+            version: 0,
+        }
     }
 
     /// Ends a version and brings subscriptions to it.
     pub fn publish(&mut self) {
         self.grid.seal(1);
-        self.grid.advance(&mut self.standing).expect("nothing failed");
+        self.grid
+            .advance(&mut self.standing)
+            .expect("nothing failed");
     }
 }
 
@@ -106,16 +134,27 @@ impl Reader {
             for (row, copies) in update.changes {
                 let held = self.rows.entry(row).or_default();
                 *held += copies;
-                assert!(copies != 0 && *held >= 0, "{}: a change that makes no sense", self.sql);
+                assert!(
+                    copies != 0 && *held >= 0,
+                    "{}: a change that makes no sense",
+                    self.sql
+                );
             }
         }
-        self.rows.iter().flat_map(|(row, &copies)| (0..copies).map(|_| row.clone())).collect()
+        self.rows
+            .iter()
+            .flat_map(|(row, &copies)| (0..copies).map(|_| row.clone()))
+            .collect()
     }
 }
 
 /// A record of `a` that has only its integers.
 pub fn record(k: i64, g: i64, t: i64, x: i64) -> Row {
-    [k, g, t, x].map(Value::Int).into_iter().chain([const { Value::Null }; 3]).collect()
+    [k, g, t, x]
+        .map(Value::Int)
+        .into_iter()
+        .chain([const { Value::Null }; 3])
+        .collect()
 }
 
 pub fn sorted(mut rows: Vec<Row>) -> Vec<Row> {

@@ -17,15 +17,25 @@ pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
     let skewproof_query::ast::Statement::Query(query) = *statement else {
         panic!("not a query: {sql}");
     };
-    Selection::bind(catalog, &query, &[]).expect(sql).expect(sql)
+    Selection::bind(catalog, &query, &[])
+        .expect(sql)
+        .expect(sql)
 }
 
 pub fn join_graph(view: &View) -> JoinGraph {
-    let bound = |alias: &skewproof_query::Alias| alias.bindings.iter().map(|binding| binding.0).collect();
+    let bound =
+        |alias: &skewproof_query::Alias| alias.bindings.iter().map(|binding| binding.0).collect();
     JoinGraph {
-        variables: view.variables.iter().map(|variable| variable.name.clone()).collect(),
+        variables: view
+            .variables
+            .iter()
+            .map(|variable| variable.name.clone())
+            .collect(),
         aliases: view.aliases.iter().map(bound).collect(),
-        grouped: view.keys[..view.group_keys].iter().filter_map(|key| key.as_column()).collect(),
+        grouped: view.keys[..view.group_keys]
+            .iter()
+            .filter_map(|key| key.as_column())
+            .collect(),
     }
 }
 
@@ -56,7 +66,7 @@ pub struct Grid {
     pub graph: JoinGraph,
     pub cells: Vec<Cell>,
     plan: Plan,
-    generation: u64,
+    pub generation: u64,
     version: u64,
     network: Mutex<Network>,
 }
@@ -86,9 +96,14 @@ impl Grid {
 
     /// Starts a generation of empty cells.
     pub fn replace_cells(&mut self, plan: Plan) {
-        self.cells = (0..plan.cells()).map(|_| Cell::new(self.program.clone())).collect();
+        self.cells = (0..plan.cells())
+            .map(|_| Cell::new(self.program.clone()))
+            .collect();
         let responders = self.cells.iter().map(|_| Responder::default()).collect();
-        *self.network() = Network { responders, ..Network::default() };
+        *self.network() = Network {
+            responders,
+            ..Network::default()
+        };
         (self.plan, self.generation) = (plan, self.generation + 1);
     }
 
@@ -101,7 +116,10 @@ impl Grid {
             let fingerprints = variables.iter().map(|&v| inputs.fingerprints(v)).collect();
             (inputs, fingerprints)
         };
-        aliases.filter(|(_, alias)| alias.stream.name == stream).map(project).collect()
+        aliases
+            .filter(|(_, alias)| alias.stream.name == stream)
+            .map(project)
+            .collect()
     }
 
     pub fn insert(&mut self, stream: &str, batch: &RecordBatch) {
@@ -112,7 +130,12 @@ impl Grid {
             for (cell, rows) in self.cells.iter_mut().zip(rows) {
                 let mut bytes = Vec::new();
                 inputs.encode(&rows, &mut bytes);
-                cell.insert(&self.program.decode(inputs.alias(), &bytes).expect("just encoded"));
+                cell.insert(
+                    &self
+                        .program
+                        .decode(inputs.alias(), &bytes)
+                        .expect("just encoded"),
+                );
             }
         }
     }
@@ -146,7 +169,10 @@ impl Cells for Grid {
 
     async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
         let network = &mut *self.network();
-        let fails = network.failing_trip.take_if(|trip| *trip == network.cost.round_trips).is_some();
+        let fails = network
+            .failing_trip
+            .take_if(|trip| *trip == network.cost.round_trips)
+            .is_some();
         network.cost.round_trips += 1;
         let (mut responses, mut slowest) = (Vec::new(), Duration::ZERO);
         for (index, (cell, request)) in requests.into_iter().enumerate() {
@@ -157,7 +183,8 @@ impl Cells for Grid {
             let request = postcard::to_stdvec(&request).expect("encodes");
             let start = Instant::now();
             let decoded = postcard::from_bytes(&request).expect("decodes");
-            let response = network.responders[cell].answer(&self.cells[cell], self.version, decoded);
+            let response =
+                network.responders[cell].answer(&self.cells[cell], self.version, decoded);
             let bytes = postcard::to_stdvec(&response).expect("encodes");
             drop(response);
             network.cost.in_cells += start.elapsed();
@@ -168,6 +195,10 @@ impl Cells for Grid {
             responses.push(postcard::from_bytes(&bytes).expect("decodes"));
         }
         network.cost.in_slowest += slowest;
-        if fails { Err(Unavailable("the network failed".to_owned())) } else { Ok(responses) }
+        if fails {
+            Err(Unavailable("the network failed".to_owned()))
+        } else {
+            Ok(responses)
+        }
     }
 }
