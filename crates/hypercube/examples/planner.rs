@@ -14,6 +14,8 @@ use model::{
 use skewproof_hypercube::{Partitioning, Routes, Traffic};
 
 fn main() {
+    time_a_router(View::Peaks);
+    time_a_router(View::TaskPeaks);
     println!("Each pair is imbalance and copies. Times are per call of `propose`.");
     println!(
         "| feed | workers | hash | static | 2 s after a shift | settled | moves | hot values | plan bytes | mean ms | worst ms |"
@@ -37,8 +39,6 @@ fn main() {
         compare("many-to-many", workers, || feeds::many_to_many(0.3));
         compare("triangles", workers, feeds::triangles);
     }
-    time_a_router(View::Peaks);
-    time_a_router(View::TaskPeaks);
 }
 
 fn compare(name: &str, workers: usize, feed: impl Fn() -> Feed) {
@@ -56,6 +56,7 @@ fn compare(name: &str, workers: usize, feed: impl Fn() -> Feed) {
         baseline(Partitioning::Static),
     );
     let mut cluster = Cluster::new(feed(), workers, Partitioning::SkewAware, 1);
+    cluster.rate = 2_000_000;
     let (mut times, mut soon) = (Vec::new(), String::new());
     while cluster.now_ms < 3 * SHIFT_MS - 1000 {
         cluster.report();
@@ -78,17 +79,21 @@ fn compare(name: &str, workers: usize, feed: impl Fn() -> Feed) {
 }
 
 /// One of four routers at 2M rows a second, which cuts every 25 ms and reports every tenth cut.
+/// Prints the best of many tries.
 fn time_a_router(view: View) {
-    const REPORTS: usize = 40;
+    const REPORTS: usize = 200;
     let feed = feeds::corvane(view, Skew::Corvane);
     let mut cluster = Cluster::new(feed, 200, Partitioning::SkewAware, 1);
     cluster.run_until(7000);
     let cuts: Vec<_> = (0..10).map(|_| cluster.draw(CUT_ROWS)).collect();
     let batches = || cuts.iter().flat_map(|cut| cut.iter().enumerate());
     let per_row = |work: &mut dyn FnMut()| {
-        let start = Instant::now();
-        (0..REPORTS).for_each(|_| work());
-        start.elapsed().as_nanos() as f64 / (REPORTS * cuts.len() * CUT_ROWS) as f64
+        let time = |_| {
+            let start = Instant::now();
+            work();
+            start.elapsed().as_nanos() as f64 / (cuts.len() * CUT_ROWS) as f64
+        };
+        (0..REPORTS).map(time).fold(f64::MAX, f64::min)
     };
     let routes = Routes::new(&cluster.feed.graph, &cluster.plan);
     let mut out = vec![Vec::new(); cluster.plan.cells()];
