@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The part of a fair load above which a value is worth spreading.
-pub(super) const HOT: f64 = 0.08;
+pub(super) const HOT: f64 = 0.05;
 /// A value sampled fewer times than this may be there by chance.
 pub(super) const MIN_SAMPLED: usize = 8;
 /// No axis has more loans than this, which keeps a plan to a few kilobytes.
