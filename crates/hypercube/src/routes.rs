@@ -7,8 +7,13 @@
 use crate::{
     CellIndex, JoinGraph, Plan,
     hash::{self, Map},
-    plan::{Loan, ordinary},
+    plan::{Axis, Loan, MAX_CELLS, ordinary},
 };
+
+/// Rows are routed this many at a time, an axis at a time.
+const BLOCK: usize = 256;
+/// Marks the anchor of a row that leaves a digit of a loan open.
+const OPEN: usize = MAX_CELLS;
 
 /// Sends rows to the cells of one plan.
 #[derive(Clone, Debug)]
@@ -36,9 +41,23 @@ impl Routes {
     ) {
         let routes = self.alias(alias);
         let mut footprint = Footprint::default();
-        for row in 0..rows {
-            routes.locate(fingerprints, row, &mut footprint);
-            routes.visit_cells(&footprint, |cell| out[cell].push(row as u32));
+        let mut anchors = [0; BLOCK];
+        for first in (0..rows).step_by(BLOCK) {
+            let anchors = &mut anchors[..BLOCK.min(rows - first)];
+            anchors.fill(0);
+            for axis in &routes.bound {
+                axis.add_to(anchors, fingerprints, first);
+            }
+            for (row, &anchor) in (first..).zip(&*anchors) {
+                if anchor >= OPEN {
+                    routes.locate(fingerprints, row, &mut footprint);
+                    routes.visit_cells(&footprint, |cell| out[cell].push(row as u32));
+                } else if let [_] = routes.copies[..] {
+                    out[anchor].push(row as u32);
+                } else {
+                    (routes.copies.iter()).for_each(|copy| out[anchor + copy].push(row as u32));
+                }
+            }
         }
     }
 
@@ -157,6 +176,49 @@ struct BoundAxis {
     salt: u64,
     span: Span,
     loans: Map<u64, Placement>,
+    /// By the low bits of a value's hash, whether it may have a loan. Its length is a power of two.
+    maybe_lent: Vec<bool>,
+}
+
+impl BoundAxis {
+    fn new(axis: &Axis, column: usize, span: Span, loans: Map<u64, Placement>) -> BoundAxis {
+        let salt = hash::salt(axis.variable);
+        let mut maybe_lent = vec![false; (loans.len() * 32).next_power_of_two()];
+        let mask = maybe_lent.len() - 1;
+        for &value in loans.keys() {
+            maybe_lent[hash::mix(salt, value) as usize & mask] = true;
+        }
+        BoundAxis {
+            column,
+            salt,
+            span,
+            loans,
+            maybe_lent,
+        }
+    }
+
+    /// Adds this axis's part to the anchors of the rows from `first` on. Hot and ordinary rows
+    /// alternate at random, so they are told apart without a branch, and the hot corrected after.
+    fn add_to(&self, anchors: &mut [usize], columns: &[Vec<u64>], first: usize) {
+        let values = &columns[self.column][first..first + anchors.len()];
+        let usual = |value| ordinary(self.salt, value, self.span.count) * self.span.stride;
+        let mask = self.maybe_lent.len() - 1;
+        let (mut suspects, mut count) = ([0; BLOCK], 0);
+        for (at, (anchor, &value)) in anchors.iter_mut().zip(values).enumerate() {
+            *anchor += usual(value);
+            suspects[count] = at as u16;
+            count += usize::from(self.maybe_lent[hash::mix(self.salt, value) as usize & mask]);
+        }
+        for at in suspects[..count].iter().map(|&at| usize::from(at)) {
+            if let Some(placement) = self.loans.get(&values[at]) {
+                anchors[at] -= usual(values[at]);
+                anchors[at] += match placement.open[..] {
+                    [] => placement.first(|column| columns[column][first + at]),
+                    _ => OPEN,
+                };
+            }
+        }
+    }
 }
 
 /// The routes of one alias.
@@ -183,12 +245,10 @@ impl AliasRoutes {
                 (value, placement)
             };
             match column(axis.variable) {
-                Some(column) => bound.push(BoundAxis {
-                    column,
-                    salt: hash::salt(axis.variable),
-                    span,
-                    loans: axis.loans.iter().map(place).collect(),
-                }),
+                Some(column) => {
+                    let loans = axis.loans.iter().map(place).collect();
+                    bound.push(BoundAxis::new(axis, column, span, loans));
+                }
                 None => lacking.push(span),
             }
         }
