@@ -199,16 +199,18 @@ fn the_plan_follows_the_workers_with_no_traffic_and_keeps_its_hot_values() {
 fn a_new_planner_leaves_a_good_plan_alone_and_reports_its_hot_values() {
     for view in VIEWS {
         let mut cluster = start(feeds::corvane(view, Skew::Corvane), 200);
-        cluster.run_until(5000);
+        // The first plan comes from a quarter of a second of traffic, and may yet be refined.
+        cluster.run_until(SHIFT_MS + 3000);
+        assert_within(&mut cluster, 1.25, 1.5);
         cluster.planner = Planner::new(cluster.feed.graph.clone(), Partitioning::SkewAware);
         cluster.moves.clear();
         cluster.decide();
-        cluster.run_until(SHIFT_MS - 250);
+        cluster.run_until(2 * SHIFT_MS - 250);
         assert_eq!(cluster.moves, []);
         let top = &cluster.planner.heavy_hitters(&cluster.plan)[0];
         assert_eq!(
             (&*top.variable, &top.value),
-            ("job", &feeds::hot_job(0).to_string())
+            ("job", &feeds::hot_job(SHIFT_MS).to_string())
         );
         assert_eq!(top.cells, cluster.plan.cells());
         assert!((top.records_per_second / cluster.rate as f64 - 0.3).abs() < 0.03);
