@@ -105,12 +105,13 @@ impl Catalog {
         })
     }
 
-    fn define(&mut self, Source { text, mut parser }: Source) -> Result<Defined, SqlError> {
-        let definition = Definition::parse(&mut parser)?.ok_or_else(|| {
-            SqlError::syntax("expected CREATE or DROP of a stream or a materialized view")
+    fn define(&mut self, source: Source) -> Result<Defined, SqlError> {
+        let (id, sql) = (self.last_id + 1, source.text.to_owned());
+        let definition = source.parse(|parser| {
+            Definition::parse(parser)?.ok_or_else(|| {
+                SqlError::syntax("expected CREATE or DROP of a stream or a materialized view")
+            })
         })?;
-        tokens::expect_end(&parser)?;
-        let (id, sql) = (self.last_id + 1, text.to_owned());
         let mut defined = Defined::default();
         match definition {
             Definition::Stream {

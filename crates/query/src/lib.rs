@@ -9,6 +9,7 @@ mod bind;
 mod catalog;
 mod compile;
 mod definition;
+mod dialect;
 mod error;
 mod expr;
 mod insert;

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast;
 
 use crate::bind::{Binder, Named, Scope, output_named, output_numbered};
-use crate::{Catalog, Column, Expr, Operator, SqlError, Type, Value, View, syntax};
+use crate::{
+    Catalog, Column, Expr, Operator, SqlError, Type, Value, View, position_or_push, syntax,
+};
 
 /// `SELECT outputs FROM view WHERE filter ORDER BY order LIMIT limit OFFSET offset`.
 /// Every expression is over the view's columns.
@@ -125,7 +127,8 @@ fn order_by(
         Some(ast::OrderByKind::All(_)) => return Err(SqlError::unsupported("ORDER BY ALL")),
         Some(ast::OrderByKind::Expressions(terms)) => terms,
     };
-    let key = |term: &ast::OrderByExpr| {
+    let mut keys = Vec::new();
+    for term in terms {
         let expr = match output_numbered(&term.expr, items, "ORDER BY")?
             .or(output_named(&term.expr, items)?)
         {
@@ -133,13 +136,17 @@ fn order_by(
             None => binder.scalar(&term.expr)?,
         };
         let descending = term.options.asc == Some(false);
-        Ok(SortKey {
-            expr,
-            descending,
-            nulls_first: term.options.nulls_first.unwrap_or(descending),
-        })
-    };
-    terms.iter().map(key).collect()
+        let nulls_first = term.options.nulls_first.unwrap_or(descending);
+        position_or_push(
+            &mut keys,
+            SortKey {
+                expr,
+                descending,
+                nulls_first,
+            },
+        );
+    }
+    Ok(keys)
 }
 
 fn limit_and_offset(

@@ -1,6 +1,7 @@
 //! Splits SQL text into statements and says who should run each.
 
 use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
@@ -35,12 +36,15 @@ pub enum Explained {
 
 /// The statements of `sql`.
 pub fn parse(sql: &str) -> Result<Vec<Statement>, SqlError> {
-    tokens::split(sql)?.into_iter().map(classify).collect()
+    let statement = |source: Source| {
+        let text = source.text;
+        source.parse(|parser| classify(text, parser))
+    };
+    tokens::split(sql)?.into_iter().map(statement).collect()
 }
 
-fn classify(Source { text, mut parser }: Source) -> Result<Statement, SqlError> {
-    let parser = &mut parser;
-    let statement = if Definition::parse(parser)?.is_some() {
+fn classify(text: &str, parser: &mut Parser) -> Result<Statement, SqlError> {
+    Ok(if Definition::parse(parser)?.is_some() {
         Statement::Define(text.into())
     } else if parser.parse_keyword(Keyword::EXPLAIN) {
         Statement::Explain(explained(parser)?)
@@ -64,9 +68,7 @@ fn classify(Source { text, mut parser }: Source) -> Result<Statement, SqlError> 
             insert @ ast::Statement::Insert(_) => Statement::Insert(Box::new(insert)),
             other => Statement::Other(Box::new(other)),
         }
-    };
-    tokens::expect_end(parser)?;
-    Ok(statement)
+    })
 }
 
 fn explained(parser: &mut Parser) -> Result<Explained, SqlError> {
@@ -97,7 +99,7 @@ fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
         Ok(parser.parse_query()?)
     } else {
         let everything = format!("SELECT * FROM {}", parser.parse_object_name(false)?);
-        Ok(Parser::new(&sqlparser::dialect::PostgreSqlDialect {})
+        Ok(Parser::new(&PostgreSqlDialect {})
             .try_with_sql(&everything)?
             .parse_query()?)
     }

@@ -9,14 +9,34 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use crate::SqlError;
+use crate::dialect::Corrected;
 
 /// The most operators and keywords on the way from a statement to any of its leaves.
 const MAX_HEIGHT: usize = 600;
 
-/// One statement: its text, and a parser at its start.
+/// What UNION and its like count as: cloning one takes several times the stack of any other node.
+const SET_OPERATOR_HEIGHT: usize = 5;
+
+/// One statement.
 pub(crate) struct Source<'a> {
     pub text: &'a str,
-    pub parser: Parser<'static>,
+    tokens: Vec<TokenWithSpan>,
+}
+
+impl Source<'_> {
+    /// Runs `grammar`, which must consume the whole statement.
+    pub fn parse<T>(
+        self,
+        grammar: impl FnOnce(&mut Parser) -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let dialect = Corrected::new(self.tokens.len());
+        let mut parser = Parser::new(&dialect).with_tokens_with_locations(self.tokens);
+        let parsed = grammar(&mut parser)?;
+        match parser.peek_token_ref() {
+            next if next.token == Token::EOF => Ok(parsed),
+            next => Ok(parser.expected_ref("end of statement", next)?),
+        }
+    }
 }
 
 /// The statements of `sql` that are not empty.
@@ -46,20 +66,9 @@ pub(crate) fn split(sql: &str) -> Result<Vec<Source<'_>>, SqlError> {
         }
         cursor.advance(first.span.start);
         let text = cursor.advance(last.span.end);
-        statements.push(Source {
-            text,
-            parser: Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens),
-        });
+        statements.push(Source { text, tokens });
     }
     Ok(statements)
-}
-
-/// Checks that the statement has ended.
-pub(crate) fn expect_end(parser: &Parser) -> Result<(), SqlError> {
-    match parser.peek_token_ref() {
-        next if next.token == Token::EOF => Ok(()),
-        next => Ok(parser.expected_ref("end of statement", next)?),
-    }
 }
 
 /// Consumes `word`, which need not be one of the parser's keywords, if it is next.
@@ -151,7 +160,7 @@ fn height(tokens: &[TokenWithSpan]) -> usize {
             }
             Token::Word(word) => match word.keyword {
                 Keyword::UNION | Keyword::EXCEPT | Keyword::INTERSECT | Keyword::MINUS => {
-                    set_operators += 1
+                    set_operators += SET_OPERATOR_HEIGHT
                 }
                 Keyword::NoKeyword | Keyword::WHEN | Keyword::THEN => {}
                 _ => list.operators += 1,

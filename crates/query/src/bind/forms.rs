@@ -200,7 +200,6 @@ impl Binder<'_> {
         branches: &[ast::CaseWhen],
         otherwise: Option<&Written>,
     ) -> Result<Term, SqlError> {
-        let operand = operand.map(|operand| self.term(operand)).transpose()?;
         let mut results = self.terms(branches.iter().map(|branch| &branch.result))?;
         results.push(otherwise.map_or(Ok(Term::Untyped(None)), |otherwise| self.term(otherwise))?);
         let (results, ty) = unify_results(results, "CASE")?;
@@ -208,8 +207,8 @@ impl Binder<'_> {
         for (index, result) in results.into_iter().enumerate() {
             if let Some(branch) = branches.get(index) {
                 let condition = self.term(&branch.condition)?;
-                args.push(match &operand {
-                    Some(operand) => operators::equal(operand.clone(), condition)?,
+                args.push(match operand {
+                    Some(operand) => operators::equal(self.term(operand)?, condition)?,
                     None => condition.condition("CASE/WHEN")?,
                 });
             }

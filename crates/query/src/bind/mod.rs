@@ -1,9 +1,9 @@
 //! Turns the parser's expressions into typed ones: resolves names, chooses operators, adds casts
 //! and folds constants.
 //!
-//! No expression that leaves here is deeper than [`MAX_DEPTH`] or larger than [`MAX_NODES`], so the
-//! rest of the engine may walk one recursively. Size needs its own bound because BETWEEN, NULLIF and
-//! subqueries copy their operands, which doubles it at each level.
+//! No expression that leaves here is deeper than [`MAX_DEPTH`], so the rest of the engine may walk one
+//! recursively. Size needs its own bound because BETWEEN, NULLIF and subqueries copy their operands,
+//! which doubles it at each level.
 
 mod aggregates;
 mod calls;
@@ -18,6 +18,7 @@ mod term;
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
 pub(crate) use aggregates::{AggregateCall, FIRST_AGGREGATE, without_aggregates};
+use interval::Interval;
 pub(crate) use operators::equal;
 pub(crate) use scope::{Named, Scope, output_named, output_numbered};
 use term::Term;
@@ -26,7 +27,9 @@ use crate::catalog::MAX_COLUMNS;
 use crate::{Expr, SqlError, Type, Value, syntax};
 
 const MAX_DEPTH: usize = 100;
-const MAX_NODES: usize = 20_000;
+
+/// The most nodes in a query's clauses, each counted once for every expression that it is part of.
+const MAX_WORK: usize = 200_000;
 
 /// Binds the expressions of one query.
 pub(crate) struct Binder<'a> {
@@ -34,6 +37,7 @@ pub(crate) struct Binder<'a> {
     params: &'a [Value],
     aggregates: Vec<AggregateCall>,
     depth: usize,
+    work: usize,
 }
 
 impl<'a> Binder<'a> {
@@ -43,6 +47,7 @@ impl<'a> Binder<'a> {
             params,
             aggregates: Vec::new(),
             depth: 0,
+            work: 0,
         }
     }
 
@@ -81,7 +86,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Named>, SqlError> {
-        let (mut outputs, mut nodes) = (Vec::<Named>::new(), 0);
+        let mut outputs = Vec::new();
         for item in items {
             let is_plain =
                 |options: &ast::WildcardAdditionalOptions| options.to_string().is_empty();
@@ -103,9 +108,11 @@ impl<'a> Binder<'a> {
                 }
                 other => return Err(SqlError::unsupported(other)),
             };
-            nodes += added.iter().flat_map(|output| output.expr.nodes()).count();
+            added
+                .iter()
+                .try_for_each(|output| self.admit(&output.expr))?;
             outputs.extend(added);
-            if outputs.len() > MAX_COLUMNS || nodes > MAX_NODES {
+            if outputs.len() > MAX_COLUMNS {
                 return Err(SqlError::too_complex());
             }
         }
@@ -119,15 +126,18 @@ impl<'a> Binder<'a> {
         self.depth += 1;
         let term = self.form(written);
         self.depth -= 1;
-        if let Ok(
-            Term::Typed(expr @ Expr::Call(..))
-            | Term::Interval(interval::Interval { micros: expr, .. }),
-        ) = &term
-            && (expr.depth() > MAX_DEPTH || expr.nodes().count() > MAX_NODES)
-        {
-            return Err(SqlError::too_complex());
+        if let Ok(Term::Typed(expr) | Term::Interval(Interval { micros: expr, .. })) = &term {
+            self.admit(expr)?;
         }
         term
+    }
+
+    fn admit(&mut self, expr: &Expr) -> Result<(), SqlError> {
+        self.work += expr.nodes().count();
+        if self.work > MAX_WORK || expr.depth() > MAX_DEPTH {
+            return Err(SqlError::too_complex());
+        }
+        Ok(())
     }
 
     fn terms<'e>(

@@ -123,7 +123,7 @@ fn grouping(
             Some(output) => output.clone(),
             None => binder.scalar(term)?,
         };
-        keys.push(without_aggregates(key, "GROUP BY")?);
+        position_or_push(&mut keys, without_aggregates(key, "GROUP BY")?);
     }
     let outputs = || items.iter().map(|item| item.expr.clone());
     let distinct = syntax::is_distinct(select);

@@ -2,7 +2,7 @@
 
 use super::from::{Reads, Sources};
 use crate::expr::is_lossless;
-use crate::{Comparison, Expr, Operator, Type, Value};
+use crate::{Comparison, Expr, Operator, Type, Value, position_or_push};
 
 /// One source's side of an equality.
 #[derive(Clone, PartialEq)]
@@ -35,7 +35,7 @@ impl Predicates {
             classes: Vec::new(),
             conditions: Vec::new(),
         };
-        for predicate in predicates.into_iter().flat_map(factor) {
+        for predicate in predicates.into_iter().map(oriented).flat_map(factor) {
             match sources.read_by(&predicate) {
                 Reads::Nothing
                     if predicate == Expr::Literal(Value::Boolean(true), Type::Boolean) => {}
@@ -58,6 +58,7 @@ impl Predicates {
                     .filter_map(|condition| implied(sources, source, condition)),
             );
         }
+        sorted.share_filters();
         sorted.equate_within_sources();
         sorted
     }
@@ -92,6 +93,34 @@ impl Predicates {
         self.classes.insert(place, class);
     }
 
+    /// A filter on just a joined column holds of the columns joined to it, and spares sending them.
+    fn share_filters(&mut self) {
+        // Equal doubles can still be told apart, by the sign of zero.
+        for class in self.classes.iter().filter(|class| class.ty != Type::Double) {
+            for (from, to) in class
+                .members
+                .iter()
+                .flat_map(|from| class.members.iter().map(move |to| (from, to)))
+            {
+                let (Expr::Column(column, ty), Expr::Column(_, other)) = (&from.expr, &to.expr)
+                else {
+                    continue;
+                };
+                let applies = |filter: &&Expr| {
+                    ty == other && filter.columns() == [*column] && !filter.can_fail()
+                };
+                let shared: Vec<_> = self.filters[from.source]
+                    .iter()
+                    .filter(applies)
+                    .map(|filter| filter.substitute(&mut |_, _| to.expr.clone()))
+                    .collect();
+                for filter in shared {
+                    position_or_push(&mut self.filters[to.source], filter);
+                }
+            }
+        }
+    }
+
     /// A source binds a variable once, by its first member. Its others must equal that one.
     fn equate_within_sources(&mut self) {
         for class in &self.classes {
@@ -108,6 +137,20 @@ impl Predicates {
                 }
             }
         }
+    }
+}
+
+/// Writes each equality with its earlier columns on the left, so that `a = b` matches `b = a`.
+fn oriented(predicate: Expr) -> Expr {
+    match predicate {
+        Expr::Call(connective @ (Operator::And | Operator::Or), args, ty) => {
+            Expr::Call(connective, args.into_iter().map(oriented).collect(), ty)
+        }
+        Expr::Call(equal @ Operator::Compare(Comparison::Equal), mut sides, ty) => {
+            sides.sort_by_key(|side| (side.is_constant(), side.columns()));
+            Expr::Call(equal, sides, ty)
+        }
+        other => other,
     }
 }
 

@@ -9,3 +9,6 @@ JOIN tasks t ON t.machine_id = m.machine_id
 JOIN jobs j ON j.job_id = t.job_id
 JOIN usage u ON u.job_id = t.job_id AND u.task_index = t.task_index AND u.machine_id = t.machine_id
 GROUP BY m.machine_id, j.job_id;
+CREATE STREAM one (
+    i INT, b BIGINT, f DOUBLE PRECISION, n DECIMAL(9,3), s TEXT, yes BOOLEAN, d DATE, t TIMESTAMP, zero INT, nothing INT
+);
