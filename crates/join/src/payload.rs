@@ -109,6 +109,12 @@ impl Layout {
         }
     }
 
+    pub fn can_fail(&self) -> bool {
+        self.extremes
+            .iter()
+            .any(|extreme| extreme.aggregate.is_none())
+    }
+
     /// The words of the failures that a payload has met.
     pub fn failures(&self, words: &[Word]) -> impl Iterator<Item = Word> {
         let held = self.extremes.iter().zip(&words[self.extremes_at()..]);

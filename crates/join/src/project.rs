@@ -145,8 +145,7 @@ impl Columns {
                 dictionary,
             );
         }
-        let can_fail = layout.extremes.len() > extremes.len();
-        if can_fail
+        if layout.can_fail()
             && self
                 .arguments
                 .iter()

@@ -16,8 +16,8 @@ use serde::de::DeserializeOwned;
 use skewproof_query::{Type, Value};
 
 use crate::plan::Relation;
-use crate::storage::Rows;
-use crate::word::{SIGN, Word, fits, is_plain, is_plain_of};
+use crate::storage::{LOOKAHEAD, Rows};
+use crate::word::{SIGN, Word, fits, is_plain, plain_words};
 use crate::{Inputs, Program};
 
 const VALUES: u8 = 9;
@@ -34,24 +34,41 @@ impl Inputs {
     /// Appends the rows with these numbers to `out`, for [`Program::decode`].
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
         let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
-        let mut words = Vec::with_capacity(rows.len());
-        words.extend(stored().map(|row| self.rows.words(row)));
-        put(out, &(words.len() as u32));
-        put(
-            out,
-            &self.failure.as_ref().filter(|_| words.len() < rows.len()),
-        );
-        if words.is_empty() {
+        let len = stored().count();
+        put(out, &(len as u32));
+        put(out, &self.failure.as_ref().filter(|_| len < rows.len()));
+        if len == 0 {
             return;
         }
-        for (column, ty) in column_types(&self.relation).enumerate() {
-            let column = || words.iter().map(|row| row[column]);
+        let mut columns = vec![0; len * self.rows.width().words];
+        stored()
+            .take(LOOKAHEAD)
+            .for_each(|row| self.rows.prefetch(row));
+        let mut ahead = stored().skip(LOOKAHEAD);
+        for (index, row) in stored().enumerate() {
+            if let Some(row) = ahead.next() {
+                self.rows.prefetch(row);
+            }
+            for (column, &word) in self.rows.words(row).iter().enumerate() {
+                columns[column * len + index] = word;
+            }
+        }
+        out.reserve(size_of_val(&columns[..]) + 32);
+        for (column, ty) in columns
+            .chunks_exact_mut(len)
+            .zip(column_types(&self.relation))
+        {
             match ty {
-                None => put_numbers(out, column()),
-                Some(_) if column().all(is_plain) => put_numbers(out, column().map(zigzag)),
+                None => put_numbers(out, column),
+                Some(_) if column.iter().all(|&word| is_plain(word)) => {
+                    column.iter_mut().for_each(|word| *word = zigzag(*word));
+                    put_numbers(out, column);
+                }
                 Some(ty) => {
                     out.push(VALUES);
-                    column().for_each(|word| put(out, &self.boxes.value(word, ty)));
+                    column
+                        .iter()
+                        .for_each(|&word| put(out, &self.boxes.value(word, ty)));
                 }
             }
         }
@@ -118,12 +135,8 @@ fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
         .chain(extremes)
 }
 
-fn put_numbers(out: &mut Vec<u8>, numbers: impl ExactSizeIterator<Item = u64> + Clone) {
-    let bits = numbers
-        .clone()
-        .fold(1, |bits, number| bits | number)
-        .ilog2()
-        + 1;
+fn put_numbers(out: &mut Vec<u8>, numbers: &[u64]) {
+    let bits = numbers.iter().fold(1, |bits, number| bits | number).ilog2() + 1;
     let size = bits.div_ceil(8) as usize;
     out.push(size as u8);
     let (start, end) = (out.len(), out.len() + numbers.len() * size);
@@ -156,7 +169,7 @@ fn take_column(
         (size @ 1..=8, _) => {
             let (size, all) = (usize::from(size), *bytes);
             bytes.split_off(..len * size).ok_or(CUT_SHORT)?;
-            let mut all_plain = true;
+            let (mut least, mut most) = (Word::MAX, 0);
             words.enumerate().for_each(|(row, word)| {
                 let number = number_at(&all[row * size..], size);
                 *word = if ty.is_some() {
@@ -164,9 +177,12 @@ fn take_column(
                 } else {
                     number
                 };
-                all_plain &= ty.is_none_or(|ty| is_plain_of(*word, ty));
+                (least, most) = (least.min(*word), most.max(*word));
             });
-            if !all_plain {
+            let is_valid = |ty| {
+                plain_words(ty).is_some_and(|plain| plain.contains(&least) && plain.contains(&most))
+            };
+            if !ty.is_none_or(is_valid) {
                 return Err(WRONG_TYPE);
             }
         }

@@ -7,6 +7,7 @@
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
@@ -17,6 +18,7 @@ pub(crate) type Word = u64;
 
 pub(crate) const NULL: Word = 0;
 pub(crate) const SIGN: u64 = 1 << 63;
+const INFINITY: i64 = f64::INFINITY.to_bits().cast_signed();
 const CHUNK: usize = 1024;
 
 /// Whether the word is a value by itself: neither NULL nor boxed.
@@ -34,30 +36,25 @@ pub(crate) fn of_int(int: i64) -> Word {
 /// A double's word, which is always plain. All NaNs share one, as do the two zeros.
 #[inline]
 pub(crate) fn of_double(double: f64) -> Word {
-    let bits = if double.is_nan() {
-        0x7ff8 << 48
+    let size = double.abs().to_bits().cast_signed();
+    of_int(if double.is_nan() {
+        INFINITY + 1
+    } else if double < 0.0 {
+        -size
     } else {
-        (double + 0.0).to_bits()
-    };
-    if bits & SIGN == 0 { bits ^ SIGN } else { !bits }
+        size
+    })
 }
 
-/// Whether the word is the plain word of some value of type `ty`.
-#[inline]
-pub(crate) fn is_plain_of(word: Word, ty: Type) -> bool {
-    let int = (word ^ SIGN).cast_signed();
-    match ty {
-        Type::Text => false,
-        Type::Boolean => int == 0 || int == 1,
-        Type::Int | Type::Date => i32::try_from(int).is_ok(),
-        Type::Double => of_double(to_double(word)) == word,
-        Type::BigInt | Type::Timestamp | Type::Decimal { .. } => is_plain(word),
-    }
-}
-
-#[inline]
-fn to_double(word: Word) -> f64 {
-    f64::from_bits(if word & SIGN == 0 { !word } else { word ^ SIGN })
+/// The plain words that stand for values of a type.
+pub(crate) fn plain_words(ty: Type) -> Option<RangeInclusive<Word>> {
+    Some(match ty {
+        Type::Text => return None,
+        Type::Boolean => of_int(0)..=of_int(1),
+        Type::Int | Type::Date => of_int(i32::MIN.into())..=of_int(i32::MAX.into()),
+        Type::Double => of_double(f64::NEG_INFINITY)..=of_double(f64::NAN),
+        Type::BigInt | Type::Timestamp | Type::Decimal { .. } => 1 << 32..=Word::MAX,
+    })
 }
 
 fn of_plain(value: &Value) -> Option<Word> {
@@ -130,7 +127,11 @@ impl Boxes {
         let int = (word ^ SIGN).cast_signed();
         match ty {
             Type::Int | Type::BigInt => Value::Int(int),
-            Type::Double => Value::Double(to_double(word)),
+            Type::Double => Value::Double(if int > INFINITY {
+                f64::NAN
+            } else {
+                f64::from_bits(int.unsigned_abs() | !word & SIGN)
+            }),
             Type::Boolean => Value::Boolean(int != 0),
             Type::Decimal { scale, .. } => Value::Decimal {
                 digits: int.into(),

@@ -26,6 +26,7 @@ use skewproof_query::{Catalog, View};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VERSIONS_A_SECOND: u64 = 25;
+const TOP: usize = 50;
 const RETAINED_VERSIONS: u64 = 4;
 
 #[derive(Parser)]
@@ -79,21 +80,34 @@ impl Totals {
     }
 }
 
-/// A cell, and a standing search for its ten highest entries by the view's last aggregate.
+/// A cell, and a standing search for the highest entries by the view's last aggregate.
 struct Worker {
     cell: Cell,
     frames: Vec<(usize, Vec<u8>)>,
     watch: Watch,
+}
+
+/// The search over all cells.
+struct Top {
+    ranking: Ranking,
     threshold: f64,
+    scores: Vec<f64>,
+}
+
+impl Top {
+    fn raise_threshold(&mut self) {
+        if self.scores.len() > TOP {
+            self.threshold = *self
+                .scores
+                .select_nth_unstable_by(TOP - 1, |a, b| b.total_cmp(a))
+                .1;
+        }
+        self.scores.clear();
+    }
 }
 
 impl Worker {
-    fn apply(
-        &mut self,
-        version: u64,
-        ranking: &Ranking,
-        totals: &mut Totals,
-    ) -> anyhow::Result<()> {
+    fn apply(&mut self, version: u64, top: &mut Top, totals: &mut Totals) -> anyhow::Result<()> {
         let cell = &mut self.cell;
         totals.bytes += self
             .frames
@@ -114,14 +128,10 @@ impl Worker {
         });
         let reading = cell.at(version).context("the version was just sealed")?;
         totals.time(Step::Rank, || {
-            let mut scores = Vec::new();
-            reading.above(&mut self.watch, self.threshold, |entry| {
-                scores.push(entry.score(ranking));
+            reading.above(&mut self.watch, top.threshold, |entry| {
+                top.scores.push(entry.score(&top.ranking));
                 ControlFlow::Continue(())
             });
-            if scores.len() > 10 {
-                self.threshold = *scores.select_nth_unstable_by(9, |a, b| b.total_cmp(a)).1;
-            }
         });
         Ok(())
     }
@@ -172,7 +182,7 @@ fn send(
             .zip(&rows)
             .filter(|(_, rows)| !rows.is_empty())
         {
-            let mut bytes = Vec::with_capacity(48 * rows.len());
+            let mut bytes = Vec::new();
             inputs.encode(rows, &mut bytes);
             worker.frames.push((alias, bytes));
         }
@@ -201,7 +211,11 @@ fn main() -> anyhow::Result<()> {
         cell: Cell::new(Arc::clone(&program)),
         frames: Vec::new(),
         watch: Watch::new(ranking, Vec::new()),
+    };
+    let mut top = Top {
+        ranking,
         threshold: f64::NEG_INFINITY,
+        scores: Vec::new(),
     };
     let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
     let (mut totals, versions, tick) = (
@@ -242,8 +256,9 @@ fn main() -> anyhow::Result<()> {
             }
         }
         for worker in &mut workers {
-            worker.apply(version, &ranking, &mut totals)?;
+            worker.apply(version, &mut top, &mut totals)?;
         }
+        top.raise_threshold();
     }
     report(&totals, &mut workers);
     Ok(())

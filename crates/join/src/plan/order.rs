@@ -80,7 +80,8 @@ impl Planner<'_> {
             return stage;
         }
         let mut choices = Vec::new();
-        for source in self.candidates(&bound, unvisited) {
+        let candidates = self.candidates(&bound, unvisited);
+        for &source in &candidates {
             let Source { table, slots, .. } = &self.sources[source];
             let (columns, known) = slots
                 .iter()
@@ -89,6 +90,7 @@ impl Planner<'_> {
                 .filter(|(_, slot)| bound.contains(slot))
                 .unzip();
             let lookup = self.tables[*table].lookup(columns);
+            self.tables[*table].lookups[lookup].is_counted |= candidates.len() > 1;
             choices.push(Choice {
                 source,
                 lookup,

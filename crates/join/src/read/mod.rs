@@ -2,7 +2,8 @@
 //! of those rows is worked out only when a reader asks for it.
 
 mod entry;
-mod rank;
+mod score;
+mod watch;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -11,11 +12,12 @@ use skewproof_aggregate::Partial;
 use skewproof_query::{SqlError, Type, Value, View};
 
 pub use entry::Entry;
-pub use rank::{Ranked, Ranking, Watch};
+pub use score::{Ranked, Ranking};
+pub use watch::Watch;
 
 use crate::Cell;
 use crate::plan::Relation;
-use crate::storage::{Factor, Mark, Row};
+use crate::storage::{Factor, LOOKAHEAD, Mark, Row};
 use crate::word::{Word, fits};
 
 /// A cell's share of the view at one version: a [`Partial`] for each value of [`View::keys`].
@@ -31,7 +33,7 @@ pub struct Reading<'a> {
 }
 
 /// The words that some columns of the spine must hold.
-type Fixed = Vec<(usize, Word)>;
+type Fixed = [(usize, Word)];
 
 impl<'a> Reading<'a> {
     /// The version that is read.
@@ -60,7 +62,7 @@ impl<'a> Reading<'a> {
             .resolve(key.iter().enumerate())
             .filter(|_| key.len() == self.view().keys.len())?;
         let mut partial = None;
-        self.visit(self.indexed(&fixed)?, &fixed, |entry| {
+        self.visit(self.matching(&self.slice(&fixed), &fixed), |entry| {
             partial = Some(entry.partial());
             ControlFlow::Break(())
         });
@@ -69,12 +71,8 @@ impl<'a> Reading<'a> {
 
     /// Visits every entry.
     pub fn scan(&self, fixed: &[(usize, Value)], visit: impl FnMut(Entry<'_>) -> ControlFlow<()>) {
-        let Some(fixed) = self.resolve(pairs(fixed)) else {
-            return;
-        };
-        match self.indexed(&fixed) {
-            Some(rows) => self.visit(rows, &fixed, visit),
-            None => self.visit(0..self.mark(0).rows, &fixed, visit),
+        if let Some(fixed) = self.resolve(pairs(fixed)) {
+            self.visit(self.matching(&self.slice(&fixed), &fixed), visit);
         }
     }
 
@@ -92,9 +90,17 @@ impl<'a> Reading<'a> {
             return;
         };
         let rows = self
-            .indexed(&fixed)
-            .unwrap_or_else(|| self.touched(old, Vec::new(), |_, _, _| true));
-        self.visit(rows, &fixed, |entry| {
+            .slice_within(&fixed, self.changes(old))
+            .unwrap_or_else(|| {
+                let spine = self.factor(0).changed(old.mark(0), self.mark(0));
+                let mut rows: Vec<_> = spine
+                    .chain(self.under_changed_sides(old, &fixed, |_, _, _| true))
+                    .collect();
+                rows.sort_unstable();
+                rows.dedup();
+                rows
+            });
+        self.visit(self.matching(&rows, &fixed), |entry| {
             if entry.is_newer_than(old) {
                 visit(entry)
             } else {
@@ -115,6 +121,7 @@ impl<'a> Reading<'a> {
             .shape
             .lookups
             .iter()
+            .map(|lookup| &lookup.columns)
             .filter(|columns| !columns.is_empty());
         lookups
             .chain([&spine.columns])
@@ -144,7 +151,10 @@ impl<'a> Reading<'a> {
     }
 
     /// `None` if no row could match.
-    fn resolve<'v>(&self, fixed: impl Iterator<Item = (usize, &'v Value)>) -> Option<Fixed> {
+    fn resolve<'v>(
+        &self,
+        fixed: impl Iterator<Item = (usize, &'v Value)>,
+    ) -> Option<Vec<(usize, Word)>> {
         let word = |(key, value): (usize, &Value)| {
             let column = *self.cell.program.key_columns.get(key)?;
             Some((
@@ -157,80 +167,94 @@ impl<'a> Reading<'a> {
         fixed.map(word).collect()
     }
 
-    /// The fewest rows of the spine that an index shows to include all that match, if any helps.
-    fn indexed(&self, fixed: &Fixed) -> Option<Vec<u32>> {
+    /// Rows of the spine that include all that match.
+    fn slice(&self, fixed: &Fixed) -> Vec<u32> {
+        self.slice_within(fixed, usize::MAX)
+            .unwrap_or_else(|| (0..self.mark(0).rows).collect())
+    }
+
+    /// The same, if an index finds no more than `limit`.
+    fn slice_within(&self, fixed: &Fixed, limit: usize) -> Option<Vec<u32>> {
         let (spine, table) = (&self.cell.program.factors[0], &self.factor(0).table);
-        let key = |columns: &[usize]| -> Option<Vec<Word>> {
-            columns
-                .iter()
-                .map(|column| Some(fixed.iter().find(|(known, _)| known == column)?.1))
-                .collect()
-        };
+        let word = |column: &usize| Some(fixed.iter().find(|(known, _)| known == column)?.1);
+        let key = |columns: &[usize]| columns.iter().map(word).collect::<Option<Vec<_>>>();
         if let Some(key) = key(&spine.columns) {
             return Some(table.find(&key).into_iter().collect());
         }
-        let lookups = spine
-            .shape
-            .lookups
-            .iter()
-            .enumerate()
-            .filter(|(_, columns)| !columns.is_empty());
-        let chains = lookups
-            .filter_map(|(lookup, columns)| Some((lookup, table.chain(lookup, &key(columns)?))));
-        let (lookup, chain) = chains.min_by_key(|(_, chain)| chain.len)?;
-        Some(table.walk(lookup, chain).collect())
+        let lookups = spine.shape.lookups.iter().enumerate();
+        let usable = lookups.filter_map(|(number, lookup)| Some((number, key(&lookup.columns)?)));
+        let (lookup, key) = usable
+            .filter(|(_, key)| !key.is_empty())
+            .max_by_key(|(_, key)| key.len())?;
+        let rows: Vec<_> = table
+            .walk(lookup, &key)
+            .take(limit.saturating_add(1))
+            .collect();
+        (rows.len() <= limit).then_some(rows)
     }
 
-    /// Adds to `rows` the spine's rows that changed since `old`, and those of each side's row that
-    /// is new or whose change `matters`, given the side and the row's two payloads.
-    fn touched(
-        &self,
+    /// About how many rows of the factors changed since `old`.
+    fn changes(&self, old: Self) -> usize {
+        (0..self.cell.factors.len())
+            .map(|factor| old.mark(factor).distance(self.mark(factor)))
+            .sum()
+    }
+
+    /// The spine's rows under each side's row that is new since `old`, or whose change `matters`,
+    /// given the side and the row's two payloads.
+    fn under_changed_sides(
+        self,
         old: Self,
-        mut rows: Vec<u32>,
-        matters: impl Fn(usize, Row<'_>, Row<'_>) -> bool,
-    ) -> Vec<u32> {
-        let spine = &self.factor(0).table;
-        rows.extend(self.factor(0).changed(old.mark(0), self.mark(0)));
-        for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
+        fixed: &Fixed,
+        matters: impl Fn(usize, Row<'_>, Row<'_>) -> bool + Copy,
+    ) -> impl Iterator<Item = u32> {
+        let sides = self.cell.program.factors.iter().enumerate().skip(1);
+        sides.flat_map(move |(side, plan)| {
             let place = self.relation(side).place;
-            for number in self.factor(side).changed(old.mark(side), self.mark(side)) {
-                let Some(new) = self.row(side, number) else {
-                    continue;
-                };
-                if old
-                    .row(side, number)
-                    .is_none_or(|old| matters(side, old.after(place), new.after(place)))
-                {
-                    rows.extend(spine.walk(
-                        plan.lookup,
-                        spine.chain(plan.lookup, &new.words[..place.words]),
-                    ));
-                }
-            }
-        }
-        rows.sort_unstable();
-        rows.dedup();
-        rows
+            let changed = self.factor(side).changed(old.mark(side), self.mark(side));
+            let keys = changed.filter_map(move |number| {
+                let new = self.row(side, number)?;
+                let mut key = plan.columns.iter().zip(new.words);
+                let is_excluded = key.any(|(column, word)| {
+                    fixed
+                        .iter()
+                        .any(|known| known.0 == *column && known.1 != *word)
+                });
+                let has_moved = |old: Row<'_>| matters(side, old.after(place), new.after(place));
+                (!is_excluded && old.row(side, number).is_none_or(has_moved))
+                    .then(|| &new.words[..place.words])
+            });
+            keys.flat_map(move |key| self.factor(0).table.walk(plan.lookup, key))
+        })
     }
 
-    /// Visits those of the spine's rows that match and are entries at this version.
+    /// Those of the spine's rows that exist at this version and match.
+    fn matching(self, rows: &[u32], fixed: &Fixed) -> impl Iterator<Item = (u32, Row<'a>)> {
+        let (spine, mark) = (self.factor(0), self.mark(0));
+        let prefetch = move |&number: &u32| {
+            if number < mark.rows {
+                spine.table.rows.prefetch(number);
+            }
+        };
+        rows.iter().take(LOOKAHEAD).for_each(prefetch);
+        rows.iter().enumerate().filter_map(move |(index, &number)| {
+            rows.get(index + LOOKAHEAD).map(prefetch);
+            let row = spine.row_at(number, mark)?;
+            fixed
+                .iter()
+                .all(|&(column, word)| row.words[column] == word)
+                .then_some((number, row))
+        })
+    }
+
+    /// Visits the entries that some rows of the spine make.
     fn visit(
         &self,
-        rows: impl IntoIterator<Item = u32>,
-        fixed: &Fixed,
+        rows: impl Iterator<Item = (u32, Row<'a>)>,
         mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
     ) {
         let (mut parts, mut key) = (Vec::new(), Vec::new());
-        'rows: for number in rows {
-            let Some(row) = self.row(0, number) else {
-                continue;
-            };
-            if fixed
-                .iter()
-                .any(|&(column, word)| row.words[column] != word)
-            {
-                continue;
-            }
+        'rows: for (number, row) in rows {
             parts.clear();
             parts.push((number, row));
             for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
@@ -242,12 +266,11 @@ impl<'a> Reading<'a> {
                     None => continue 'rows,
                 }
             }
-            if visit(Entry {
+            let entry = Entry {
                 reading: *self,
                 parts: &parts,
-            })
-            .is_break()
-            {
+            };
+            if visit(entry).is_break() {
                 return;
             }
         }

@@ -8,12 +8,18 @@
 //! Old records are dropped from the front. A pinned mark first takes those that it still needs,
 //! which are at most one for each row.
 
+use std::collections::VecDeque;
+
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use skewproof_aggregate::Count;
 
 use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
 use crate::payload::Layout;
 use crate::word::Boxes;
+
+/// Undo records are allocated, and freed, this many at a time.
+const UNDO_PAGE: u64 = 256;
 
 /// The table at one sealed version.
 pub(crate) struct Mark {
@@ -30,6 +36,11 @@ impl Mark {
     #[inline]
     pub fn predates(&self, number: u32, row: Row<'_>) -> bool {
         number >= self.rows || stamp(row) > self.records
+    }
+
+    /// At most how many rows were added or changed between this mark and a later one.
+    pub fn distance(&self, later: &Self) -> usize {
+        (later.records - self.records) as usize + (later.rows - self.rows) as usize
     }
 }
 
@@ -58,6 +69,51 @@ impl Copies {
     }
 }
 
+/// The undo records, numbered from the first ever made.
+#[derive(Default)]
+struct Undo {
+    pages: VecDeque<Copies>,
+    /// The records before `start` have been dropped.
+    start: u64,
+    end: u64,
+}
+
+impl Undo {
+    #[inline]
+    fn push(&mut self, width: Width, number: u32, row: Row<'_>) {
+        if self.end.is_multiple_of(UNDO_PAGE) {
+            let mut page = Copies::new(width);
+            if self.end > 0 {
+                page.rows.reserve(UNDO_PAGE as usize);
+                page.numbers.reserve_exact(UNDO_PAGE as usize);
+            }
+            self.pages.push_back(page);
+        }
+        let last = self.pages.len() - 1;
+        self.pages[last].push(number, row);
+        self.end += 1;
+    }
+
+    #[inline]
+    fn get(&self, record: u64) -> (u32, Row<'_>) {
+        let page = &self.pages[(record / UNDO_PAGE - self.start / UNDO_PAGE) as usize];
+        let position = (record % UNDO_PAGE) as usize;
+        (page.numbers[position], page.rows.row(position))
+    }
+
+    /// The records before `end` that hold a row as it was at a mark.
+    fn of<'a>(&'a self, mark: &'a Mark, end: u64) -> impl Iterator<Item = (u32, Row<'a>)> {
+        let records = (mark.records.max(self.start)..end).map(|record| self.get(record));
+        records.filter(|&(number, row)| !mark.predates(number, row))
+    }
+
+    fn drop_before(&mut self, start: u64) {
+        self.pages
+            .drain(..(start / UNDO_PAGE - self.start / UNDO_PAGE) as usize);
+        self.start = start;
+    }
+}
+
 /// What a pin took from the undo list.
 struct Kept {
     copies: Copies,
@@ -67,11 +123,8 @@ struct Kept {
 pub(crate) struct Factor {
     pub table: Table,
     width: Width,
-    undo: Copies,
-    /// How many records came before the first in `undo`.
-    removed: u64,
-    /// Records before this one are needed no more. They are removed when they are half the list.
-    live: u64,
+    undo: Undo,
+    greatest_count: Count,
     /// The latest seal, even if it is no longer readable.
     sealed: Mark,
     /// The readable versions, oldest first.
@@ -87,9 +140,8 @@ impl Factor {
                 ..shape.clone()
             }),
             width,
-            undo: Copies::new(width),
-            removed: 0,
-            live: 0,
+            undo: Undo::default(),
+            greatest_count: 0,
             sealed: Mark {
                 version: 0,
                 rows: 0,
@@ -111,15 +163,25 @@ impl Factor {
                 sums: row.sums,
             };
             if !self.sealed.predates(number, old) {
-                self.undo.push(number, old);
-                row.words[self.width.words - 1] = self.removed + self.undo.numbers.len() as u64;
+                self.undo.push(self.width, number, old);
+                row.words[self.width.words - 1] = self.undo.end;
             }
-            layout.add(row.after(key), batch.row(index).after(key), boxes);
+            let term = batch.row(index).after(key);
+            let count = layout
+                .count(&row.words[key.words..], 0)
+                .saturating_add(layout.count(term.words, 0));
+            self.greatest_count = self.greatest_count.max(count);
+            layout.add(row.after(key), term, boxes);
         }
     }
 
+    /// No row has ever had a count above this.
+    pub fn greatest_count(&self) -> Count {
+        self.greatest_count
+    }
+
     pub fn seal(&mut self, version: u64) {
-        let records = self.removed + self.undo.numbers.len() as u64;
+        let records = self.undo.end;
         self.sealed = Mark {
             version,
             rows: self.table.rows.len(),
@@ -138,37 +200,28 @@ impl Factor {
         self.marks
             .retain(|mark| mark.version >= from || pinned.contains(&mark.version));
         let pins = self.marks.partition_point(|mark| mark.version < from);
-        let live = self
+        let start = self
             .marks
             .get(pins)
             .unwrap_or(&self.sealed)
             .records
-            .max(self.live);
+            .max(self.undo.start);
         for pin in &mut self.marks[..pins] {
-            for record in pin.records.max(self.live)..live {
-                let position = (record - self.removed) as usize;
-                let (number, row) = (self.undo.numbers[position], self.undo.rows.row(position));
-                if !pin.predates(number, row) {
-                    let kept = pin.kept.get_or_insert_with(|| {
-                        Box::new(Kept {
-                            copies: Copies::new(self.width),
-                            positions: HashMap::default(),
-                        })
-                    });
-                    kept.positions
-                        .insert(number, kept.copies.numbers.len() as u32);
-                    kept.copies.push(number, row);
-                }
+            let mut kept = pin.kept.take();
+            for (number, row) in self.undo.of(pin, start) {
+                let kept = kept.get_or_insert_with(|| {
+                    Box::new(Kept {
+                        copies: Copies::new(self.width),
+                        positions: HashMap::default(),
+                    })
+                });
+                kept.positions
+                    .insert(number, kept.copies.numbers.len() as u32);
+                kept.copies.push(number, row);
             }
+            pin.kept = kept;
         }
-        self.live = live;
-        let dead = (live - self.removed) as usize;
-        if 2 * dead > self.undo.numbers.len() {
-            self.undo.rows.drop_first(dead);
-            self.undo.numbers.drain(..dead);
-            self.undo.numbers.shrink_to(4 * self.undo.numbers.len());
-            self.removed = live;
-        }
+        self.undo.drop_before(start);
     }
 
     /// The readable versions. Every factor of a cell has the same ones.
@@ -190,7 +243,7 @@ impl Factor {
             return Some(kept.copies.rows.row(position as usize));
         }
         while stamp(row) > mark.records {
-            row = self.undo.rows.row((stamp(row) - 1 - self.removed) as usize);
+            row = self.undo.get(stamp(row) - 1).1;
         }
         Some(row)
     }
@@ -202,11 +255,7 @@ impl Factor {
             .iter()
             .flat_map(|kept| &kept.copies.numbers)
             .copied();
-        let recent = (old.records.max(self.live)..new.records).filter_map(move |record| {
-            let position = (record - self.removed) as usize;
-            let number = self.undo.numbers[position];
-            (!old.predates(number, self.undo.rows.row(position))).then_some(number)
-        });
+        let recent = self.undo.of(old, new.records).map(|(number, _)| number);
         kept.chain(recent).chain(old.rows..new.rows)
     }
 
@@ -215,7 +264,7 @@ impl Factor {
         let pinned: usize = pins
             .map(|kept| kept.copies.bytes() + kept.positions.allocation_size())
             .sum();
-        self.table.bytes() + self.undo.bytes() + pinned
+        self.table.bytes() + self.undo.pages.iter().map(Copies::bytes).sum::<usize>() + pinned
     }
 }
 

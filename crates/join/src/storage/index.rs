@@ -21,7 +21,7 @@ pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
 
 #[derive(Default)]
 pub(super) struct Index {
-    /// None, or a power of two with at least a quarter empty.
+    /// At least a quarter are empty. There are 2^k of them, or half as many again.
     slots: Vec<u64>,
     used: usize,
 }
@@ -49,7 +49,11 @@ impl Index {
                     row: Some(row),
                 };
             }
-            slot = (slot + 1) & (self.slots.len() - 1);
+            slot = if slot + 1 == self.slots.len() {
+                0
+            } else {
+                slot + 1
+            };
         }
         Found { slot, row: None }
     }
@@ -81,7 +85,12 @@ impl Index {
     pub fn reserve(&mut self, more: usize) {
         let needed = ((self.used + more) * 4).div_ceil(3);
         if needed > self.slots.len() {
-            self.grow(needed.next_power_of_two());
+            let power = needed.next_power_of_two();
+            self.grow(if needed <= power / 4 * 3 {
+                power / 4 * 3
+            } else {
+                power
+            });
         }
     }
 

@@ -15,6 +15,9 @@ pub(crate) use table::{Chain, NO_ROW, Table, TableShape};
 /// Rows handled together: enough to hide memory's delay, few enough to stay in the first cache.
 pub(crate) const STRIDE: usize = 128;
 
+/// In a pass over known rows, how far ahead to prefetch.
+pub(crate) const LOOKAHEAD: usize = 16;
+
 /// Asks for memory that is about to be used.
 #[inline]
 #[allow(unsafe_code)]

@@ -141,12 +141,9 @@ impl Block {
         self.sums.extend_from_slice(row.sums);
     }
 
-    /// Drops the first rows, and gives back memory that a burst left behind.
-    pub fn drop_first(&mut self, rows: usize) {
-        self.words.drain(..rows * self.width.words);
-        self.sums.drain(..rows * self.width.sums);
-        self.words.shrink_to(4 * self.words.len());
-        self.sums.shrink_to(4 * self.sums.len());
+    pub fn reserve(&mut self, rows: usize) {
+        self.words.reserve_exact(rows * self.width.words);
+        self.sums.reserve_exact(rows * self.width.sums);
     }
 
     #[inline]
@@ -233,6 +230,10 @@ impl Rows {
         }
     }
 
+    pub fn width(&self) -> Width {
+        self.width
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -269,8 +270,7 @@ impl Rows {
     #[cold]
     fn add_page(&mut self, rows: usize) {
         let mut own = Block::new(self.width);
-        own.words.reserve_exact(rows * self.width.words);
-        own.sums.reserve_exact(rows * self.width.sums);
+        own.reserve(rows);
         self.pages.push(Page {
             own,
             shared: None,

@@ -12,8 +12,15 @@ pub(crate) struct TableShape {
     /// How many words of a row are its key.
     pub keys: usize,
     pub width: Width,
-    /// The sets of key columns to index.
-    pub lookups: Vec<Vec<usize>>,
+    pub lookups: Vec<LookupShape>,
+}
+
+/// An index on some of a key's columns.
+#[derive(Clone)]
+pub(crate) struct LookupShape {
+    pub columns: Vec<usize>,
+    /// Whether it knows how many rows share each value, which takes four more bytes a row.
+    pub is_counted: bool,
 }
 
 impl TableShape {
@@ -28,13 +35,17 @@ impl TableShape {
 
     /// The number of the lookup on these columns, which is added if it is new.
     pub fn lookup(&mut self, columns: Vec<usize>) -> usize {
-        self.lookups
+        let known = self
+            .lookups
             .iter()
-            .position(|known| *known == columns)
-            .unwrap_or_else(|| {
-                self.lookups.push(columns);
-                self.lookups.len() - 1
-            })
+            .position(|known| known.columns == columns);
+        known.unwrap_or_else(|| {
+            self.lookups.push(LookupShape {
+                columns,
+                is_counted: false,
+            });
+            self.lookups.len() - 1
+        })
     }
 }
 
@@ -42,6 +53,7 @@ impl TableShape {
 #[derive(Clone, Copy)]
 pub(crate) struct Chain {
     pub first: u32,
+    /// At most one, unless the lookup is counted.
     pub len: u32,
 }
 
@@ -56,15 +68,19 @@ struct Lookup {
     columns: Vec<usize>,
     /// The first row of each chain.
     index: Index,
-    /// For each row, the chain that follows it.
-    rests: Vec<Chain>,
+    /// For each row, the one after it in its chain.
+    next: Vec<u32>,
+    /// For each row, the length of the chain from it on, if the lookup is counted.
+    lens: Option<Vec<u32>>,
 }
 
 impl Lookup {
     fn warm(&self, hashes: &[u32], rows: &Rows) {
         self.index.warm(hashes, |row| {
             rows.prefetch(row);
-            prefetch(&self.rests[row as usize]);
+            self.lens
+                .iter()
+                .for_each(|lens| prefetch(&lens[row as usize]));
         });
     }
 
@@ -72,7 +88,7 @@ impl Lookup {
     fn chain_from(&self, first: Option<u32>) -> Chain {
         first.map_or(Chain::EMPTY, |first| Chain {
             first,
-            len: self.rests[first as usize].len + 1,
+            len: self.lens.as_ref().map_or(1, |lens| lens[first as usize]),
         })
     }
 
@@ -90,15 +106,15 @@ impl Lookup {
 
     /// Links the rows added since the last call, which are at most a stride.
     fn catch_up(&mut self, rows: &Rows) {
-        let new = self.rests.len() as u32..rows.len();
+        let new = self.next.len() as u32..rows.len();
         let hashes = &mut [0; STRIDE][..new.len()];
         for (slot, row) in hashes.iter_mut().zip(new.clone()) {
             let words = rows.words(row);
             *slot = hash(self.columns.iter().map(|&column| words[column]));
         }
         self.index.reserve(new.len());
-        if self.rests.capacity() < rows.len() as usize {
-            self.rests.reserve_exact(new.len() + self.rests.len() / 4);
+        if self.next.capacity() < rows.len() as usize {
+            self.next.reserve_exact(new.len() + self.next.len() / 4);
         }
         self.warm(hashes, rows);
         for (&hash, row) in hashes.iter().zip(new) {
@@ -109,7 +125,11 @@ impl Lookup {
                     .iter()
                     .all(|&column| other[column] == words[column])
             });
-            self.rests.push(self.chain_from(found.row));
+            let rest = self.chain_from(found.row);
+            self.next.push(rest.first);
+            self.lens
+                .iter_mut()
+                .for_each(|lens| lens.push(rest.len + 1));
             self.index.put(&found, hash, row);
         }
     }
@@ -124,10 +144,11 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(shape: &TableShape) -> Self {
-        let lookup = |columns: &Vec<usize>| Lookup {
-            columns: columns.clone(),
+        let lookup = |shape: &LookupShape| Lookup {
+            columns: shape.columns.clone(),
             index: Index::default(),
-            rests: Vec::new(),
+            next: Vec::new(),
+            lens: shape.is_counted.then(Vec::new),
         };
         Self {
             rows: Rows::new(shape.width),
@@ -238,12 +259,7 @@ impl Table {
         }
     }
 
-    /// The rows with these values in a lookup's columns.
-    pub fn chain(&self, lookup: usize, key: &[Word]) -> Chain {
-        self.lookups[lookup].chain(hash(key.iter().copied()), key, &self.rows)
-    }
-
-    /// [`Table::chain`] for each of the keys that lie in `keys`, at most a stride.
+    /// The chain for each of the keys that lie in `keys`, at most a stride.
     pub fn chains(&self, lookup: usize, keys: &[Word], found: &mut [Chain]) {
         let lookup = &self.lookups[lookup];
         let key = |index: usize| &keys[index * lookup.columns.len()..][..lookup.columns.len()];
@@ -260,17 +276,21 @@ impl Table {
     /// The row after this one in its chain, or [`NO_ROW`].
     #[inline]
     pub fn next(&self, lookup: usize, row: u32) -> u32 {
-        self.lookups[lookup].rests[row as usize].first
+        self.lookups[lookup].next[row as usize]
     }
 
-    pub fn walk(&self, lookup: usize, chain: Chain) -> impl Iterator<Item = u32> {
+    /// The rows with these values in a lookup's columns.
+    pub fn walk<'a>(&'a self, lookup: usize, key: &[Word]) -> impl Iterator<Item = u32> + use<'a> {
+        let chain = self.lookups[lookup].chain(hash(key.iter().copied()), key, &self.rows);
         let real = |row: u32| (row != NO_ROW).then_some(row);
         std::iter::successors(real(chain.first), move |&row| real(self.next(lookup, row)))
     }
 
     pub fn bytes(&self) -> usize {
-        let lookup =
-            |lookup: &Lookup| lookup.index.bytes() + lookup.rests.capacity() * size_of::<Chain>();
+        let lookup = |lookup: &Lookup| {
+            let links = lookup.next.capacity() + lookup.lens.as_ref().map_or(0, Vec::capacity);
+            lookup.index.bytes() + links * size_of::<u32>()
+        };
         self.rows.bytes() + self.index.bytes() + self.lookups.iter().map(lookup).sum::<usize>()
     }
 }

@@ -95,6 +95,29 @@ fn ranked_value(view: &View, by: Ranked, key: &Row, partial: &Partial) -> Option
     )
 }
 
+/// A ranking that is followed from version to version.
+struct Search {
+    ranking: Ranking,
+    fixed: Vec<(usize, Value)>,
+    watch: Watch,
+    threshold: f64,
+}
+
+impl Search {
+    fn new(ranking: Ranking, fixed: Vec<(usize, Value)>) -> Self {
+        Self {
+            watch: Watch::new(ranking, fixed.clone()),
+            threshold: f64::NEG_INFINITY,
+            ranking,
+            fixed,
+        }
+    }
+}
+
+fn matches(key: &Row, fixed: &[(usize, Value)]) -> bool {
+    fixed.iter().all(|(index, value)| key[*index] == *value)
+}
+
 /// One cell's life, beside the answers that it should give.
 struct Run {
     rng: StdRng,
@@ -107,7 +130,7 @@ struct Run {
     /// The latest of every page, replaced only when it says that it changed.
     checkpoint: BTreeMap<(usize, u32), Page>,
     checkpointed: Option<(u64, Answer)>,
-    watches: Vec<(Ranking, Watch, f64)>,
+    watches: Vec<Search>,
 }
 
 impl Run {
@@ -115,14 +138,14 @@ impl Run {
         let ranked = (0..view.aggregates.len())
             .map(Ranked::Aggregate)
             .chain((0..view.keys.len()).map(Ranked::Key));
-        let rankings = ranked.map(|by| Ranking {
+        let rankings = ranked.flat_map(|by| [by; 2]).map(|by| Ranking {
             by,
             descending: rng.random_bool(0.7),
             nulls_first: rng.random(),
         });
         Self {
             watches: rankings
-                .map(|ranking| (ranking, Watch::new(ranking, Vec::new()), f64::NEG_INFINITY))
+                .map(|ranking| Search::new(ranking, Vec::new()))
                 .collect(),
             cell: Cell::new(Program::new(Arc::clone(&view))),
             records: vec![Vec::new(); view.aliases.len()],
@@ -195,7 +218,7 @@ impl Run {
                 );
             }
             let mut slice = answer.entries.clone();
-            slice.retain(|key, _| fixed.iter().all(|(index, value)| key[*index] == *value));
+            slice.retain(|key, _| matches(key, &fixed));
             assert_eq!(collect(|visit| reading.scan(&fixed, visit)), slice);
             for (&since, old) in self.answers.range(..=version) {
                 let mut changed = slice.clone();
@@ -213,7 +236,27 @@ impl Run {
             return;
         };
         let reading = self.cell.at(version).expect("a retained version");
-        for (ranking, watch, threshold) in &mut self.watches {
+        for search in &mut self.watches {
+            if let Some(key) = answer
+                .entries
+                .keys()
+                .choose(&mut self.rng)
+                .filter(|_| self.rng.random_bool(0.1))
+            {
+                *search = Search::new(
+                    search.ranking,
+                    key.iter()
+                        .cloned()
+                        .enumerate()
+                        .choose_multiple(&mut self.rng, 1),
+                );
+            }
+            let Search {
+                ranking,
+                fixed,
+                watch,
+                threshold,
+            } = search;
             let score = |(key, partial)| {
                 let value = ranked_value(&self.view, ranking.by, key, partial);
                 (
@@ -221,7 +264,12 @@ impl Run {
                     value.map_or(f64::INFINITY, |value| ranking.score(&value)),
                 )
             };
-            let mut scores: Vec<_> = answer.entries.iter().map(score).collect();
+            let mut scores: Vec<_> = answer
+                .entries
+                .iter()
+                .filter(|(key, _)| matches(key, fixed))
+                .map(score)
+                .collect();
             scores.sort_by(|a, b| b.1.total_cmp(&a.1));
             let n = self.rng.random_range(1..4);
             let nth = scores.get(n - 1).map_or(f64::NEG_INFINITY, |nth| nth.1);
@@ -229,7 +277,7 @@ impl Run {
                 // A threshold just above the best makes entries cross it while their sides change.
                 *threshold = nth * [1.0, 1.1, 1.5][self.rng.random_range(0..3)];
             }
-            let top = collect(|visit| reading.top(ranking, n, &[], visit));
+            let top = collect(|visit| reading.top(ranking, n, fixed, visit));
             let above = collect(|visit| reading.above(watch, *threshold, visit));
             for (found, least) in [(top, nth), (above, *threshold)] {
                 let wanted: BTreeSet<_> = scores
@@ -309,6 +357,28 @@ fn random_views_agree_with_nested_loops() {
         with_entries * 4 > seeds * 3,
         "only {with_entries} views had entries"
     );
+}
+
+/// Large slices and counts, with few changes in each version: here a watch's bounds do the work.
+#[test]
+fn watches_follow_small_changes_to_large_factors() {
+    let select = "SELECT x.a, x.t, x.d, COUNT(*), SUM(x.c), MAX(x.n) FROM s0 x, s1 y, s2 z \
+                  WHERE x.a = y.a AND x.t = z.t GROUP BY 1, 2, 3";
+    for seed in 0..12 {
+        let mut run = Run::new(StdRng::seed_from_u64(seed), draw::view(select));
+        let stream = Arc::clone(&run.view.aliases[0].stream);
+        for _ in 0..600 {
+            let mut record = draw::record(&mut run.rng, &stream, 4);
+            record[4] = Value::Double(run.rng.random_range(0..40).into());
+            run.records[0].push(record);
+        }
+        let inputs = run
+            .cell
+            .program()
+            .project(0, &[draw::batch(&stream, &run.records[0])]);
+        run.cell.insert(&inputs);
+        assert!(run.play(60, 2, 4));
+    }
 }
 
 #[test]

@@ -1,22 +1,14 @@
-//! Finding the entries that rank highest, without finishing them and without scanning each version.
+//! Scores: doubles that rise as an entry sorts earlier, and cost far less than its exact value.
 //!
-//! A *score* is a double that rises as an entry sorts earlier. It is close to the exact value but
-//! not equal to it, so thresholds are lowered a little and a search may return extra entries.
-//!
-//! A count or a sum is scaled by the sides' counts, so one record for a side moves the scores of
-//! all its entries. A [`Watch`] therefore keeps the entries whose score could reach the threshold
-//! while each side's count stays in its *band*, which is at most a quarter wide. It looks at a
-//! side's other entries only when the count leaves its band: a few times for each doubling.
-
-use std::ops::ControlFlow;
+//! A score is close to the exact value but not equal to it, so thresholds are lowered a little and
+//! a search may return extra entries.
 
 use serde::{Deserialize, Serialize};
 use skewproof_aggregate::Count;
 use skewproof_query::{Argument, Function, Value};
 
-use super::{Entry, Reading, pairs};
+use super::{Entry, Reading};
 use crate::payload::argument;
-use crate::storage::Row;
 
 /// What entries are ranked by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -73,7 +65,7 @@ impl Ranking {
 
 /// Where the ranked value is found.
 #[derive(Clone, Copy)]
-enum Measure {
+pub(super) enum Measure {
     Key(usize),
     /// A counter of a factor; position 0 is its count.
     Count {
@@ -96,7 +88,7 @@ enum Measure {
 }
 
 impl Measure {
-    fn find(reading: &Reading<'_>, by: Ranked) -> Self {
+    pub fn find(reading: &Reading<'_>, by: Ranked) -> Self {
         let view = reading.view();
         let index = match by {
             Ranked::Key(key) if key < view.keys.len() => return Self::Key(key),
@@ -144,7 +136,7 @@ impl Measure {
         Self::Unknown
     }
 
-    fn holder(self) -> Option<usize> {
+    pub fn holder(self) -> Option<usize> {
         match self {
             Self::Count { factor, .. }
             | Self::Sum { factor, .. }
@@ -153,14 +145,29 @@ impl Measure {
         }
     }
 
+    /// The most that the sides can multiply a spine row's score by. It is infinite if a side can
+    /// decide the score, by holding the measure or a failure.
+    pub fn greatest_scale(self, reading: &Reading<'_>) -> f64 {
+        let scales = (1..reading.cell.factors.len()).map(|side| {
+            if self.holder() == Some(side) || reading.relation(side).layout.can_fail() {
+                f64::INFINITY
+            } else if self.is_scaled() {
+                as_double(reading.factor(side).greatest_count().max(1))
+            } else {
+                1.0
+            }
+        });
+        scales.product()
+    }
+
     /// Whether the other factors' counts multiply it.
-    fn is_scaled(self) -> bool {
+    pub fn is_scaled(self) -> bool {
         matches!(self, Self::Count { .. } | Self::Sum { is_mean: false, .. })
     }
 }
 
-/// The least and greatest counts that start with the same three bits.
-fn band(count: Count) -> (Count, Count) {
+/// A count's *band*: the least and greatest counts that start with the same three bits.
+pub(super) fn band(count: Count) -> (Count, Count) {
     let loose = (Count::MAX >> 3)
         .checked_shr(count.leading_zeros())
         .unwrap_or(0);
@@ -168,7 +175,7 @@ fn band(count: Count) -> (Count, Count) {
 }
 
 /// Room for the rounding in a score, and in an average of decimals.
-fn lowered(threshold: f64) -> f64 {
+pub(super) fn lowered(threshold: f64) -> f64 {
     threshold.min(f64::MAX) * (1.0 - 1e-12_f64.copysign(threshold)) - 1e-15
 }
 
@@ -181,7 +188,7 @@ impl Entry<'_> {
     }
 
     /// Its score, and the most that could become while the sides' counts stay in their bands.
-    fn scores(&self, ranking: &Ranking, measure: Measure) -> (f64, f64) {
+    pub(super) fn scores(&self, ranking: &Ranking, measure: Measure) -> (f64, f64) {
         let own = self.unscaled_score(ranking, measure);
         let (mut score, mut ceiling) = (own, own);
         for factor in 0..self.parts.len() {
@@ -249,106 +256,4 @@ impl Entry<'_> {
 #[inline]
 fn as_double(count: Count) -> f64 {
     i64::try_from(count).map_or_else(|_| count as f64, |count| count as f64)
-}
-
-/// What [`Reading::above`] remembers about one cell from version to version. It is only a cache.
-#[derive(Clone, Debug)]
-pub struct Watch {
-    ranking: Ranking,
-    fixed: Vec<(usize, Value)>,
-    /// The version and the threshold that `near` is for.
-    seen: Option<(u64, f64)>,
-    /// The entries whose ceilings reached the threshold.
-    near: Vec<u32>,
-}
-
-impl Watch {
-    /// Watches the entries with these values for these keys.
-    pub fn new(ranking: Ranking, fixed: Vec<(usize, Value)>) -> Self {
-        Self {
-            ranking,
-            fixed,
-            seen: None,
-            near: Vec::new(),
-        }
-    }
-}
-
-impl Reading<'_> {
-    /// The `n`th highest score, counting from one, or `None` if there are fewer entries. It scans.
-    pub fn nth_score(&self, ranking: &Ranking, n: usize, fixed: &[(usize, Value)]) -> Option<f64> {
-        let Some(last) = n.checked_sub(1) else {
-            return Some(f64::INFINITY);
-        };
-        let measure = Measure::find(self, ranking.by);
-        let nth = |best: &mut Vec<f64>| *best.select_nth_unstable_by(last, |a, b| b.total_cmp(a)).1;
-        let (mut best, mut floor) = (Vec::new(), f64::NEG_INFINITY);
-        self.scan(fixed, |entry| {
-            best.extend(Some(entry.scores(ranking, measure).0).filter(|&score| score >= floor));
-            if best.len() / 2 > n {
-                floor = nth(&mut best);
-                best.truncate(n);
-            }
-            ControlFlow::Continue(())
-        });
-        (best.len() >= n).then(|| nth(&mut best))
-    }
-
-    /// Visits the `n` highest entries, and any that tie with them or nearly do. It scans.
-    pub fn top(
-        &self,
-        ranking: &Ranking,
-        n: usize,
-        fixed: &[(usize, Value)],
-        visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
-    ) {
-        let threshold = self
-            .nth_score(ranking, n, fixed)
-            .unwrap_or(f64::NEG_INFINITY);
-        self.above(&mut Watch::new(*ranking, fixed.to_vec()), threshold, visit);
-    }
-
-    /// Visits every entry whose score reaches `threshold`, and any within rounding of it.
-    ///
-    /// It costs about as much as those entries and the changes since the watch was last used,
-    /// unless that version is gone or the threshold has fallen: then it scans.
-    pub fn above(
-        &self,
-        watch: &mut Watch,
-        threshold: f64,
-        mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
-    ) {
-        let (measure, threshold) = (Measure::find(self, watch.ranking.by), lowered(threshold));
-        let old = watch.seen.replace((self.version(), threshold));
-        let old = old
-            .filter(|&(_, floor)| floor <= threshold)
-            .and_then(|(version, _)| self.earlier(version));
-        let near = std::mem::take(&mut watch.near);
-        let Some(fixed) = self.resolve(pairs(&watch.fixed)) else {
-            return;
-        };
-        let matters = |side: usize, old: Row<'_>, new: Row<'_>| {
-            let layout = &self.relation(side).layout;
-            measure.holder() == Some(side)
-                || layout.failures(new.words).next().is_some()
-                || (measure.is_scaled()
-                    && band(layout.count(old.words, 0)) != band(layout.count(new.words, 0)))
-        };
-        let mut is_wanted = true;
-        let check = |entry: Entry<'_>| {
-            let (score, ceiling) = entry.scores(&watch.ranking, measure);
-            if ceiling >= threshold {
-                watch.near.push(entry.id());
-                is_wanted = is_wanted && (score < threshold || visit(entry).is_continue());
-            }
-            ControlFlow::Continue(())
-        };
-        match self
-            .indexed(&fixed)
-            .or_else(|| Some(self.touched(old?, near, matters)))
-        {
-            Some(rows) => self.visit(rows, &fixed, check),
-            None => self.visit(0..self.mark(0).rows, &fixed, check),
-        }
-    }
 }
