@@ -200,7 +200,7 @@ fn nesting_is_refused_before_it_exhausts_the_stack_or_the_clock() {
                         open.repeat(depth),
                         close.repeat(depth)
                     );
-                    drop(parse(&query).map(|statements| statements.clone()));
+                    drop(std::hint::black_box(&parse(&query)).clone());
                     match compile(&query) {
                         Ok(_) => assert!(depth < 50_000, "{open}{middle}{close}"),
                         Err(error) => assert_ne!(error.code, "XX000"),

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, RecordBatch, new_null_array};
 use arrow::compute::kernels::{boolean, cmp, numeric, zip::zip};
-use arrow::compute::{cast, try_binary};
+use arrow::compute::{cast, like, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use arrow::error::ArrowError;
 
 use super::number::Wide;
-use super::{Arithmetic, Comparison, Expr, Operator};
+use super::{Arithmetic, Comparison, Expr, MAX_PRECISION, Operator, TextFunction};
 use crate::value::canonical;
 use crate::{SqlError, Type, Value, to_array};
 
@@ -129,6 +129,17 @@ fn kernel(operator: Operator, operands: &[Operand], ty: Type, rows: usize) -> Op
                 .map(|item| compare(Comparison::Equal, sought, item)),
             boolean::or_kleene,
         ),
+        (Operator::Text(TextFunction::Like(None | Some('\\'))), [text, pattern])
+            if pattern.is_constant =>
+        {
+            // Patterns that escape are left to our own matcher, which fails where PostgreSQL's does.
+            let is_plain = !pattern
+                .array
+                .as_string_opt::<i32>()?
+                .value(0)
+                .contains('\\');
+            is_plain.then(|| like(text, pattern).ok())?
+        }
         (Operator::Arithmetic(operator), [left, right]) => {
             return arithmetic(operator, left, right, ty, rows);
         }
@@ -175,7 +186,9 @@ fn arithmetic(
     ty: Type,
     rows: usize,
 ) -> Option<ArrayRef> {
-    if ty.is_integer() {
+    // Below the cap a decimal's precision has room for any result, which is then exact.
+    let is_roomy = matches!(ty, Type::Decimal { precision, .. } if precision < MAX_PRECISION);
+    if ty.is_integer() || is_roomy {
         let kernel = match operator {
             Arithmetic::Add => numeric::add,
             Arithmetic::Subtract => numeric::sub,
@@ -183,7 +196,11 @@ fn arithmetic(
             Arithmetic::Divide => numeric::div,
             Arithmetic::Remainder => numeric::rem,
         };
-        return kernel(left, right).ok();
+        let result = kernel(left, right).ok()?;
+        return match result.as_primitive_opt::<Decimal128Type>() {
+            Some(digits) => Some(Arc::new(digits.clone().with_data_type(ty.arrow()))),
+            None => Some(result),
+        };
     }
     let failed = |error: SqlError| ArrowError::ComputeError(error.message);
     let (lefts, rights) = (left.spread(rows)?, right.spread(rows)?);
