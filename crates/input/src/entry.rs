@@ -86,6 +86,25 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
     Ok(entry.map_err(Malformed::new)?.into())
 }
 
+/// The requests that an entry was packed from, duplicates and all.
+pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
+    let entry = Entry::open(entry)?;
+    let mut requests = Vec::new();
+    for (section, batch) in entry.sections.iter().zip(entry.batches()?) {
+        let mut first_row = 0;
+        for run in &section.runs {
+            requests.push(Records {
+                stream: section.stream,
+                producer: run.producer.clone(),
+                sequence: run.sequence,
+                batch: batch.slice(first_row, run.rows as usize),
+            });
+            first_row += run.rows as usize;
+        }
+    }
+    Ok(requests)
+}
+
 fn encode_columns(requests: &[&Records]) -> Result<Vec<Column>, Malformed> {
     let schema = requests[0].batch.schema_ref();
     if requests

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 
 pub use appender::{Appender, Refusal};
-pub use entry::pack;
+pub use entry::{pack, unpack};
 pub use seen::{Progress, Seen};
 
 /// The largest [`Records::bytes`] that is sure to fit in one entry of the log.

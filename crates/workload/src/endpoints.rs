@@ -1,9 +1,11 @@
 //! Where a cluster listens, as its `cluster.json` says.
 
+use std::ops::Deref;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use tokio::task::AbortHandle;
 use tokio_postgres::{Client, NoTls};
 
 /// A running cluster's addresses.
@@ -45,12 +47,32 @@ impl Endpoints {
     }
 
     /// Opens a SQL connection. Consecutive values of `turn` spread over the gateways.
-    pub async fn connect(&self, turn: usize) -> Result<Client> {
+    pub async fn connect(&self, turn: usize) -> Result<Connection> {
         let url = &self.sql[turn % self.sql.len()];
         let (client, connection) = tokio_postgres::connect(url, NoTls)
             .await
             .with_context(|| format!("connecting to {url}"))?;
-        tokio::spawn(connection);
-        Ok(client)
+        let socket = tokio::spawn(connection).abort_handle();
+        Ok(Connection { client, socket })
+    }
+}
+
+/// A SQL connection that closes when dropped, even in the middle of a subscription.
+pub struct Connection {
+    client: Client,
+    socket: AbortHandle,
+}
+
+impl Deref for Connection {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.socket.abort();
     }
 }

@@ -5,7 +5,12 @@
 pub mod bench;
 pub mod demo;
 mod endpoints;
+mod files;
 pub mod generate;
+mod prefix;
+mod produce;
 pub mod reference;
+mod schema;
+mod table;
 
-pub use endpoints::{Endpoints, Node};
+pub use endpoints::{Connection, Endpoints, Node};
