@@ -79,7 +79,10 @@ impl Prefix {
 }
 
 /// The ranges of one row of `skewproof.producers`. `beyond` is like `10-20,35-36`.
-pub fn parse_ranges(next: &str, beyond: &str) -> impl Iterator<Item = Result<Range<u64>>> {
+pub fn parse_ranges<'a>(
+    next: &'a str,
+    beyond: &'a str,
+) -> impl Iterator<Item = Result<Range<u64>>> + use<'a> {
     let beyond = beyond
         .split_terminator(',')
         .map(|range| range.split_once('-'));
