@@ -14,7 +14,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use skewproof_feed::Feed;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -64,16 +63,6 @@ impl Producers {
             sending.load_machine < sending.load_machines,
             "--load-machine counts from 0"
         );
-        let files = getrlimit(Resource::Nofile);
-        if let Err(error) = setrlimit(
-            Resource::Nofile,
-            Rlimit {
-                current: files.maximum,
-                ..files
-            },
-        ) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
         Ok(Self {
             feed,
             totals: Totals::default(),
