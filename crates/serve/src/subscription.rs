@@ -219,4 +219,9 @@ impl Feed {
     pub fn is_idle(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// Ends every subscription with `error`.
+    pub fn close(&mut self, error: SqlError) {
+        self.0.close(&error);
+    }
 }

@@ -1,0 +1,172 @@
+//! Asks workers and routers about one version.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use skewproof_hypercube::{CellIndex, Plan};
+use skewproof_input::Progress;
+use skewproof_query::{Row, Value};
+use skewproof_serve::{Cells, Request, Response, Unavailable};
+
+use super::pins::Pin;
+use crate::control::{Control, ControlState, Grid, ViewId, WorkerId};
+use crate::message::{Call, Reply};
+use crate::{Endpoint, Version};
+
+/// How a read reaches other nodes, and how long it waits for each round trip.
+#[derive(Clone, Copy)]
+pub struct Remote<'a> {
+    pub endpoint: &'a Endpoint,
+    pub control: &'a Control,
+    pub pin: &'a Pin,
+    pub patience: Duration,
+}
+
+/// A view's cells at the pinned version.
+pub struct RemoteCells<'a> {
+    remote: Remote<'a>,
+    grid: &'a Grid,
+    reader: u64,
+}
+
+impl<'a> Remote<'a> {
+    /// The cells of `view`, which keep a cache for each `reader`.
+    pub fn cells(self, view: ViewId, reader: u64) -> Result<RemoteCells<'a>, Unavailable> {
+        let deployment = self.pin.state.layout.views.get(&view);
+        let grid = deployment.and_then(|deployment| deployment.grid_at(self.pin.version()));
+        let grid = grid.ok_or_else(|| Unavailable("the view was still being built".into()))?;
+        Ok(RemoteCells {
+            remote: self,
+            grid,
+            reader,
+        })
+    }
+
+    /// Which records of one partition the version holds.
+    pub async fn progress(self, partition: u32) -> Result<Vec<Progress>, Unavailable> {
+        let router_in = |state: &ControlState| state.layout.lanes.get(partition as usize)?.clone();
+        let router = router_in(&self.control.state());
+        let gone = || Unavailable(format!("input partition {partition} has lost its router"));
+        let address = &router.as_ref().ok_or_else(gone)?.address;
+        let call = Call::Producers {
+            version: self.pin.version(),
+            partition,
+        };
+        tokio::select! {
+            biased;
+            reply = self.endpoint.call(address, call, self.patience) => match reply {
+                Reply::Producers(progress) => Ok(progress),
+                other => Err(Unavailable(other.complaint())),
+            },
+            _ = self.control.until(|state| router_in(state) != router) => Err(gone()),
+        }
+    }
+
+    /// The rows of `skewproof.producers`.
+    pub async fn producers(self) -> Result<Vec<Row>, Unavailable> {
+        let state = &self.pin.state;
+        let partitions = 0..state.layout.lanes.len() as u32;
+        let progress = try_join_all(partitions.map(|partition| self.progress(partition))).await?;
+        let names: BTreeMap<u64, Value> = (state.catalog.streams())
+            .map(|stream| (stream.id, Value::Text(stream.name.as_str().into())))
+            .collect();
+        let row = |progress: Progress| {
+            let ranges = progress
+                .beyond
+                .iter()
+                .map(|range| format!("{}-{}", range.start, range.end));
+            let beyond = ranges.collect::<Vec<_>>().join(",");
+            Some(vec![
+                names.get(&progress.stream)?.clone(),
+                Value::Text(progress.producer),
+                Value::Int(progress.next_sequence.try_into().unwrap_or(i64::MAX)),
+                Value::Text(beyond.into()),
+            ])
+        };
+        Ok(progress.into_iter().flatten().filter_map(row).collect())
+    }
+}
+
+impl RemoteCells<'_> {
+    /// Asks one worker about its cells. Each request and response has its place in the whole ask.
+    async fn ask_worker(
+        &self,
+        worker: WorkerId,
+        requests: Vec<(usize, (CellIndex, Request))>,
+    ) -> Result<Vec<(usize, Response)>, Unavailable> {
+        let Remote {
+            endpoint,
+            pin,
+            patience,
+            ..
+        } = self.remote;
+        let member = pin
+            .state
+            .layout
+            .workers
+            .get(&worker)
+            .ok_or_else(worker_lost)?;
+        let (places, requests): (Vec<_>, Vec<_>) = (requests.into_iter())
+            .map(|(place, (index, request))| (place, (self.grid.cells[index].id, request)))
+            .unzip();
+        let call = Call::Read {
+            version: pin.version(),
+            reader: self.reader,
+            requests,
+        };
+        match endpoint.call(&member.node.address, call, patience).await {
+            Reply::Read(responses) if responses.len() == places.len() => {
+                Ok(places.into_iter().zip(responses).collect())
+            }
+            other => Err(Unavailable(other.complaint())),
+        }
+    }
+}
+
+fn worker_lost() -> Unavailable {
+    Unavailable("a worker that held part of the view was lost".into())
+}
+
+impl Cells for RemoteCells<'_> {
+    fn version(&self) -> Version {
+        self.remote.pin.version()
+    }
+
+    fn plan(&self) -> &Plan {
+        &self.grid.plan
+    }
+
+    fn generation(&self) -> u64 {
+        self.grid.id
+    }
+
+    async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
+        let mut by_worker: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
+        for (place, request) in requests.into_iter().enumerate() {
+            by_worker
+                .entry(self.grid.cells[request.0].worker)
+                .or_default()
+                .push((place, request));
+        }
+        let workers: Vec<WorkerId> = by_worker.keys().copied().collect();
+        let one_is_lost = |state: &ControlState| {
+            workers
+                .iter()
+                .any(|id| !state.layout.workers.contains_key(id))
+        };
+        let asks = by_worker
+            .into_iter()
+            .map(|(worker, requests)| self.ask_worker(worker, requests));
+        let mut responses: Vec<_> = tokio::select! {
+            biased;
+            _ = self.remote.control.until(one_is_lost) => return Err(worker_lost()),
+            responses = try_join_all(asks) => responses?.into_iter().flatten().collect(),
+        };
+        responses.sort_unstable_by_key(|(place, _)| *place);
+        Ok(responses
+            .into_iter()
+            .map(|(_, response)| response)
+            .collect())
+    }
+}

@@ -1,0 +1,260 @@
+//! Reads the control log and shares the state with the rest of the node.
+//!
+//! A node sees no state until it has read its own marker, so it has caught up before it does
+//! anything. It also checks that the log still holds the prefix noted on its disk. If not, the log
+//! has lost decisions that somebody may have acted on, and the node halts the whole cluster.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use skewproof_log::{Log, LogError, Partition, Reader};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+use super::state::Answer;
+use super::{ControlState, Entry, Mark, Order};
+use crate::endpoint::lock;
+use crate::{Endpoint, wire};
+
+/// How long to wait for an appended order to be read back before appending it again.
+const READ_BACK_PATIENCE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// A handle on the control log. Its state moves only while the [`Follower`] runs.
+#[derive(Clone)]
+pub struct Control {
+    log: Arc<dyn Log>,
+    endpoint: Endpoint,
+    state: watch::Receiver<Arc<ControlState>>,
+    orders: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
+}
+
+pub struct Follower {
+    control: Control,
+    published: watch::Sender<Arc<ControlState>>,
+    state: ControlState,
+    /// A prefix that the log must be seen to hold.
+    unconfirmed: Option<Mark>,
+    /// The marker that ends catching up.
+    catching_up: Option<u64>,
+}
+
+impl Control {
+    pub fn new(log: Arc<dyn Log>, endpoint: Endpoint) -> (Self, Follower) {
+        let (published, state) = watch::channel(Arc::default());
+        let control = Self {
+            log,
+            endpoint,
+            state,
+            orders: Arc::default(),
+        };
+        let follower = Follower {
+            unconfirmed: control.endpoint.host().witnessed(),
+            catching_up: None,
+            control: control.clone(),
+            published,
+            state: ControlState::default(),
+        };
+        (control, follower)
+    }
+
+    /// The latest state; the empty one until the node has caught up.
+    pub fn state(&self) -> Arc<ControlState> {
+        self.state.borrow().clone()
+    }
+
+    /// Waits for a state that this handle has not yet waited for. Cancel-safe.
+    pub async fn changed(&mut self) -> Arc<ControlState> {
+        if self.state.changed().await.is_err() {
+            std::future::pending::<()>().await;
+        }
+        self.state.borrow_and_update().clone()
+    }
+
+    /// Waits for a state in which `holds` is true.
+    pub async fn until(&self, holds: impl Fn(&ControlState) -> bool) -> Arc<ControlState> {
+        let mut control = self.clone();
+        let mut state = control.state();
+        while !holds(&state) {
+            state = control.changed().await;
+        }
+        state
+    }
+
+    pub async fn append(&self, entry: &Entry) -> Result<(), LogError> {
+        self.log
+            .append(Partition::CONTROL, wire::encode(entry))
+            .await
+            .map(drop)
+    }
+
+    /// Logs `order` and waits, for as long as it takes, until [`Self::state`] includes it.
+    pub async fn order(&self, order: Order) -> Answer {
+        let id = self.endpoint.unique();
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut orders = lock(&self.orders);
+            orders.retain(|_, waiting| !waiting.is_closed());
+            orders.insert(id, sender);
+        }
+        tokio::select! {
+            biased;
+            Ok(answer) = receiver => answer,
+            never = self.keep_appending(Entry::Order { id, order }) => match never {},
+        }
+    }
+
+    async fn keep_appending(&self, entry: Entry) -> std::convert::Infallible {
+        loop {
+            let appended = self.append(&entry).await;
+            sleep(if appended.is_ok() {
+                READ_BACK_PATIENCE
+            } else {
+                RETRY_PAUSE
+            })
+            .await;
+        }
+    }
+
+    /// Stops the cluster for good, because the log lacks something that a cut names.
+    pub async fn halt(&self, why: String) {
+        tracing::error!("halting the cluster: {why}");
+        // A halt is never refused.
+        let _ = self.order(Order::Halt(why)).await;
+    }
+}
+
+impl Follower {
+    /// Follows the log for ever. Fails only if the log holds something that it cannot read.
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        loop {
+            let error = match self.follow().await? {
+                Interruption::Log(error) => error,
+                Interruption::Shortened(mark) => {
+                    self.halt_on(mark).await;
+                    continue;
+                }
+            };
+            tracing::warn!("reading the control log again from its start: {error}");
+            // Whatever this node has acted on must still be there.
+            if self.catching_up.is_none() && self.state.mark.offset > 0 {
+                self.unconfirmed = Some(self.state.mark);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn halt_on(&mut self, mark: Mark) {
+        let why = format!(
+            "the control log has been shortened: {} saw its first {} entries, and they are no longer there",
+            self.control.endpoint.node().name,
+            mark.offset,
+        );
+        tracing::error!("halting the cluster: {why}");
+        let mut halted = ControlState::default();
+        halted.halted = Some(why.clone());
+        self.published.send_replace(Arc::new(halted));
+        let halt = Entry::Order {
+            id: self.control.endpoint.unique(),
+            order: Order::Halt(why),
+        };
+        while self.control.append(&halt).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        self.unconfirmed = None;
+    }
+
+    /// Reads from the log's start until something interrupts.
+    async fn follow(&mut self) -> anyhow::Result<Interruption> {
+        let id = self.control.endpoint.unique();
+        self.catching_up = Some(id);
+        let control = self.control.clone();
+        let (mut reader, backlog) = match self.open().await {
+            Ok(opened) => opened,
+            Err(error) => return Ok(Interruption::Log(error)),
+        };
+        for bytes in backlog {
+            if let Some(interruption) = self.take(&bytes)? {
+                return Ok(interruption);
+            }
+        }
+        let mut marking = Box::pin(control.keep_appending(Entry::Order {
+            id,
+            order: Order::Marker,
+        }));
+        loop {
+            let entry = tokio::select! {
+                biased;
+                never = &mut marking, if self.catching_up.is_some() => match never {},
+                entry = reader.next() => entry,
+            };
+            let interruption = match entry {
+                Ok(entry) => self.take(&entry.bytes)?,
+                Err(error) => Some(Interruption::Log(error)),
+            };
+            if let Some(interruption) = interruption {
+                return Ok(interruption);
+            }
+        }
+    }
+
+    /// Sets the state to the oldest that the log can give. Returns a reader, and the entries between
+    /// that state and the reader.
+    async fn open(&mut self) -> Result<(Box<dyn Reader>, Vec<Bytes>), LogError> {
+        let start = self.control.log.bounds(Partition::CONTROL).await?.start;
+        let mut reader = self.control.log.read(Partition::CONTROL, start).await?;
+        let mut read = Vec::new();
+        self.state = ControlState::default();
+        while self.state.mark.offset < start {
+            let entry = timeout(Duration::from_secs(10), reader.next())
+                .await
+                .map_err(|_| {
+                    LogError::Unavailable("the control log is trimmed but holds no snapshot".into())
+                })??;
+            if let Ok(Entry::Snapshot(state)) = wire::decode(&entry.bytes) {
+                self.state = *state;
+            }
+            read.push(entry.bytes);
+        }
+        read.drain(..read.len().min((self.state.mark.offset - start) as usize));
+        Ok((reader, read))
+    }
+
+    fn take(&mut self, bytes: &[u8]) -> anyhow::Result<Option<Interruption>> {
+        let offset = self.state.mark.offset;
+        let entry = wire::decode(bytes).with_context(|| format!("control entry {offset}"))?;
+        let answer = self.state.apply(entry, bytes);
+        let mark = self.state.mark;
+        if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
+            self.catching_up = None;
+        }
+        if let Some(witnessed) = self.unconfirmed {
+            // A mark that was trimmed away is behind a snapshot that somebody saw after it.
+            if witnessed == mark || witnessed.offset < mark.offset {
+                self.unconfirmed = None;
+            } else if witnessed.offset == mark.offset || self.catching_up.is_none() {
+                return Ok(Some(Interruption::Shortened(witnessed)));
+            }
+        }
+        if self.catching_up.is_none() {
+            self.control.endpoint.host().witness(mark);
+            self.published.send_replace(Arc::new(self.state.clone()));
+        }
+        if let Some((id, answer)) = answer
+            && (self.catching_up.is_none() || answer.as_ref().is_ok_and(Option::is_some))
+            && let Some(waiting) = lock(&self.control.orders).remove(&id)
+        {
+            // An orderer that has given up needs no answer.
+            let _ = waiting.send(answer);
+        }
+        Ok(None)
+    }
+}
+
+enum Interruption {
+    Log(LogError),
+    Shortened(Mark),
+}

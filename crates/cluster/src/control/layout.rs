@@ -1,0 +1,170 @@
+//! Who holds what: the workers, the routers of the partitions, and each view's cells.
+//!
+//! A layout says for each cell which versions it is fed and which it answers for. So one layout
+//! serves for every version that is still in flight or held, and a node needs only the newest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_hypercube::{CellIndex, Plan};
+use skewproof_query::View;
+
+use super::{Hold, Position};
+use crate::checkpoint::Blob;
+use crate::{Node, Version};
+
+/// One spell of one worker process in the cluster. A worker that is evicted and returns gets a new one.
+pub type WorkerId = u64;
+pub type CellId = u64;
+pub type GridId = u64;
+pub type ViewId = u64;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Layout {
+    /// Rises with every change.
+    pub epoch: u64,
+    pub workers: BTreeMap<WorkerId, Member>,
+    /// The router of each input partition.
+    pub lanes: Vec<Option<Node>>,
+    pub views: BTreeMap<ViewId, Deployment>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Member {
+    pub node: Node,
+    /// It gets a frame for every version after this one.
+    pub joined: Version,
+    pub draining: bool,
+}
+
+/// A view and its cells.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deployment {
+    pub view: Arc<View>,
+    /// Oldest first. Each answers from its own `from` until the next one's; the last is serving.
+    pub grids: Vec<Grid>,
+    pub build: Option<Build>,
+}
+
+/// A plan with a cell for each of its places. Grids with the same plan may share cells.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Grid {
+    pub id: GridId,
+    /// The first grid that had this plan. Equal ids mean equal plans.
+    pub plan_id: GridId,
+    pub plan: Arc<Plan>,
+    pub cells: Vec<Placement>,
+    /// The first version that it answers for; `Version::MAX` while it is being built.
+    pub from: Version,
+    /// The last version that it is fed and answers for; `Version::MAX` until it is replaced.
+    pub until: Version,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Placement {
+    pub id: CellId,
+    pub worker: WorkerId,
+    /// Frames bring it every version after this one. All up to it is history.
+    pub born: Version,
+}
+
+/// A grid whose new cells are waiting for their history.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Build {
+    pub grid: Grid,
+    /// The version at which the new cells were born.
+    pub at: Version,
+    /// Between them, these deliver each stored input of the new cells, as of `at`, exactly once.
+    pub sources: Vec<Source>,
+}
+
+/// One part of a build's history, and who delivers it. It is delivered by one run of one process or
+/// the build is given up, so a cell never has to tell a repeated row from a new one.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Source {
+    /// A cell of the serving grid.
+    Cell(CellIndex),
+    /// The cells of a checkpoint whose manifests lie in one partition.
+    Checkpoint {
+        router: Node,
+        version: Version,
+        /// Each manifest, and whether its cell may hold rows that only it needs and a new cell too.
+        manifests: Vec<(Blob, bool)>,
+    },
+    /// One input partition, from a checkpoint or from its start.
+    Replay {
+        router: Node,
+        partition: u32,
+        from: Option<(Version, Blob)>,
+        to: Position,
+    },
+}
+
+impl Source {
+    pub fn router(&self) -> Option<&Node> {
+        match self {
+            Self::Cell(_) => None,
+            Self::Checkpoint { router, .. } | Self::Replay { router, .. } => Some(router),
+        }
+    }
+}
+
+impl Layout {
+    pub fn member(&self, node: &Node) -> Option<(WorkerId, &Member)> {
+        let mut members = self.workers.iter();
+        members
+            .find(|(_, member)| member.node == *node)
+            .map(|(id, member)| (*id, member))
+    }
+
+    /// The running builds, each with its view.
+    pub fn builds(&self) -> impl Iterator<Item = (&Deployment, &Build)> {
+        self.views
+            .values()
+            .filter_map(|view| Some((view, view.build.as_ref()?)))
+    }
+
+    pub fn is_building(&self, grid: GridId) -> bool {
+        self.builds().any(|(_, build)| build.grid.id == grid)
+    }
+
+    /// Whether every cell of `grid` still has its worker.
+    pub fn is_whole(&self, grid: &Grid) -> bool {
+        grid.cells
+            .iter()
+            .all(|cell| self.workers.contains_key(&cell.worker))
+    }
+}
+
+impl Deployment {
+    pub fn serving(&self) -> Option<&Grid> {
+        self.grids.last()
+    }
+
+    /// The grid that answers for `version`.
+    pub fn grid_at(&self, version: Version) -> Option<&Grid> {
+        self.grids
+            .iter()
+            .find(|grid| (grid.from..=grid.until).contains(&version))
+    }
+
+    /// Every grid, the one being built included.
+    pub fn all_grids(&self) -> impl Iterator<Item = &Grid> {
+        self.grids
+            .iter()
+            .chain(self.build.as_ref().map(|build| &build.grid))
+    }
+
+    /// Whether `grid` is replaced, fully applied and wanted by no reader.
+    pub(super) fn is_spent(grid: &Grid, floor: Version, hold: &Hold) -> bool {
+        grid.until <= floor && !hold.any_within(grid.from, grid.until)
+    }
+}
+
+impl Build {
+    /// Whether `cell` is one of the new ones. Ids rise, and a grid gets its id before its new cells.
+    pub fn is_new(&self, cell: &Placement) -> bool {
+        cell.id > self.grid.id
+    }
+}

@@ -1,0 +1,16 @@
+//! The control log: its entries, the state that they add up to, and how a node follows it.
+//!
+//! The state is a pure function of the log's prefix. Every coordinator, router and gateway computes
+//! the same one, and so agrees on which decisions count without asking anybody.
+
+mod entry;
+mod follower;
+mod layout;
+mod state;
+
+pub use entry::{Change, Cut, Decision, Entry, Hold, Mark, Order, Position, Round};
+pub use follower::{Control, Follower};
+pub use layout::{
+    Build, CellId, Deployment, Grid, GridId, Layout, Member, Placement, Source, ViewId, WorkerId,
+};
+pub use state::ControlState;

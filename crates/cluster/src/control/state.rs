@@ -1,0 +1,372 @@
+//! What the control log adds up to.
+//!
+//! A claim or a decision counts only if it names the checksum of all that counted before it. So of
+//! two coordinators that act on the same state, the one whose entry is first in the log wins, and a
+//! deposed one can append what it likes. No clock is involved.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_hypercube::Plan;
+use skewproof_query::{Catalog, Defined, SqlError};
+
+use super::entry::extend_checksum;
+use super::{
+    Build, Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Placement,
+    Source, ViewId, WorkerId,
+};
+use crate::checkpoint::Checkpoint;
+use crate::{Migration, Node, Version};
+
+/// The newest checkpoint, and one to fall back on.
+const CHECKPOINTS_KEPT: usize = 2;
+const MIGRATIONS_KEPT: usize = 256;
+/// A definition that the log repeats is known for a repeat while it is among this many.
+const DEFINITIONS_KEPT: usize = 4096;
+
+/// The result of an [`Order`]; only a definition has anything to say.
+pub type Answer = Result<Option<Defined>, SqlError>;
+
+/// Cheap to clone: the large parts are shared.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The prefix of the log that this state stands for.
+    pub mark: Mark,
+    /// The checksum of the claims and decisions that counted.
+    pub chain: u32,
+    /// The leading coordinator and its term.
+    pub leader: Option<(Node, u64)>,
+    pub halted: Option<String>,
+    pub strain: Option<String>,
+    pub catalog: Arc<Catalog>,
+    pub layout: Arc<Layout>,
+    /// Consecutive cuts, from the floor to the newest.
+    pub cuts: VecDeque<Arc<Cut>>,
+    /// The cut at which a checkpoint is being taken.
+    pub round: Option<(Arc<Cut>, Arc<Layout>)>,
+    /// Oldest first.
+    pub checkpoints: Vec<Arc<Checkpoint>>,
+    pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
+    definitions: Arc<VecDeque<u64>>,
+    time_micros: i64,
+    last_id: u64,
+}
+
+impl ControlState {
+    /// The newest version.
+    pub fn head(&self) -> Version {
+        self.cuts.back().map_or(0, |cut| cut.version)
+    }
+
+    /// The newest version that every worker is known to have applied.
+    pub fn floor(&self) -> Version {
+        self.cuts.back().map_or(0, |cut| cut.floor)
+    }
+
+    /// How many entries of an input partition every worker is known to have applied.
+    pub fn applied_offset(&self, partition: u32) -> u64 {
+        let floor = self.cuts.front().filter(|cut| cut.version <= self.floor());
+        floor.map_or(0, |cut| cut.position(partition).offset)
+    }
+
+    /// The oldest cut still known that is later than `version`.
+    pub fn cut_after(&self, version: Version) -> Option<&Arc<Cut>> {
+        self.cuts
+            .get(self.cuts.partition_point(|cut| cut.version <= version))
+    }
+
+    /// Takes in the log's next entry, whose encoding is `bytes`. Returns an order's id and answer.
+    pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
+        let offset = self.mark.offset;
+        self.mark = self.mark.after(bytes);
+        match entry {
+            Entry::Order { id, order } => return Some((id, self.obey(id, order)?)),
+            Entry::Claim { node, follows } if follows == self.chain => {
+                self.leader = Some((node, offset));
+            }
+            Entry::Decision(decision) if self.counts(&decision) => {
+                self.time_micros = self.time_micros.max(decision.time_micros);
+                for change in decision.changes {
+                    self.change(change);
+                }
+            }
+            Entry::Claim { .. } | Entry::Decision(_) | Entry::Snapshot(_) => return None,
+        }
+        self.chain = extend_checksum(self.chain, bytes);
+        None
+    }
+
+    fn counts(&self, decision: &Decision) -> bool {
+        self.halted.is_none()
+            && decision.follows == self.chain
+            && self
+                .leader
+                .as_ref()
+                .is_some_and(|(_, term)| *term == decision.term)
+    }
+
+    /// `None` for a repeated definition, which was answered the first time.
+    fn obey(&mut self, id: u64, order: Order) -> Option<Answer> {
+        Some(match order {
+            Order::Marker => Ok(None),
+            Order::Define(_) if self.definitions.contains(&id) => return None,
+            Order::Define(sql) => {
+                push_bounded(&mut self.definitions, id, DEFINITIONS_KEPT);
+                self.define(&sql).map(Some)
+            }
+            Order::Drain(name) => self.drain(&name).map(|()| None),
+            Order::Halt(why) => {
+                self.halted.get_or_insert(why);
+                Ok(None)
+            }
+        })
+    }
+
+    fn define(&mut self, sql: &str) -> Result<Defined, SqlError> {
+        let defined = Arc::make_mut(&mut self.catalog).apply(sql)?;
+        let catalog = self.catalog.clone();
+        let ids: Vec<ViewId> = self.layout.views.keys().copied().collect();
+        for id in ids {
+            if !catalog.views().any(|view| view.id == id) {
+                self.abort_build(id, "the view was dropped");
+                self.edit_layout().views.remove(&id);
+            }
+        }
+        for view in catalog.views() {
+            if !self.layout.views.contains_key(&view.id) {
+                let deployment = Deployment {
+                    view: view.clone(),
+                    grids: Vec::new(),
+                    build: None,
+                };
+                self.edit_layout().views.insert(view.id, deployment);
+            }
+        }
+        Ok(defined)
+    }
+
+    fn drain(&mut self, name: &str) -> Result<(), SqlError> {
+        let workers = &self.layout.workers;
+        let Some((&id, _)) = workers
+            .iter()
+            .find(|(_, member)| &*member.node.name == name)
+        else {
+            return Err(SqlError::new(
+                "42704",
+                format!("worker \"{name}\" does not exist"),
+            ));
+        };
+        if workers
+            .iter()
+            .all(|(other, member)| *other == id || member.draining)
+        {
+            let why = format!("worker \"{name}\" is the last one, so its cells have nowhere to go");
+            return Err(SqlError::new("55000", why));
+        }
+        self.edit_layout()
+            .workers
+            .entry(id)
+            .and_modify(|member| member.draining = true);
+        Ok(())
+    }
+
+    /// A view may be dropped between a decision being made and being logged, so a change that names
+    /// a missing view does nothing.
+    fn change(&mut self, change: Change) {
+        match change {
+            Change::Admit(node) => {
+                let (id, joined) = (self.next_id(), self.head());
+                self.edit_layout().workers.insert(
+                    id,
+                    Member {
+                        node,
+                        joined,
+                        draining: false,
+                    },
+                );
+            }
+            Change::Evict(worker) => self.evict(worker),
+            Change::AssignLanes(lanes) => {
+                self.round = None;
+                self.edit_layout().lanes = lanes;
+            }
+            Change::StartBuild {
+                view,
+                plan,
+                workers,
+                sources,
+                reason,
+            } => {
+                self.start_build(view, plan, &workers, sources, reason);
+            }
+            Change::FinishBuild { view, bytes } => self.finish_build(view, bytes),
+            Change::AbortBuild { view, why } => self.abort_build(view, &why),
+            Change::Cut(cut) => self.cut(cut),
+            Change::Checkpointed(checkpoint) => {
+                self.round = None;
+                self.checkpoints.push(Arc::new(checkpoint));
+                self.checkpoints
+                    .drain(..self.checkpoints.len().saturating_sub(CHECKPOINTS_KEPT));
+            }
+            Change::DiscardCheckpoint(version) => {
+                self.round = None;
+                self.checkpoints
+                    .retain(|checkpoint| checkpoint.version != version);
+            }
+            Change::Strain(strain) => self.strain = strain,
+        }
+    }
+
+    fn evict(&mut self, worker: WorkerId) {
+        let Some(member) = self.edit_layout().workers.remove(&worker) else {
+            return;
+        };
+        self.round = None;
+        let involves = |deployment: &Deployment| {
+            let Some(build) = &deployment.build else {
+                return false;
+            };
+            let exporting = build.sources.iter().filter_map(|source| match source {
+                Source::Cell(index) => deployment.serving()?.cells.get(*index),
+                _ => None,
+            });
+            exporting
+                .chain(&build.grid.cells)
+                .any(|cell| cell.worker == worker)
+        };
+        let layout = self.layout.clone();
+        for (view, _) in layout
+            .views
+            .iter()
+            .filter(|(_, deployment)| involves(deployment))
+        {
+            self.abort_build(*view, &format!("{} was lost", member.node.name));
+        }
+    }
+
+    fn start_build(
+        &mut self,
+        view: ViewId,
+        plan: Option<Arc<Plan>>,
+        workers: &[Option<WorkerId>],
+        sources: Vec<Source>,
+        reason: String,
+    ) -> Option<()> {
+        let layout = self.layout.clone();
+        let deployment = layout.views.get(&view)?;
+        let (id, at, serving) = (self.next_id(), self.head(), deployment.serving());
+        let (plan_id, plan) = match plan {
+            Some(plan) => (id, plan),
+            None => (serving?.plan_id, serving?.plan.clone()),
+        };
+        let mut place = |(index, worker): (usize, &Option<WorkerId>)| match *worker {
+            Some(worker) => Some(Placement {
+                id: self.next_id(),
+                worker,
+                born: at,
+            }),
+            None => serving?.cells.get(index).copied(),
+        };
+        let cells = workers
+            .iter()
+            .enumerate()
+            .map(&mut place)
+            .collect::<Option<_>>()?;
+        let grid = Grid {
+            id,
+            plan_id,
+            plan,
+            cells,
+            from: Version::MAX,
+            until: Version::MAX,
+        };
+        self.edit_layout().views.get_mut(&view)?.build = Some(Build { grid, at, sources });
+        let migration = Migration {
+            view: deployment.view.name.clone(),
+            started_at: self.time_micros,
+            finished_at: None,
+            bytes: 0,
+            reason,
+        };
+        // A view's first cells take no state from anywhere, so they are not a migration.
+        serving.map(|_| push_bounded(&mut self.migrations, (view, migration), MIGRATIONS_KEPT))
+    }
+
+    fn finish_build(&mut self, view: ViewId, bytes: u64) {
+        let head = self.head();
+        let Some(deployment) = self.edit_layout().views.get_mut(&view) else {
+            return;
+        };
+        let Some(build) = deployment.build.take() else {
+            return;
+        };
+        if let Some(replaced) = deployment.grids.last_mut() {
+            replaced.until = head;
+        }
+        // A cell confirmed its last piece before this was logged, so before it applied `head + 1`.
+        deployment.grids.push(Grid {
+            from: head + 1,
+            ..build.grid
+        });
+        if let Some(migration) = self.end_migration(view) {
+            migration.bytes = bytes;
+        }
+    }
+
+    fn abort_build(&mut self, view: ViewId, why: &str) {
+        if let Some(deployment) = self.edit_layout().views.get_mut(&view) {
+            deployment.build = None;
+        }
+        if let Some(migration) = self.end_migration(view) {
+            migration.reason += &format!(" (given up: {why})");
+        }
+    }
+
+    fn end_migration(&mut self, view: ViewId) -> Option<&mut Migration> {
+        let mut all = Arc::make_mut(&mut self.migrations).iter_mut();
+        let (_, running) = all.rfind(|(id, move_)| *id == view && move_.finished_at.is_none())?;
+        running.finished_at = Some(self.time_micros);
+        Some(running)
+    }
+
+    fn cut(&mut self, cut: Cut) {
+        let spent = |grid: &Grid| Deployment::is_spent(grid, cut.floor, &cut.hold);
+        if self
+            .layout
+            .views
+            .values()
+            .flat_map(|deployment| &deployment.grids)
+            .any(spent)
+        {
+            for deployment in self.edit_layout().views.values_mut() {
+                deployment.grids.retain(|grid| !spent(grid));
+            }
+        }
+        self.cuts.retain(|earlier| earlier.version >= cut.floor);
+        let cut = Arc::new(cut);
+        if cut.round.is_some() {
+            self.round = Some((cut.clone(), self.layout.clone()));
+        }
+        self.cuts.push_back(cut);
+    }
+
+    fn edit_layout(&mut self) -> &mut Layout {
+        let layout = Arc::make_mut(&mut self.layout);
+        layout.epoch += 1;
+        layout
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, bound: usize) {
+    let queue = Arc::make_mut(queue);
+    if queue.len() == bound {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

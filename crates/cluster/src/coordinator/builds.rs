@@ -1,0 +1,201 @@
+//! Starts and ends builds. Backfill, recovery, a move and a change of plan are all one thing: new
+//! cells, and sources for their history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skewproof_hypercube::Plan;
+
+use super::placement::Loads;
+use super::roster::Roster;
+use crate::Node;
+use crate::control::{
+    Build, Change, ControlState, Deployment, Grid, GridId, Source, ViewId, WorkerId,
+};
+use crate::message::Outcome;
+
+/// The changes that end `build`, if it is over.
+pub fn conclude(
+    state: &ControlState,
+    roster: &Roster,
+    deployment: &Deployment,
+    build: &Build,
+) -> Vec<Change> {
+    let view = deployment.view.id;
+    let abort = |why: &str| Change::AbortBuild {
+        view,
+        why: why.into(),
+    };
+    let mut total = Some(0);
+    for (index, source) in build.sources.iter().enumerate() {
+        let node = match source {
+            Source::Cell(cell) => (deployment.serving())
+                .and_then(|grid| state.layout.workers.get(&grid.cells.get(*cell)?.worker))
+                .map(|member| &member.node),
+            _ => source.router(),
+        };
+        let reports = node.and_then(|node| roster.report(node)).into_iter();
+        let mut reports = reports.flat_map(|report| &report.sources);
+        let report = reports.find(|report| (report.grid, report.source) == (build.grid.id, index));
+        match report.map(|report| &report.outcome) {
+            Some(Outcome::Delivered { bytes }) => total = total.map(|total| total + bytes),
+            Some(Outcome::Damaged { checkpoint, why }) => {
+                return vec![Change::DiscardCheckpoint(*checkpoint), abort(why)];
+            }
+            Some(Outcome::Failed(why)) => return vec![abort(why)],
+            None => match source.router().filter(|router| !roster.is_fit(router)) {
+                Some(router) => return vec![abort(&format!("{} was lost", router.name))],
+                None => total = None,
+            },
+        }
+    }
+    total
+        .map(|bytes| Change::FinishBuild { view, bytes })
+        .into_iter()
+        .collect()
+}
+
+/// A new view's first cells, filled from the start of the log.
+pub fn backfill(
+    state: &ControlState,
+    loads: &mut Loads,
+    view: ViewId,
+    plan: Plan,
+) -> Option<Change> {
+    let sources = from_log(state, view, |_, _| true)?;
+    let workers = loads
+        .spread(plan.cells(), None)?
+        .into_iter()
+        .map(Some)
+        .collect();
+    let (plan, reason) = (Some(Arc::new(plan)), "a new view".into());
+    Some(Change::StartBuild {
+        view,
+        plan,
+        workers,
+        sources,
+        reason,
+    })
+}
+
+/// New cells for those of `grid` whose workers are gone. No other cell is touched.
+pub fn recover(
+    state: &ControlState,
+    loads: &mut Loads,
+    view: ViewId,
+    grid: &Grid,
+) -> Option<Change> {
+    let survivor = |worker: WorkerId| state.layout.workers.contains_key(&worker).then_some(worker);
+    let survivors: Vec<_> = grid
+        .cells
+        .iter()
+        .map(|cell| survivor(cell.worker))
+        .collect();
+    let needs_whole = |plan, index: usize| plan != grid.plan_id || survivors[index].is_none();
+    let sources = from_log(state, view, needs_whole)?;
+    let workers = changed(grid, loads.fill(survivors.clone())?);
+    let reason = format!("recovering {} lost cells", workers.iter().flatten().count());
+    Some(Change::StartBuild {
+        view,
+        plan: None,
+        workers,
+        sources,
+        reason,
+    })
+}
+
+/// New cells for a new plan, filled from the old ones.
+pub fn replan(
+    loads: &mut Loads,
+    view: ViewId,
+    old: &Grid,
+    plan: Plan,
+    reason: String,
+) -> Option<Change> {
+    let workers = loads
+        .spread(plan.cells(), Some(old))?
+        .into_iter()
+        .map(Some)
+        .collect();
+    let sources = (0..old.cells.len()).map(Source::Cell).collect();
+    Some(Change::StartBuild {
+        view,
+        plan: Some(Arc::new(plan)),
+        workers,
+        sources,
+        reason,
+    })
+}
+
+/// Moves the cells that are on a draining worker, or that share one while another is free.
+pub fn even_out(loads: &mut Loads, view: ViewId, grid: &Grid) -> Option<Change> {
+    let workers = changed(grid, loads.spread(grid.cells.len(), Some(grid))?);
+    let moving = workers
+        .iter()
+        .enumerate()
+        .filter(|(_, worker)| worker.is_some());
+    let sources: Vec<_> = moving.map(|(index, _)| Source::Cell(index)).collect();
+    let reason = format!("moving {} cells to even out the workers", sources.len());
+    (!sources.is_empty()).then_some(Change::StartBuild {
+        view,
+        plan: None,
+        workers,
+        sources,
+        reason,
+    })
+}
+
+fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {
+    let cells = grid.cells.iter().zip(workers);
+    cells
+        .map(|(cell, worker)| (worker != cell.worker).then_some(worker))
+        .collect()
+}
+
+/// Sources that give `view`'s history up to the newest version: its newest checkpoint, if it has one,
+/// and the input since. `needs_whole` says of a saved cell whether even its unshared rows are needed.
+fn from_log(
+    state: &ControlState,
+    view: ViewId,
+    needs_whole: impl Fn(GridId, usize) -> bool,
+) -> Option<Vec<Source>> {
+    let routers: Vec<&Node> = state
+        .layout
+        .lanes
+        .iter()
+        .map(Option::as_ref)
+        .collect::<Option<_>>()?;
+    let (cut, checkpoint) = (
+        state.cuts.back()?,
+        state
+            .checkpoints
+            .iter()
+            .rfind(|c| c.views.contains_key(&view)),
+    );
+    let replay = |(partition, router): (u32, &&Node)| Source::Replay {
+        router: (*router).clone(),
+        partition,
+        from: checkpoint.map(|saved| (saved.version, saved.lanes[partition as usize])),
+        to: cut.position(partition),
+    };
+    let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();
+    if let Some(checkpoint) = checkpoint {
+        let (plan, manifests) = &checkpoint.views[&view];
+        let mut by_partition: BTreeMap<u32, Vec<_>> = BTreeMap::new();
+        for (index, blob) in manifests.iter().enumerate() {
+            by_partition
+                .entry(blob.partition)
+                .or_default()
+                .push((*blob, needs_whole(*plan, index)));
+        }
+        for (manifests, router) in by_partition.into_values().zip(routers.iter().cycle()) {
+            let (router, version) = ((*router).clone(), checkpoint.version);
+            sources.push(Source::Checkpoint {
+                router,
+                version,
+                manifests,
+            });
+        }
+    }
+    Some(sources)
+}

@@ -1,0 +1,219 @@
+//! A coordinator's mind: from the control state and what it has heard, the next entry to log.
+//!
+//! It does no I/O, and nothing that it remembers matters for safety: all that a successor must know
+//! is in the log, and heartbeats tell it the rest again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::roster::Roster;
+use super::views::Views;
+use super::{Policy, cuts, membership, rounds};
+use crate::control::{Change, ControlState, Decision, Entry, Position};
+use crate::{Node, Role};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+/// A leader with nothing to decide logs that it is alive this often.
+const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(400);
+const TAKEOVER_AFTER: Duration = Duration::from_millis(1500);
+/// A new coordinator listens this long first, so that it knows the living from the dead.
+const LISTEN_FIRST: Duration = Duration::from_millis(300);
+
+pub struct Decider {
+    node: Node,
+    policy: Policy,
+    pub roster: Roster,
+    pub views: Views,
+    pub state: Arc<ControlState>,
+    /// The furthest that any router has read each input partition.
+    positions: Vec<Position>,
+    checkpoint_partitions: u32,
+    last: Moments,
+}
+
+/// When things last happened, on the roster's clock.
+#[derive(Default)]
+struct Moments {
+    review: Duration,
+    cut: Duration,
+    /// The log showed a claim or a decision that counted.
+    decision: Duration,
+    membership_change: Duration,
+    /// A checkpoint round started or ended.
+    round: Duration,
+}
+
+impl Decider {
+    pub fn new(
+        node: Node,
+        policy: Policy,
+        input_partitions: u32,
+        checkpoint_partitions: u32,
+    ) -> Self {
+        Self {
+            node,
+            policy,
+            roster: Roster::default(),
+            views: Views::default(),
+            state: Arc::default(),
+            positions: vec![Position::default(); input_partitions as usize],
+            checkpoint_partitions,
+            last: Moments::default(),
+        }
+    }
+
+    pub fn adopt(&mut self, state: Arc<ControlState>) {
+        let (old, now) = (
+            std::mem::replace(&mut self.state, state.clone()),
+            self.roster.now,
+        );
+        if old.chain != state.chain {
+            self.last.decision = now;
+        }
+        let round = |state: &ControlState| state.round.as_ref().map(|(cut, _)| cut.version);
+        if round(&old) != round(&state) {
+            self.last.round = now;
+        }
+        if old.layout.epoch != state.layout.epoch {
+            self.views.adopt(&state.layout, &self.policy);
+            let members = |state: &ControlState| -> Vec<_> {
+                state
+                    .layout
+                    .workers
+                    .iter()
+                    .map(|(id, member)| (*id, member.draining))
+                    .collect()
+            };
+            if members(&old) != members(&state) {
+                self.last.membership_change = now;
+            }
+        }
+    }
+
+    pub fn note_positions(&mut self, positions: &[(u32, Position)]) {
+        for (partition, position) in positions {
+            if let Some(known) = self.positions.get_mut(*partition as usize)
+                && position.offset > known.offset
+            {
+                *known = *position;
+            }
+        }
+    }
+
+    /// This node's term, if it leads.
+    pub fn term(&self) -> Option<u64> {
+        self.state
+            .leader
+            .as_ref()
+            .filter(|(node, _)| *node == self.node)
+            .map(|(_, term)| *term)
+    }
+
+    /// The entry to append now, if any.
+    pub fn decide(&mut self, time_micros: i64) -> Option<Entry> {
+        let (now, follows) = (self.roster.now, self.state.chain);
+        if self.state.mark.offset == 0 || self.state.halted.is_some() {
+            return None;
+        }
+        let review = now >= self.last.review + REVIEW_INTERVAL;
+        if review {
+            self.last.review = now;
+            self.roster.review(&self.state);
+        }
+        let Some(term) = self.term() else {
+            return (review && self.should_claim()).then(|| Entry::Claim {
+                node: self.node.clone(),
+                follows,
+            });
+        };
+        let mut changes = if review { self.review() } else { Vec::new() };
+        if now >= self.next_cut_at()
+            && self.hears_a_router()
+            && let Some(mut cut) =
+                cuts::next(&self.state, &self.roster, &self.positions, time_micros)
+        {
+            if changes.is_empty() {
+                let (since, interval) = (now - self.last.round, self.policy.checkpoint_interval);
+                cut.round = rounds::start(
+                    &self.state,
+                    &cut,
+                    since,
+                    interval,
+                    self.checkpoint_partitions,
+                );
+            }
+            self.last.cut = now;
+            changes.push(Change::Cut(cut));
+        }
+        // A leader that hears no router stays quiet, so that a better connected one can take over.
+        let show_life = now >= self.last.decision + SIGN_OF_LIFE_INTERVAL && self.hears_a_router();
+        (show_life || !changes.is_empty()).then_some(Entry::Decision(Decision {
+            term,
+            follows,
+            time_micros,
+            changes,
+        }))
+    }
+
+    /// How long [`Self::decide`] can wait if nothing else happens.
+    pub fn patience(&self) -> Duration {
+        let until_cut = self
+            .next_cut_at()
+            .checked_sub(self.roster.now)
+            .filter(|wait| !wait.is_zero());
+        until_cut.unwrap_or(REVIEW_INTERVAL).min(REVIEW_INTERVAL)
+    }
+
+    fn next_cut_at(&self) -> Duration {
+        let busy = self
+            .policy
+            .cut_interval
+            .unwrap_or_else(|| cuts::default_interval(&self.state.layout));
+        self.last.cut + cuts::interval(&self.state, &self.positions, busy)
+    }
+
+    fn hears_a_router(&self) -> bool {
+        self.state
+            .layout
+            .lanes
+            .iter()
+            .flatten()
+            .any(|router| self.roster.is_fit(router))
+    }
+
+    fn should_claim(&self) -> bool {
+        let vacant = self
+            .state
+            .leader
+            .as_ref()
+            .is_none_or(|(old, _)| old.address == self.node.address);
+        let abandoned = self.roster.now >= self.last.decision + TAKEOVER_AFTER
+            && self.roster.available(Role::Router).next().is_some();
+        self.roster.now >= LISTEN_FIRST && (vacant || abandoned)
+    }
+
+    /// Everything else is decided on the membership, so a change of that is logged first, alone.
+    fn review(&mut self) -> Vec<Change> {
+        let Self { state, roster, .. } = &*self;
+        let mut changes = membership::changes(&state.layout, roster, self.positions.len());
+        if !changes.is_empty() {
+            return changes;
+        }
+        let mut reports = state
+            .layout
+            .workers
+            .values()
+            .filter_map(|member| roster.report(&member.node));
+        let strain = reports.find_map(|report| report.strain.clone());
+        if strain != state.strain {
+            changes.push(Change::Strain(strain));
+        }
+        changes.extend(rounds::complete(state, roster).map(Change::Checkpointed));
+        let calm = roster.now - self.last.membership_change;
+        changes.extend(
+            self.views
+                .changes(&self.state, &self.roster, &self.policy, calm),
+        );
+        changes
+    }
+}

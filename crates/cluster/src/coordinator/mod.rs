@@ -1,0 +1,247 @@
+//! A coordinator logs cuts and layouts. It sees no records, and is on no read's path.
+//!
+//! Any number may run. All hear every heartbeat and follow the log; the one whose claim is the
+//! latest leads, and another claims when the log has shown nothing from it for a while.
+
+mod builds;
+mod cuts;
+mod decider;
+mod membership;
+mod overview;
+mod placement;
+mod roster;
+mod rounds;
+mod views;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use skewproof_hypercube::Partitioning;
+use skewproof_log::{Log, Partition, Topic};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use self::decider::Decider;
+use crate::control::{Control, ControlState, Entry};
+use crate::endpoint::Incoming;
+use crate::message::{Call, Heartbeat, Notice, Reply};
+use crate::pace::Jobs;
+use crate::{Endpoint, Role};
+
+/// The waking clock moves at most this much at a time.
+const LONGEST_TICK: Duration = Duration::from_millis(100);
+/// A decision that has not been read back by now is made again. At most one of the two will count.
+const DECISION_PATIENCE: Duration = Duration::from_millis(500);
+const REBRIEF_AFTER: Duration = Duration::from_millis(400);
+const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 2048;
+
+/// What an operator can choose about a cluster's decisions.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// How views are partitioned.
+    pub partitioning: Partitioning,
+    /// The time between versions while input flows; by default it follows the cluster's size.
+    pub cut_interval: Option<Duration>,
+    /// The time from the end of one checkpoint to the start of the next.
+    pub checkpoint_interval: Duration,
+    /// For tests: move every view to an arbitrary plan this often.
+    pub shuffle_plans: Option<Duration>,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            partitioning: Partitioning::SkewAware,
+            cut_interval: None,
+            checkpoint_interval: Duration::from_secs(10),
+            shuffle_plans: None,
+        }
+    }
+}
+
+/// Runs a coordinator until it meets a control entry that it cannot read.
+pub async fn run(
+    endpoint: Endpoint,
+    inbox: mpsc::Receiver<Bytes>,
+    log: Arc<dyn Log>,
+    policy: Policy,
+) -> anyhow::Result<()> {
+    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let (inputs, checkpoints) = (
+        log.partitions(Topic::Input),
+        log.partitions(Topic::Checkpoints),
+    );
+    let coordinator = Coordinator {
+        decider: Decider::new(endpoint.node().clone(), policy, inputs, checkpoints),
+        endpoint,
+        log,
+        control,
+        jobs: Jobs::default(),
+        awaiting: None,
+        briefing: Bytes::new(),
+        snapshot_offset: 0,
+    };
+    tokio::select! {
+        biased;
+        result = follower.run() => result,
+        never = coordinator.run(inbox) => match never {},
+    }
+}
+
+struct Coordinator {
+    endpoint: Endpoint,
+    log: Arc<dyn Log>,
+    control: Control,
+    decider: Decider,
+    jobs: Jobs<Job, ()>,
+    /// Until when to wait for the last entry to be read back.
+    awaiting: Option<Duration>,
+    /// The newest layout, encoded.
+    briefing: Bytes,
+    snapshot_offset: u64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Decide,
+    Snapshot,
+    Collect,
+}
+
+impl Coordinator {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Bytes>) -> std::convert::Infallible {
+        let mut changes = self.control.clone();
+        let mut ticked_at = Instant::now();
+        let mut wake = std::pin::pin!(sleep_until(ticked_at));
+        loop {
+            let (mut state, mut incoming) = (None, None);
+            tokio::select! {
+                biased;
+                changed = changes.changed() => state = Some(changed),
+                () = &mut self.jobs => {}
+                () = &mut wake => {}
+                received = self.endpoint.receive(&mut inbox) => incoming = Some(received),
+            }
+            let now = Instant::now();
+            self.decider.roster.now += (now - ticked_at).min(LONGEST_TICK);
+            ticked_at = now;
+            if let Some(state) = state {
+                self.adopt(state);
+            }
+            // Heartbeats are many, and the next review is never far off.
+            if incoming.is_none_or(|incoming| self.handle(incoming)) {
+                self.decide();
+                wake.as_mut().reset(now + self.decider.patience());
+            }
+        }
+    }
+
+    /// Returns whether a cut may have become due.
+    fn handle(&mut self, incoming: Incoming) -> bool {
+        let decider = &mut self.decider;
+        match incoming {
+            Incoming::Notice(_, Notice::Positions(positions)) => {
+                decider.note_positions(&positions);
+                return true;
+            }
+            Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(heartbeat),
+            Incoming::Notice(_, Notice::Traffic(views)) => {
+                for (view, traffic) in &views {
+                    decider.views.observe(*view, decider.roster.now, traffic);
+                }
+            }
+            Incoming::Call(caller, Call::Status) => {
+                let status = overview::status(&decider.state, &decider.roster, &decider.views);
+                self.endpoint.reply(&caller, Reply::Status(status));
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+        false
+    }
+
+    /// Any coordinator sends the layout to a worker that seems to have missed it.
+    fn hear(&mut self, heartbeat: Heartbeat) {
+        let (now, address) = (self.decider.roster.now, heartbeat.node.address.clone());
+        let is_behind = heartbeat.node.role == Role::Worker
+            && heartbeat.report.epoch < self.decider.state.layout.epoch;
+        if let Some(heard) = self.decider.roster.hear(heartbeat) {
+            if !is_behind {
+                heard.briefed_at = now;
+            } else if now >= heard.briefed_at + REBRIEF_AFTER {
+                heard.briefed_at = now;
+                self.endpoint.host().send(&address, self.briefing.clone());
+            }
+        }
+    }
+
+    fn adopt(&mut self, state: Arc<ControlState>) {
+        let old = self.decider.state.clone();
+        self.decider.adopt(state.clone());
+        self.endpoint.report().version = state.head();
+        if old.chain != state.chain {
+            self.awaiting = None;
+        }
+        let leads = self.decider.term().is_some();
+        if old.layout.epoch != state.layout.epoch {
+            self.briefing = self.endpoint.seal(Notice::Layout(state.layout.clone()));
+            for member in state.layout.workers.values().filter(|_| leads) {
+                self.endpoint
+                    .host()
+                    .send(&member.node.address, self.briefing.clone());
+            }
+        }
+        let newest = |state: &ControlState| state.checkpoints.last().map(|saved| saved.version);
+        if leads && newest(&old) != newest(&state) {
+            self.collect_checkpoints(&state);
+        }
+        if leads && state.mark.offset >= self.snapshot_offset + ENTRIES_BETWEEN_SNAPSHOTS {
+            self.snapshot(&state);
+        }
+    }
+
+    fn decide(&mut self) {
+        let now = self.decider.roster.now;
+        if self.awaiting.is_some_and(|until| now < until) {
+            return;
+        }
+        let Some(entry) = self.decider.decide(self.endpoint.host().wall_micros()) else {
+            return;
+        };
+        self.awaiting = Some(now + DECISION_PATIENCE);
+        let control = self.control.clone();
+        self.jobs.start(Job::Decide, async move {
+            if let Err(error) = control.append(&entry).await {
+                tracing::warn!("a decision may not have been logged: {error}");
+            }
+        });
+    }
+
+    fn collect_checkpoints(&mut self, state: &ControlState) {
+        let (log, garbage) = (self.log.clone(), rounds::garbage(state));
+        self.jobs.start(Job::Collect, async move {
+            for (partition, before) in garbage {
+                if let Err(error) = log.trim(Partition::checkpoints(partition), before).await {
+                    tracing::warn!("old checkpoints stay for now: {error}");
+                }
+            }
+        });
+    }
+
+    /// Logs the state, and once that is saved trims the log up to the snapshot before. A snapshot is
+    /// true whoever logs it, so this needs no fencing.
+    fn snapshot(&mut self, state: &ControlState) {
+        let before = std::mem::replace(&mut self.snapshot_offset, state.mark.offset);
+        let (log, control) = (self.log.clone(), self.control.clone());
+        let snapshot = Entry::Snapshot(Box::new(state.clone()));
+        self.jobs.start(Job::Snapshot, async move {
+            let trimmed = match control.append(&snapshot).await {
+                Ok(()) => log.trim(Partition::CONTROL, before).await,
+                failed => failed,
+            };
+            if let Err(error) = trimmed {
+                tracing::warn!("the control log stays untrimmed for now: {error}");
+            }
+        });
+    }
+}

@@ -1,0 +1,167 @@
+//! Who is alive, judged from heartbeats. A wrong judgement costs time and never an answer.
+//!
+//! Times here are on the coordinator's waking clock, which stands still while the coordinator is
+//! paused, so that it does not wake to find everybody silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::control::{ControlState, Member, WorkerId};
+use crate::message::{Heartbeat, Report};
+use crate::{Node, Role, Usage, Version};
+
+const DEAD_AFTER: Duration = Duration::from_millis(1500);
+/// When most workers fall silent at once, the fault is more likely here than there.
+const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
+/// A node is dead this soon if another process has been heard at its address.
+const REPLACED_AFTER: Duration = Duration::from_millis(300);
+/// A node that sends heartbeats but gets no versions for this long is cut off from its peers.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+const FIRST_EXILE: Duration = Duration::from_secs(5);
+const LONGEST_EXILE: Duration = Duration::from_secs(40);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub struct Roster {
+    pub now: Duration,
+    heard: BTreeMap<Node, Heard>,
+    most_are_silent: bool,
+}
+
+#[derive(Default)]
+pub struct Heard {
+    pub report: Report,
+    pub usage: Usage,
+    /// When it last had the newest layout or was sent it.
+    pub briefed_at: Duration,
+    beat: u64,
+    at: Duration,
+    /// When it last moved on, was working, or was level with its peers.
+    kept_up_at: Duration,
+    exiled_until: Duration,
+    last_exile: Duration,
+}
+
+impl Roster {
+    /// Returns the sender's record, unless the heartbeat has been overtaken.
+    pub fn hear(&mut self, heartbeat: Heartbeat) -> Option<&mut Heard> {
+        let (
+            now,
+            Heartbeat {
+                node,
+                beat,
+                usage,
+                report,
+            },
+        ) = (self.now, heartbeat);
+        let heard = self.heard.entry(node).or_insert_with(|| Heard {
+            kept_up_at: now,
+            ..Heard::default()
+        });
+        if beat < heard.beat {
+            return None;
+        }
+        if report.busy || report.version > heard.report.version {
+            heard.kept_up_at = now;
+        }
+        (heard.beat, heard.at, heard.usage, heard.report) = (beat, now, usage, report);
+        Some(heard)
+    }
+
+    /// Forgets the long dead, and exiles nodes that are alive but cut off from their peers.
+    pub fn review(&mut self, state: &ControlState) {
+        let now = self.now;
+        self.heard
+            .retain(|_, heard| now < heard.at + FORGOTTEN_AFTER);
+        let members = &state.layout.workers;
+        let silent = members
+            .values()
+            .filter(|m| self.silence(&m.node) > REPLACED_AFTER)
+            .count();
+        self.most_are_silent = silent > 1 && silent * 2 > members.len();
+        let mut applied: Vec<_> = members.iter().map(|(id, m)| self.applied(*id, m)).collect();
+        applied.sort_unstable();
+        let usual = applied.get(applied.len() / 2).copied().unwrap_or_default();
+        for (node, heard) in &mut self.heard {
+            let expected = match node.role {
+                Role::Worker => heard
+                    .report
+                    .member
+                    .filter(|id| members.contains_key(id))
+                    .map(|_| usual),
+                Role::Router => Some(state.head()),
+                Role::Coordinator | Role::Gateway => None,
+            };
+            if expected.is_none_or(|version| heard.report.version >= version) {
+                heard.kept_up_at = now;
+            } else if heard.at > heard.kept_up_at + CUT_OFF_AFTER && now >= heard.exiled_until {
+                heard.last_exile = (heard.last_exile * 2).clamp(FIRST_EXILE, LONGEST_EXILE);
+                heard.exiled_until = now + heard.last_exile;
+            }
+        }
+    }
+
+    /// A node that was never heard has been silent since this coordinator started.
+    pub fn silence(&self, node: &Node) -> Duration {
+        self.now
+            - self
+                .heard
+                .get(node)
+                .map_or(Duration::ZERO, |heard| heard.at)
+    }
+
+    pub fn is_exiled(&self, node: &Node) -> bool {
+        self.heard
+            .get(node)
+            .is_some_and(|heard| self.now < heard.exiled_until)
+    }
+
+    pub fn is_dead(&self, node: &Node) -> bool {
+        let silence = self.silence(node);
+        let replaced = || {
+            let mut others = self
+                .heard
+                .keys()
+                .filter(|other| other.address == node.address);
+            others.any(|other| self.silence(other) < silence)
+        };
+        silence
+            > if self.most_are_silent {
+                ALL_DEAD_AFTER
+            } else {
+                DEAD_AFTER
+            }
+            || (silence > REPLACED_AFTER && replaced())
+    }
+
+    /// Whether `node` can keep its duties.
+    pub fn is_fit(&self, node: &Node) -> bool {
+        !self.is_dead(node) && !self.is_exiled(node)
+    }
+
+    /// The nodes of a role that can be given new duties.
+    pub fn available(&self, role: Role) -> impl Iterator<Item = &Node> {
+        let is_available = move |(node, heard): &(&Node, &Heard)| {
+            node.role == role
+                && self.now <= heard.at + REPLACED_AFTER
+                && self.now >= heard.exiled_until
+        };
+        self.heard.iter().filter(is_available).map(|(node, _)| node)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&Node, &Heard)> {
+        self.heard.iter()
+    }
+
+    pub fn report(&self, node: &Node) -> Option<&Report> {
+        self.heard.get(node).map(|heard| &heard.report)
+    }
+
+    /// The last version that a member is known to have applied.
+    pub fn applied(&self, id: WorkerId, member: &Member) -> Version {
+        let report = self
+            .report(&member.node)
+            .filter(|report| report.member == Some(id));
+        report.map_or(0, |report| report.version).max(member.joined)
+    }
+}

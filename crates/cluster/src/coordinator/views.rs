@@ -1,0 +1,171 @@
+//! Looks after each view: gives it cells, replaces lost ones, and asks its planner for better plans.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
+
+use super::placement::Loads;
+use super::roster::Roster;
+use super::{Policy, builds};
+use crate::control::{Change, ControlState, Deployment, Grid, Layout, ViewId, WorkerId};
+use crate::{PlanStatus, join_graph};
+
+const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Workers come and go in groups. New cells wait this long for the rest, and new plans longer.
+const CALM_BEFORE_BUILDING: Duration = Duration::from_millis(150);
+const CALM_BEFORE_PLANNING: Duration = Duration::from_millis(1500);
+/// A build that was given up is not started again at once, in case it always will be.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Views(BTreeMap<ViewId, Steward>);
+
+struct Steward {
+    view: ViewId,
+    graph: JoinGraph,
+    planner: Planner,
+    next_planning: Duration,
+    next_build: Duration,
+    sampled_at: Duration,
+    /// Each worker's total time spent applying at `sampled_at`, and its rate before then.
+    busy: BTreeMap<WorkerId, (f64, f64)>,
+}
+
+impl Views {
+    pub fn adopt(&mut self, layout: &Layout, policy: &Policy) {
+        self.0.retain(|id, _| layout.views.contains_key(id));
+        for (&view, deployment) in &layout.views {
+            self.0.entry(view).or_insert_with(|| {
+                let graph = join_graph(&deployment.view);
+                Steward {
+                    view,
+                    planner: Planner::new(graph.clone(), policy.partitioning.clone()),
+                    graph,
+                    next_planning: Duration::ZERO,
+                    next_build: Duration::ZERO,
+                    sampled_at: Duration::ZERO,
+                    busy: BTreeMap::new(),
+                }
+            });
+        }
+    }
+
+    pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
+        if let Some(steward) = self.0.get_mut(&view) {
+            steward.planner.observe(now.as_millis() as u64, traffic);
+        }
+    }
+
+    /// `calm` is the time since the membership last changed. `state` must hold the layout last adopted.
+    pub fn changes(
+        &mut self,
+        state: &ControlState,
+        roster: &Roster,
+        policy: &Policy,
+        calm: Duration,
+    ) -> Vec<Change> {
+        let mut loads = Loads::new(&state.layout);
+        let may_build = calm >= CALM_BEFORE_BUILDING && loads.workers() > 0;
+        let mut changes = Vec::new();
+        for (steward, deployment) in self.0.values_mut().zip(state.layout.views.values()) {
+            if let Some(build) = &deployment.build {
+                let ending = builds::conclude(state, roster, deployment, build);
+                if let Some(Change::AbortBuild { .. }) = ending.last() {
+                    steward.next_build = roster.now + PAUSE_AFTER_FAILURE;
+                }
+                changes.extend(ending);
+            } else if may_build && roster.now >= steward.next_build {
+                changes.extend(match deployment.serving() {
+                    None => {
+                        let plan = steward.planner.initial(loads.workers());
+                        builds::backfill(state, &mut loads, steward.view, plan)
+                    }
+                    Some(grid) if !state.layout.is_whole(grid) => {
+                        builds::recover(state, &mut loads, steward.view, grid)
+                    }
+                    Some(grid) if calm >= CALM_BEFORE_PLANNING && grid.from <= state.head() => {
+                        steward.improve(state, roster, policy, &mut loads, grid)
+                    }
+                    Some(_) => None,
+                });
+            }
+        }
+        changes
+    }
+
+    pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {
+        let (steward, grid) = (self.0.get(&deployment.view.id)?, deployment.serving()?);
+        let mut explanation = grid.plan.explain(&steward.graph);
+        let copies = steward.planner.expected_copies(&grid.plan);
+        explanation.push(format!("Expected copies: {copies:.2}"));
+        let heavy_hitters = steward.planner.heavy_hitters(&grid.plan);
+        Some(PlanStatus {
+            view: deployment.view.name.clone(),
+            explanation,
+            heavy_hitters,
+        })
+    }
+}
+
+impl Steward {
+    fn improve(
+        &mut self,
+        state: &ControlState,
+        roster: &Roster,
+        policy: &Policy,
+        loads: &mut Loads,
+        grid: &Grid,
+    ) -> Option<Change> {
+        if roster.now < self.next_planning {
+            return None;
+        }
+        self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
+        let workers = loads.workers();
+        let proposal = if policy.shuffle_plans.is_some() {
+            let (seed, small_integers) = (state.head() ^ (self.view << 32), Vec::from_iter(0..12));
+            let plan = Plan::arbitrary(&self.graph, seed, workers + 2, &small_integers);
+            Some(Proposal {
+                plan,
+                reason: "plans are being shuffled".into(),
+            })
+        } else {
+            let cells = self.cell_loads(&state.layout, roster, grid);
+            let situation = Situation {
+                plan: &grid.plan,
+                workers,
+                cells: &cells,
+            };
+            self.planner
+                .propose(roster.now.as_millis() as u64, &situation)
+        };
+        match proposal {
+            Some(Proposal { plan, reason }) => builds::replan(loads, self.view, grid, plan, reason),
+            None => builds::even_out(loads, self.view, grid),
+        }
+    }
+
+    fn cell_loads(&mut self, layout: &Layout, roster: &Roster, grid: &Grid) -> Vec<CellLoad> {
+        let view = self.view;
+        let work = |worker: &WorkerId| {
+            let report = roster.report(&layout.workers.get(worker)?.node)?;
+            report.views.iter().find(|work| work.view == view).copied()
+        };
+        let elapsed = roster.now - self.sampled_at;
+        if elapsed >= LOAD_SAMPLE_INTERVAL {
+            let sample = |worker: &WorkerId| {
+                let total = work(worker)?.apply_seconds;
+                let before = self.busy.get(worker).map_or(total, |(before, _)| *before);
+                Some((*worker, (total, (total - before) / elapsed.as_secs_f64())))
+            };
+            self.busy = layout.workers.keys().filter_map(sample).collect();
+            self.sampled_at = roster.now;
+        }
+        let load = |worker: &WorkerId| CellLoad {
+            busy_fraction: self.busy.get(worker).map_or(0.0, |(_, rate)| *rate),
+            state_bytes: work(worker).map_or(0, |work| work.state_bytes / work.cells.max(1)),
+        };
+        grid.cells.iter().map(|cell| load(&cell.worker)).collect()
+    }
+}

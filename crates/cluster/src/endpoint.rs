@@ -1,0 +1,207 @@
+//! A node's end of the network: notices, calls with replies, and heartbeats.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use crate::message::{Body, Call, Envelope, Heartbeat, Notice, Reply, Report};
+use crate::node::{Address, Node};
+use crate::{Host, wire};
+
+pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
+
+/// Sends for one node, and matches replies to its calls. Clones share everything.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    node: Node,
+    coordinators: Vec<Address>,
+    host: Arc<dyn Host>,
+    calls: Mutex<Calls>,
+    report: Mutex<Report>,
+    news: Notify,
+}
+
+struct Calls {
+    /// Starts at the incarnation, so that a reply to an earlier process matches nothing.
+    next_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Reply>>,
+}
+
+/// A message that the node's role must handle.
+pub(crate) enum Incoming {
+    Notice(Address, Notice),
+    Call(Caller, Call),
+}
+
+/// Where a reply goes.
+pub(crate) struct Caller {
+    pub address: Address,
+    id: u64,
+}
+
+/// Locks state that no panic can leave half changed.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Endpoint {
+    /// The endpoint of `node`, which reports to the coordinators at these addresses.
+    pub fn new(node: Node, coordinators: &[String], host: Arc<dyn Host>) -> Self {
+        Self(Arc::new(Shared {
+            calls: Mutex::new(Calls {
+                next_id: node.incarnation,
+                waiting: BTreeMap::new(),
+            }),
+            node,
+            coordinators: coordinators
+                .iter()
+                .map(|address| address.as_str().into())
+                .collect(),
+            host,
+            report: Mutex::default(),
+            news: Notify::new(),
+        }))
+    }
+
+    /// Sends the role's latest report to every coordinator, for ever. A real process runs this on
+    /// another thread than the role, with its own `host`, so that a busy node is not taken for dead.
+    pub async fn heartbeats(self, host: Arc<dyn Host>) {
+        for beat in 0.. {
+            let heartbeat = Heartbeat {
+                node: self.node().clone(),
+                beat,
+                usage: host.usage(),
+                report: self.report().clone(),
+            };
+            let bytes = self.seal(Notice::Heartbeat(heartbeat));
+            for coordinator in &self.0.coordinators {
+                host.send(coordinator, bytes.clone());
+            }
+            // Time running out is the usual way on.
+            let _ = tokio::time::timeout(HEARTBEAT_INTERVAL, self.0.news.notified()).await;
+        }
+    }
+
+    pub(crate) fn node(&self) -> &Node {
+        &self.0.node
+    }
+
+    pub(crate) fn host(&self) -> &dyn Host {
+        &*self.0.host
+    }
+
+    /// The report that the next heartbeat will carry.
+    pub(crate) fn report(&self) -> MutexGuard<'_, Report> {
+        lock(&self.0.report)
+    }
+
+    /// Sends the next heartbeat now, because a coordinator is waiting for what it says.
+    pub(crate) fn hurry_report(&self) {
+        self.0.news.notify_one();
+    }
+
+    /// A number that this node has not used before, and that no other is likely to.
+    pub(crate) fn unique(&self) -> u64 {
+        let mut calls = lock(&self.0.calls);
+        calls.next_id = calls.next_id.wrapping_add(1);
+        calls.next_id
+    }
+
+    /// Encodes a notice, to be sent through the host to several nodes or several times.
+    pub(crate) fn seal(&self, notice: Notice) -> Bytes {
+        self.encode(Body::Notice(notice))
+    }
+
+    pub(crate) fn tell_coordinators(&self, notice: Notice) {
+        let bytes = self.seal(notice);
+        for coordinator in &self.0.coordinators {
+            self.host().send(coordinator, bytes.clone());
+        }
+    }
+
+    pub(crate) fn reply(&self, to: &Caller, reply: Reply) {
+        self.host()
+            .send(&to.address, self.encode(Body::Reply(to.id, reply)));
+    }
+
+    /// Sends a call once and waits for its reply. Silence becomes [`Reply::Refused`].
+    pub(crate) async fn call(&self, to: &str, call: Call, patience: Duration) -> Reply {
+        let (sender, receiver) = oneshot::channel();
+        let waiting = Waiting {
+            endpoint: self,
+            id: self.unique(),
+        };
+        lock(&self.0.calls).waiting.insert(waiting.id, sender);
+        self.host()
+            .send(to, self.encode(Body::Call(waiting.id, call)));
+        match tokio::time::timeout(patience, receiver).await {
+            Ok(Ok(reply)) => reply,
+            _ => Reply::Refused(format!("{to} did not answer in {patience:?}")),
+        }
+    }
+
+    /// The next message for the role. Replies go to their callers on the way, so a role must keep
+    /// calling this. Cancel-safe.
+    pub(crate) async fn receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Incoming {
+        while let Some(bytes) = inbox.recv().await {
+            if let Some(incoming) = self.open(&bytes) {
+                return incoming;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Like [`Self::receive`], but only if a message is already here.
+    pub(crate) fn try_receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Option<Incoming> {
+        std::iter::from_fn(|| inbox.try_recv().ok()).find_map(|bytes| self.open(&bytes))
+    }
+
+    fn open(&self, bytes: &[u8]) -> Option<Incoming> {
+        let Envelope { from, body } = wire::decode(bytes)
+            .inspect_err(|error| tracing::warn!("dropped a message: {error}"))
+            .ok()?;
+        match body {
+            Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
+            Body::Call(id, call) => Some(Incoming::Call(Caller { address: from, id }, call)),
+            Body::Reply(id, reply) => {
+                // A caller that has given up needs no answer.
+                let _ = lock(&self.0.calls).waiting.remove(&id)?.send(reply);
+                None
+            }
+        }
+    }
+
+    fn encode(&self, body: Body) -> Bytes {
+        wire::encode(&Envelope {
+            from: self.node().address.clone(),
+            body,
+        })
+    }
+}
+
+/// Forgets a call when its caller stops waiting.
+struct Waiting<'a> {
+    endpoint: &'a Endpoint,
+    id: u64,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        lock(&self.endpoint.0.calls).waiting.remove(&self.id);
+    }
+}
+
+impl Reply {
+    /// Why this is not the reply that its caller hoped for.
+    pub(crate) fn complaint(self) -> String {
+        match self {
+            Self::Refused(why) => why,
+            _ => "the reply was of the wrong kind".into(),
+        }
+    }
+}

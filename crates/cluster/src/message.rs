@@ -1,0 +1,170 @@
+//! Everything that one node says to another.
+//!
+//! Any message may be lost or repeated, so each is either safe to apply twice or carries a number
+//! by which the receiver drops the repeat.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use skewproof_hypercube::Traffic;
+use skewproof_input::Progress;
+
+use crate::checkpoint::Saved;
+use crate::control::{CellId, GridId, Hold, Layout, Position, Round, ViewId, WorkerId};
+use crate::node::{Address, Node};
+use crate::{Status, Usage, Version};
+
+/// A message and its sender.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: Address,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    Notice(Notice),
+    Call(u64, Call),
+    Reply(u64, Reply),
+}
+
+/// A message that needs no answer.
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    /// Any node to every coordinator.
+    Heartbeat(Heartbeat),
+    /// Router to coordinators: how far it has read its input partitions.
+    Positions(Vec<(u32, Position)>),
+    /// Router to coordinators: what it has routed since its last report.
+    Traffic(Vec<(ViewId, Traffic)>),
+    /// Coordinator to worker.
+    Layout(Arc<Layout>),
+    /// Router to worker.
+    Frame(Frame),
+    /// Worker to router: send again my frames after this version.
+    Resend { worker: WorkerId, after: Version },
+}
+
+/// A message that is answered with a [`Reply`].
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// Gateway to worker: answer these at `version`, once it has been applied.
+    Read {
+        version: Version,
+        /// Names the cache that cells keep for this reader.
+        reader: u64,
+        requests: Vec<(CellId, skewproof_serve::Request)>,
+    },
+    /// A source of history to a new cell's worker.
+    Load(Load),
+    /// Worker to router: append this to a checkpoint partition.
+    Store { partition: u32, bytes: Bytes },
+    /// Gateway to router: which records of this partition `version` holds.
+    Producers { version: Version, partition: u32 },
+    /// Gateway to the leading coordinator.
+    Status,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Read(Vec<skewproof_serve::Response>),
+    Loaded,
+    Stored { offset: u64 },
+    Producers(Vec<Progress>),
+    Status(Status),
+    Refused(String),
+}
+
+/// One router's records for one worker in one version.
+#[derive(Serialize, Deserialize)]
+pub struct Frame {
+    pub worker: WorkerId,
+    pub version: Version,
+    /// The layout that routed it. Under an older one, a missing section could mean a cell that has
+    /// since been dropped, and not an empty one; so a worker waits until its own is as new.
+    pub epoch: u64,
+    pub hold: Hold,
+    pub round: Option<Round>,
+    /// The input partitions that it covers, each with all its sections for this worker.
+    pub lanes: Vec<(u32, Vec<Section>)>,
+}
+
+/// Encoded [`Inputs`](skewproof_join::Inputs) for one cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Section {
+    pub cell: CellId,
+    pub alias: usize,
+    pub rows: Bytes,
+}
+
+/// A piece of a new cell's history. A source sends a cell one at a time, numbered from 0.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Load {
+    pub cell: CellId,
+    pub source: usize,
+    pub number: u64,
+    /// Encoded inputs, each with its alias.
+    pub pieces: Vec<(usize, Bytes)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: Node,
+    /// Rises with each heartbeat, so that an overtaken one is ignored.
+    pub beat: u64,
+    pub usage: Usage,
+    pub report: Report,
+}
+
+/// What a node has done. Each role fills in the parts that concern it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// A worker's last applied version; for other roles, the last cut that they have read.
+    pub version: Version,
+    /// Whether `version` is held back by work in hand and not by missing messages.
+    pub busy: bool,
+    /// The membership that a worker's `version` belongs to.
+    pub member: Option<WorkerId>,
+    /// The newest layout that a worker has.
+    pub epoch: u64,
+    /// The versions that a gateway may still read.
+    pub hold: Option<Hold>,
+    /// Why the cluster should take no more input for now.
+    pub strain: Option<String>,
+    pub sources: Vec<SourceReport>,
+    /// Parts of the latest checkpoint round that are in the log.
+    pub saved: Vec<Saved>,
+    pub views: Vec<ViewWork>,
+}
+
+/// The end of one source's work for a build.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SourceReport {
+    pub grid: GridId,
+    pub source: usize,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Every piece has been applied by its cell. `bytes` of them left the node.
+    Delivered { bytes: u64 },
+    /// The checkpoint at this version cannot be read.
+    Damaged { checkpoint: Version, why: String },
+    /// Something else went wrong; a new build may succeed.
+    Failed(String),
+}
+
+/// A worker's counters for one view, since the worker started.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ViewWork {
+    pub view: ViewId,
+    pub records: u64,
+    pub bytes: u64,
+    /// Time spent applying frames: the part of the load that a plan can spread.
+    pub apply_seconds: f64,
+    pub read_seconds: f64,
+    pub state_bytes: u64,
+    pub cells: u64,
+}

@@ -1,0 +1,168 @@
+//! Runs a role as a real process.
+//!
+//! A worker, router or coordinator has one thread for its logic and its sockets, so a frame costs one
+//! wake-up. Heartbeats stay on the caller's runtime, where long work cannot delay them.
+
+mod machine;
+mod tcp;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use skewproof_log::Log;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::machine::Machine;
+use self::tcp::Outbound;
+use crate::{Client, Endpoint, Mark, Node, Policy, Role, coordinator, router, worker};
+
+const INBOX_MESSAGES: usize = 2048;
+
+/// What every node is told when it starts.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Unique in the cluster.
+    pub name: String,
+    /// Where to listen for other nodes.
+    pub listen: SocketAddr,
+    /// The `host:port` at which they reach it.
+    pub advertise: String,
+    /// The `host:port` of every coordinator.
+    pub coordinators: Vec<String>,
+    /// For its own files. Deleting it loses nothing.
+    pub dir: PathBuf,
+    /// For a worker: the bytes of state at which the cluster refuses further input.
+    pub memory_limit: Option<u64>,
+}
+
+/// Runs a worker until it fails.
+pub async fn run_worker(config: NodeConfig) -> anyhow::Result<()> {
+    let limit = config.memory_limit;
+    on_own_thread(config, Role::Worker, move |endpoint, inbox| {
+        worker::run(endpoint, inbox, limit)
+    })
+    .await
+}
+
+/// Runs a router until it fails.
+pub async fn run_router(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result<()> {
+    on_own_thread(config, Role::Router, |endpoint, inbox| {
+        router::run(endpoint, inbox, log)
+    })
+    .await
+}
+
+/// Runs a coordinator until it fails.
+pub async fn run_coordinator(
+    config: NodeConfig,
+    log: Arc<dyn Log>,
+    policy: Policy,
+) -> anyhow::Result<()> {
+    let role = |endpoint, inbox| coordinator::run(endpoint, inbox, log, policy);
+    on_own_thread(config, Role::Coordinator, role).await
+}
+
+/// Starts a gateway's client on the current runtime. If the client breaks, the process exits, as a
+/// gateway can do nothing without it.
+pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result<Client> {
+    let (shell, inbox) = Shell::new(config, Role::Gateway);
+    let endpoint = shell.open()?;
+    tokio::spawn(endpoint.clone().heartbeats(shell.machine()));
+    let (client, tasks) = Client::new(endpoint, inbox, log);
+    for task in tasks {
+        tokio::spawn(async move {
+            if let Err(error) = tokio::spawn(task)
+                .await
+                .unwrap_or_else(|panic| Err(panic.into()))
+            {
+                tracing::error!("the gateway cannot go on: {error:#}");
+                std::process::exit(1);
+            }
+        });
+    }
+    Ok(client)
+}
+
+async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
+    config: NodeConfig,
+    role: Role,
+    run: impl FnOnce(Endpoint, mpsc::Receiver<Bytes>) -> F + Send + 'static,
+) -> anyhow::Result<()> {
+    let (shell, inbox) = Shell::new(config, role);
+    let (heartbeat_host, caller) = (shell.machine(), tokio::runtime::Handle::current());
+    let (finished, result) = oneshot::channel();
+    let start = move || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(async {
+                let endpoint = shell.open()?;
+                caller.spawn(endpoint.clone().heartbeats(heartbeat_host));
+                run(endpoint, inbox).await
+            })
+    };
+    std::thread::Builder::new()
+        .name(role.name().into())
+        .spawn(move || drop(finished.send(start())))?;
+    result.await.context("the node's thread panicked")?
+}
+
+/// What a node has before its runtime is chosen.
+struct Shell {
+    config: NodeConfig,
+    node: Node,
+    inbox: mpsc::Sender<Bytes>,
+    marks: watch::Sender<Mark>,
+}
+
+impl Shell {
+    fn new(config: NodeConfig, role: Role) -> (Self, mpsc::Receiver<Bytes>) {
+        let (name, address) = (
+            config.name.as_str().into(),
+            config.advertise.as_str().into(),
+        );
+        let node = Node {
+            name,
+            incarnation: rand::random(),
+            role,
+            address,
+        };
+        let (inbox, receiver) = mpsc::channel(INBOX_MESSAGES);
+        let (marks, to_keep) = watch::channel(Mark::default());
+        tokio::spawn(machine::keep_witness(config.dir.clone(), to_keep));
+        (
+            Self {
+                config,
+                node,
+                inbox,
+                marks,
+            },
+            receiver,
+        )
+    }
+
+    /// A host whose connections run on the current runtime.
+    fn machine(&self) -> Arc<Machine> {
+        Arc::new(Machine {
+            outbound: Outbound::new(),
+            own: (self.node.address.clone(), self.inbox.clone()),
+            witnessed: machine::read_witness(&self.config.dir),
+            marks: self.marks.clone(),
+        })
+    }
+
+    /// Starts listening on the current runtime.
+    fn open(&self) -> anyhow::Result<Endpoint> {
+        let address = self.config.listen;
+        let listener = tcp::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        tokio::spawn(tcp::listen(listener, self.inbox.clone()));
+        Ok(Endpoint::new(
+            self.node.clone(),
+            &self.config.coordinators,
+            self.machine(),
+        ))
+    }
+}

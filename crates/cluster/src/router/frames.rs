@@ -1,0 +1,168 @@
+//! Turns one version's records into a frame for each worker.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skewproof_hypercube::{JoinGraph, Routes, Traffic};
+use skewproof_join::Program;
+
+use super::lane::Batches;
+use crate::Version;
+use crate::control::{Cut, Deployment, GridId, Layout, Placement, ViewId, WorkerId};
+use crate::message::{Frame, Section};
+use crate::routing::{Routable, join_graph};
+
+/// What a router has compiled from the layout, and the traffic that it has seen.
+#[derive(Default)]
+pub struct Framer {
+    views: BTreeMap<ViewId, CompiledView>,
+}
+
+struct CompiledView {
+    program: Arc<Program>,
+    graph: JoinGraph,
+    traffic: Traffic,
+    routes: BTreeMap<GridId, Routes>,
+}
+
+/// The combined inputs that `batches` give each alias of a view.
+pub fn project<'a>(program: &'a Program, batches: &'a Batches) -> impl Iterator<Item = Routable> {
+    let view = program.view();
+    view.aliases
+        .iter()
+        .enumerate()
+        .filter_map(move |(alias, definition)| {
+            let own = batches
+                .iter()
+                .filter(|(stream, _)| *stream == definition.stream.id);
+            let own: Vec<RecordBatch> = own.map(|(_, batch)| batch.clone()).collect();
+            let inputs = (!own.is_empty()).then(|| program.project(alias, &own))?;
+            (!inputs.is_empty()).then(|| Routable::new(view, inputs))
+        })
+}
+
+impl Framer {
+    /// Compiles what is new in `layout`, and forgets what has gone.
+    pub fn adopt(&mut self, layout: &Layout) {
+        self.views.retain(|id, _| layout.views.contains_key(id));
+        for (id, deployment) in &layout.views {
+            let view = self.views.entry(*id).or_insert_with(|| {
+                let graph = join_graph(&deployment.view);
+                let program = Program::new(deployment.view.clone());
+                CompiledView {
+                    program,
+                    traffic: Traffic::new(&graph),
+                    graph,
+                    routes: BTreeMap::new(),
+                }
+            });
+            view.routes
+                .retain(|plan, _| deployment.all_grids().any(|grid| grid.plan_id == *plan));
+            for grid in deployment.all_grids() {
+                let compile = || Routes::new(&view.graph, &grid.plan);
+                view.routes.entry(grid.plan_id).or_insert_with(compile);
+            }
+        }
+    }
+
+    /// A frame for every worker that is due one. `layout` must be the one last adopted.
+    pub fn frames(&mut self, layout: &Layout, cut: &Cut, lanes: &[(u32, Batches)]) -> Vec<Frame> {
+        let due = layout
+            .workers
+            .iter()
+            .filter(|(_, member)| member.joined < cut.version);
+        let mut frames: Vec<Frame> = due
+            .map(|(worker, _)| Frame {
+                worker: *worker,
+                version: cut.version,
+                epoch: layout.epoch,
+                hold: cut.hold.clone(),
+                round: cut.round,
+                lanes: lanes
+                    .iter()
+                    .map(|(partition, _)| (*partition, Vec::new()))
+                    .collect(),
+            })
+            .collect();
+        for (view, deployment) in self.views.values_mut().zip(layout.views.values()) {
+            let fed = fed_cells(deployment, cut.version);
+            for (lane, (_, batches)) in lanes.iter().enumerate() {
+                view.route(batches, &fed, |worker, section| {
+                    if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.worker) {
+                        frames[at].lanes[lane].1.push(section);
+                    }
+                });
+            }
+        }
+        frames
+    }
+
+    /// The traffic since the last call.
+    pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
+        let busy = self
+            .views
+            .iter_mut()
+            .filter(|(_, view)| !view.traffic.is_empty());
+        busy.map(|(id, view)| {
+            (
+                *id,
+                std::mem::replace(&mut view.traffic, Traffic::new(&view.graph)),
+            )
+        })
+        .collect()
+    }
+}
+
+/// The cells that take a version, by plan: the plan's size, and each cell with its place.
+type FedCells = BTreeMap<GridId, (usize, Vec<(usize, Placement)>)>;
+
+fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
+    let mut fed = FedCells::new();
+    let mut listed = BTreeSet::new();
+    for grid in deployment.all_grids().filter(|grid| version <= grid.until) {
+        for (index, cell) in grid.cells.iter().enumerate() {
+            if cell.born < version && listed.insert(cell.id) {
+                let (_, cells) = fed
+                    .entry(grid.plan_id)
+                    .or_insert((grid.cells.len(), Vec::new()));
+                cells.push((index, *cell));
+            }
+        }
+    }
+    fed
+}
+
+impl CompiledView {
+    fn route(
+        &mut self,
+        batches: &Batches,
+        fed: &FedCells,
+        mut send: impl FnMut(WorkerId, Section),
+    ) {
+        for routable in project(&self.program, batches) {
+            let Routable {
+                inputs,
+                fingerprints,
+            } = &routable;
+            let label = |row, variable| inputs.value(row, variable).to_string();
+            self.traffic
+                .observe(inputs.alias(), inputs.len(), fingerprints, &label);
+            for (plan, (size, cells)) in fed {
+                let split = routable.split(*size, &self.routes[plan]);
+                for (index, cell) in cells {
+                    if let Some(rows) = split.encode(*index) {
+                        send(
+                            cell.worker,
+                            Section {
+                                cell: cell.id,
+                                alias: split.alias(),
+                                rows,
+                            },
+                        );
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! History from the log: a checkpoint's pages, and the input since, routed to a build's new cells.
+//!
+//! This serves recovery and a new view's backfill alike. Inserts commute, so the sources of a build
+//! run side by side, on all routers, while live frames reach the same cells.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skewproof_hypercube::Routes;
+use skewproof_join::Program;
+use skewproof_log::Log;
+
+use super::frames::project;
+use super::lane::Batches;
+use crate::Version;
+use crate::checkpoint::{Blob, BlobReader, LaneState, Manifest, PageName, Pages};
+use crate::control::{Build, Control, Deployment, Position, Source};
+use crate::courier::Courier;
+use crate::message::Outcome;
+use crate::pace::Pace;
+use crate::reading::InputReader;
+use crate::routing::{Routable, join_graph};
+
+/// Records combined in one step of a replay: enough to combine well, and done in a few milliseconds.
+const REPLAY_STEP_RECORDS: usize = 32 << 10;
+
+/// The delivery of one source.
+pub struct History {
+    log: Arc<dyn Log>,
+    pace: Pace,
+    program: Arc<Program>,
+    routes: Routes,
+    courier: Courier,
+}
+
+enum Fault {
+    Checkpoint(Version, String),
+    /// The input that a cut names is gone.
+    Lost(String),
+    Unreadable(String),
+}
+
+impl History {
+    pub fn new(
+        log: Arc<dyn Log>,
+        pace: Pace,
+        deployment: &Deployment,
+        build: &Build,
+        courier: Courier,
+    ) -> Self {
+        let routes = Routes::new(&join_graph(&deployment.view), &build.grid.plan);
+        Self {
+            log,
+            pace,
+            program: Program::new(deployment.view.clone()),
+            routes,
+            courier,
+        }
+    }
+
+    pub async fn deliver(mut self, source: Source, control: Control) -> Outcome {
+        let delivered = match source {
+            Source::Checkpoint {
+                version, manifests, ..
+            } => {
+                let restored = self.restore(manifests).await;
+                restored.map_err(|why| Fault::Checkpoint(version, why.to_string()))
+            }
+            Source::Replay {
+                partition,
+                from,
+                to,
+                ..
+            } => self.replay(partition, from, to).await,
+            Source::Cell(_) => Err(Fault::Unreadable("a router holds no cells".into())),
+        };
+        match delivered {
+            Ok(()) => self.courier.finish().await,
+            Err(Fault::Checkpoint(checkpoint, why)) => Outcome::Damaged { checkpoint, why },
+            Err(Fault::Unreadable(why)) => Outcome::Failed(why),
+            Err(Fault::Lost(why)) => {
+                control.halt(why.clone()).await;
+                Outcome::Failed(why)
+            }
+        }
+    }
+
+    async fn restore(&mut self, mut manifests: Vec<(Blob, bool)>) -> anyhow::Result<()> {
+        let log = self.log.clone();
+        let mut reader = BlobReader::new(&*log);
+        let mut wanted: BTreeMap<Blob, BTreeSet<PageName>> = BTreeMap::new();
+        manifests.sort();
+        for (manifest, whole) in manifests {
+            let pages: Manifest = reader.read(manifest).await?;
+            for (name, page) in pages.into_iter().filter(|(_, page)| whole || page.shared) {
+                wanted.entry(page.blob).or_default().insert(name);
+            }
+        }
+        for (blob, mut names) in wanted {
+            let pages: Pages = reader.read(blob).await?;
+            // The blob's other pages have been written again since, or are not needed.
+            for ((alias, _), rows) in pages.into_iter().filter(|(name, _)| names.remove(name)) {
+                let inputs = self.program.decode(alias, &rows)?;
+                self.carry(Routable::new(self.program.view(), inputs)).await;
+            }
+            anyhow::ensure!(
+                names.is_empty(),
+                "a blob lacks pages that its manifest lists"
+            );
+        }
+        Ok(())
+    }
+
+    async fn replay(
+        &mut self,
+        partition: u32,
+        from: Option<(Version, Blob)>,
+        to: Position,
+    ) -> Result<(), Fault> {
+        let mut state = match from {
+            None => LaneState::default(),
+            Some((version, blob)) => (BlobReader::new(&*self.log).read(blob).await)
+                .map_err(|why| Fault::Checkpoint(version, why.to_string()))?,
+        };
+        let mut reader = InputReader::new(self.log.clone(), partition, state.position.offset);
+        let program = self.program.clone();
+        while state.position.offset < to.offset {
+            let (mut batches, mut records) = (Batches::new(), 0);
+            while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
+                let entry = reader.next(|| to.offset).await;
+                let entry = entry.map_err(|why| Fault::Lost(why.to_string()))?;
+                state.position = state.position.after(&entry);
+                let fresh = state.seen.admit(&entry);
+                let fresh = fresh.map_err(|why| Fault::Unreadable(why.to_string()))?;
+                records += fresh
+                    .iter()
+                    .map(|(_, batch)| batch.num_rows())
+                    .sum::<usize>();
+                batches.extend(fresh);
+                self.pace.step().await;
+            }
+            for routable in project(&program, &batches) {
+                self.carry(routable).await;
+            }
+        }
+        if state.position != to {
+            return Err(Fault::Lost(format!(
+                "input partition {partition} has been rewritten"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn carry(&mut self, routable: Routable) {
+        self.courier
+            .carry(routable.split(self.courier.cells(), &self.routes))
+            .await;
+        self.pace.step().await;
+    }
+}

@@ -1,0 +1,255 @@
+//! A router reads input partitions and, at each cut, sends every worker one frame.
+//!
+//! It keeps nothing that the log cannot give again, so any router can take over any partition, and
+//! two that believe they own the same one do no harm. It is also the workers' way to the log: it
+//! stores their checkpoints and replays history to their new cells.
+
+mod errands;
+mod frames;
+mod history;
+mod intake;
+mod lane;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use skewproof_log::Log;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+
+use self::errands::Errands;
+use self::frames::Framer;
+use self::intake::{Arrival, Intake};
+use self::lane::{Batches, Lane};
+use crate::control::{Control, ControlState, Cut, WorkerId};
+use crate::endpoint::{Caller, Incoming};
+use crate::message::{Call, Notice, Reply};
+use crate::{Endpoint, Version};
+
+/// New positions wait at most this long, so that a busy partition sends few reports.
+const POSITION_DELAY: Duration = Duration::from_millis(1);
+const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
+/// With this much sent and not yet applied, a router stops reading ahead and versions stop growing.
+const MOST_RETAINED_BYTES: usize = 128 << 20;
+const MOST_PARKED_CALLS: usize = 1024;
+
+/// Runs a router until it meets something that it cannot read.
+pub async fn run(
+    endpoint: Endpoint,
+    inbox: mpsc::Receiver<Bytes>,
+    log: Arc<dyn Log>,
+) -> anyhow::Result<()> {
+    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let router = Router {
+        state: control.state(),
+        errands: Errands::new(endpoint.clone(), log.clone(), control.clone()),
+        endpoint,
+        log,
+        control,
+        intake: Intake::default(),
+        framer: Framer::default(),
+        retained: VecDeque::new(),
+        retained_bytes: 0,
+        parked: VecDeque::new(),
+        report_at: None,
+    };
+    tokio::select! {
+        biased;
+        result = follower.run() => result,
+        result = router.run(inbox) => result,
+    }
+}
+
+struct Router {
+    endpoint: Endpoint,
+    log: Arc<dyn Log>,
+    control: Control,
+    state: Arc<ControlState>,
+    intake: Intake,
+    framer: Framer,
+    errands: Errands,
+    /// Frames above the floor, for workers that miss them.
+    retained: VecDeque<(Version, BTreeMap<WorkerId, Bytes>)>,
+    retained_bytes: usize,
+    /// Questions about a version of a partition that its lane has not reached.
+    parked: VecDeque<(Caller, Version, u32)>,
+    /// When to report positions that have moved.
+    report_at: Option<Instant>,
+}
+
+impl Router {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Bytes>) -> anyhow::Result<()> {
+        let mut changes = self.control.clone();
+        let mut traffic = interval(TRAFFIC_INTERVAL);
+        traffic.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let read_ahead = self.retained_bytes < MOST_RETAINED_BYTES;
+            let report_at = self.report_at.unwrap_or_else(Instant::now);
+            tokio::select! {
+                biased;
+                state = changes.changed() => self.adopt(state),
+                () = self.errands.run() => {}
+                () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
+                _ = traffic.tick() => {
+                    self.report_positions();
+                    self.endpoint.tell_coordinators(Notice::Traffic(self.framer.take_traffic()));
+                }
+                incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
+                (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
+                    self.take(partition, arrival)?;
+                    // A long backlog must not keep cuts and sockets waiting.
+                    tokio::task::yield_now().await;
+                }
+            }
+            let started = Instant::now();
+            while self.close_next_version() {
+                self.errands.pace.earn(started.elapsed());
+                self.answer_parked();
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn adopt(&mut self, state: Arc<ControlState>) {
+        let previous = std::mem::replace(&mut self.state, state.clone());
+        self.endpoint.report().version = state.head();
+        while let Some((_, frames)) = self.retained.pop_front_if(|(v, _)| *v <= state.floor()) {
+            self.retained_bytes -= frames.values().map(Bytes::len).sum::<usize>();
+        }
+        if previous.layout.epoch != state.layout.epoch {
+            self.framer.adopt(&state.layout);
+            self.intake
+                .adopt(&state, self.endpoint.node(), &self.log, &self.control);
+            self.errands.adopt(&state.layout);
+        }
+    }
+
+    fn take(&mut self, partition: u32, arrival: Arrival) -> anyhow::Result<()> {
+        match (arrival, self.intake.lanes.get_mut(&partition)) {
+            (Arrival::Start(version, state), _) => {
+                self.intake
+                    .lanes
+                    .insert(partition, Lane::new(partition, version, state));
+            }
+            (Arrival::Entry(entry), Some(lane)) => {
+                let offset = lane.position().offset;
+                (lane.read(&entry, &self.state))
+                    .with_context(|| format!("entry {offset} of input partition {partition}"))?;
+                self.report_at
+                    .get_or_insert_with(|| Instant::now() + POSITION_DELAY);
+            }
+            (Arrival::Entry(_), None) => {}
+            (Arrival::Lost(error), _) => self.errands.halt(error.to_string()),
+        }
+        Ok(())
+    }
+
+    fn report_positions(&mut self) {
+        self.report_at = None;
+        let positions = self
+            .intake
+            .lanes
+            .iter()
+            .map(|(index, lane)| (*index, lane.position()));
+        self.endpoint
+            .tell_coordinators(Notice::Positions(positions.collect()));
+    }
+
+    /// Closes the oldest version that any lane is ready for, and sends its frames.
+    fn close_next_version(&mut self) -> bool {
+        let state = self.state.clone();
+        let ready = self
+            .intake
+            .lanes
+            .values()
+            .filter_map(|lane| lane.ready_cut(&state));
+        let Some(cut) = ready.min_by_key(|cut| cut.version) else {
+            return false;
+        };
+        if state.halted.is_some() || self.errands.is_halting() {
+            return false;
+        }
+        let mut closed = Vec::new();
+        for (partition, lane) in &mut self.intake.lanes {
+            if lane
+                .ready_cut(&state)
+                .is_none_or(|ready| ready.version != cut.version)
+            {
+                continue;
+            }
+            match lane.close(cut) {
+                Ok(records) => closed.push((*partition, records)),
+                Err(diverged) => {
+                    self.errands.halt(diverged.to_string());
+                    return false;
+                }
+            }
+            if cut.round.is_some() {
+                self.errands.save_lane(*partition, lane);
+            }
+        }
+        if cut.version > state.floor() {
+            self.send_frames(cut, &closed);
+        }
+        true
+    }
+
+    fn send_frames(&mut self, cut: &Cut, lanes: &[(u32, Batches)]) {
+        let layout = &self.state.layout;
+        let mut sent = BTreeMap::new();
+        for frame in self.framer.frames(layout, cut, lanes) {
+            let worker = frame.worker;
+            let bytes = self.endpoint.seal(Notice::Frame(frame));
+            self.endpoint
+                .host()
+                .send(&layout.workers[&worker].node.address, bytes.clone());
+            self.retained_bytes += bytes.len();
+            sent.insert(worker, bytes);
+        }
+        let at = self
+            .retained
+            .partition_point(|(version, _)| *version <= cut.version);
+        self.retained.insert(at, (cut.version, sent));
+    }
+
+    fn handle(&mut self, incoming: Incoming) {
+        match incoming {
+            Incoming::Notice(from, Notice::Resend { worker, after }) => {
+                let missed = self.retained.iter().filter(|(version, _)| *version > after);
+                for frame in missed.filter_map(|(_, frames)| frames.get(&worker)) {
+                    self.endpoint.host().send(&from, frame.clone());
+                }
+            }
+            Incoming::Call(caller, Call::Store { partition, bytes }) => {
+                self.errands.store(caller, partition, bytes);
+            }
+            Incoming::Call(caller, Call::Producers { version, partition }) => {
+                if self.parked.len() == MOST_PARKED_CALLS {
+                    self.parked.pop_front();
+                }
+                self.parked.push_back((caller, version, partition));
+                self.answer_parked();
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+    }
+
+    fn answer_parked(&mut self) {
+        self.parked.retain(|(caller, version, partition)| {
+            let lane = self.intake.lanes.get(partition);
+            let Some(lane) = lane.filter(|lane| lane.version() >= *version) else {
+                return true;
+            };
+            let reply = match lane.seen_at(*version) {
+                Some(seen) => Reply::Producers(seen.producers()),
+                None => Reply::Refused(format!("version {version} is no longer held")),
+            };
+            self.endpoint.reply(caller, reply);
+            false
+        });
+    }
+}

@@ -1,0 +1,107 @@
+//! Where a view meets its plan: from stored inputs to the rows that each cell gets.
+
+use bytes::Bytes;
+use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Transfer};
+use skewproof_join::Inputs;
+use skewproof_query::View;
+
+/// The part of a view that planning and routing need.
+pub fn join_graph(view: &View) -> JoinGraph {
+    JoinGraph {
+        variables: view
+            .variables
+            .iter()
+            .map(|variable| variable.name.clone())
+            .collect(),
+        aliases: (view.aliases.iter())
+            .map(|alias| {
+                alias
+                    .bindings
+                    .iter()
+                    .map(|(variable, _)| *variable)
+                    .collect()
+            })
+            .collect(),
+        grouped: view
+            .keys
+            .iter()
+            .take(view.group_keys)
+            .filter_map(|key| key.as_column())
+            .collect(),
+    }
+}
+
+/// Inputs with the fingerprints by which they are routed.
+pub struct Routable {
+    pub inputs: Inputs,
+    /// One column for each variable that the alias binds.
+    pub fingerprints: Vec<Vec<u64>>,
+}
+
+impl Routable {
+    pub fn new(view: &View, inputs: Inputs) -> Self {
+        let bindings = &view.aliases[inputs.alias()].bindings;
+        let fingerprints = bindings
+            .iter()
+            .map(|(variable, _)| inputs.fingerprints(*variable));
+        Self {
+            fingerprints: fingerprints.collect(),
+            inputs,
+        }
+    }
+
+    /// Divides the rows among the `cells` cells of a plan.
+    pub fn split(&self, cells: usize, routes: &Routes) -> Split<'_> {
+        let mut rows = vec![Vec::new(); cells];
+        routes.route(
+            self.inputs.alias(),
+            self.inputs.len(),
+            &self.fingerprints,
+            &mut rows,
+        );
+        Split {
+            inputs: &self.inputs,
+            rows,
+        }
+    }
+
+    /// The rows that it falls to one old cell to give to each of the `cells` cells of a new plan.
+    pub fn hand_over(&self, cells: usize, transfer: &Transfer) -> Split<'_> {
+        let mut rows = vec![Vec::new(); cells];
+        transfer.route(
+            self.inputs.alias(),
+            self.inputs.len(),
+            &self.fingerprints,
+            &mut rows,
+        );
+        Split {
+            inputs: &self.inputs,
+            rows,
+        }
+    }
+}
+
+/// Inputs divided among cells.
+pub struct Split<'a> {
+    inputs: &'a Inputs,
+    rows: Vec<Vec<u32>>,
+}
+
+impl Split<'_> {
+    pub fn alias(&self) -> usize {
+        self.inputs.alias()
+    }
+
+    /// How many rows there are in all, counting each copy.
+    pub fn copies(&self) -> usize {
+        self.rows.iter().map(Vec::len).sum()
+    }
+
+    /// The encoded rows of `cell`, if it has any.
+    pub fn encode(&self, cell: CellIndex) -> Option<Bytes> {
+        let rows = self.rows.get(cell).filter(|rows| !rows.is_empty())?;
+        let mut bytes = Vec::new();
+        self.inputs.encode(rows, &mut bytes);
+        Some(bytes.into())
+    }
+}

@@ -1,0 +1,46 @@
+//! The source side of a migration: one old cell's pages, handed to the new cells that need them.
+
+use std::collections::BTreeMap;
+
+use skewproof_hypercube::{CellIndex, Transfer};
+use skewproof_join::Page;
+use skewproof_query::View;
+
+use crate::control::Grid;
+use crate::courier::Courier;
+use crate::message::Outcome;
+use crate::pace::Pace;
+use crate::routing::{Routable, join_graph};
+
+/// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
+/// same two grids, or a copied row would be sent twice or not at all.
+pub fn transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> Transfer {
+    let beside: Vec<Option<CellIndex>> = if old.plan_id == new.plan_id {
+        // A cell that only moves takes everything from its old self.
+        (0..new.cells.len()).map(Some).collect()
+    } else {
+        let by_worker: BTreeMap<_, _> = old.cells.iter().map(|cell| cell.worker).zip(0..).collect();
+        new.cells
+            .iter()
+            .map(|cell| by_worker.get(&cell.worker).copied())
+            .collect()
+    };
+    Transfer::new(&join_graph(view), &old.plan, &new.plan, source, &beside)
+}
+
+pub async fn export(
+    view: &View,
+    pages: Vec<Page>,
+    transfer: Transfer,
+    mut courier: Courier,
+    pace: Pace,
+) -> Outcome {
+    for page in pages {
+        let routable = Routable::new(view, page.inputs());
+        courier
+            .carry(routable.hand_over(courier.cells(), &transfer))
+            .await;
+        pace.step().await;
+    }
+    courier.finish().await
+}

@@ -1,0 +1,357 @@
+//! A worker holds cells. It applies versions in order, answers reads, and decides nothing.
+//!
+//! It never touches the log and keeps nothing on disk. A worker that was paused or cut off is
+//! harmless when it wakes: its cells are still exact at the versions that they have applied, no
+//! current layout names them, and it drops them as soon as it sees one.
+
+mod assembly;
+mod cells;
+mod export;
+mod saver;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use skewproof_join::Malformed;
+use skewproof_serve::Request;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use self::assembly::Assembly;
+use self::cells::Cells;
+use self::saver::{Base, Saver};
+use crate::checkpoint::{Blob, Part, Saved};
+use crate::control::{CellId, GridId, Layout, Round, Source, WorkerId};
+use crate::courier::Courier;
+use crate::endpoint::{Caller, HEARTBEAT_INTERVAL, Incoming};
+use crate::message::{Call, Load, Notice, Reply, SourceReport};
+use crate::pace::{Jobs, Pace};
+use crate::{Endpoint, Version};
+
+const MOST_PARKED_READS: usize = 4096;
+/// Each source has one piece in flight to a cell, so this is passed only by repeats.
+const MOST_WAITING_LOADS: usize = 2048;
+const MOST_MESSAGES_AT_ONCE: usize = 256;
+
+/// Runs a worker. Once its cells hold `memory_limit` bytes, the cluster refuses further input.
+pub async fn run(
+    endpoint: Endpoint,
+    mut inbox: mpsc::Receiver<Bytes>,
+    memory_limit: Option<u64>,
+) -> anyhow::Result<()> {
+    let mut worker = Worker {
+        endpoint,
+        memory_limit,
+        layout: Arc::default(),
+        member: None,
+        assembly: Assembly::default(),
+        cells: Cells::default(),
+        reads: VecDeque::new(),
+        loads: VecDeque::new(),
+        bases: BTreeMap::new(),
+        jobs: Jobs::default(),
+        pace: Pace::default(),
+    };
+    let mut ticks = interval(HEARTBEAT_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let has_work = worker.has_version() || !worker.loads.is_empty();
+        let mut ticked = false;
+        tokio::select! {
+            biased;
+            finished = &mut worker.jobs => worker.finish(finished)?,
+            _ = ticks.tick() => ticked = true,
+            () = tokio::task::yield_now(), if has_work => {}
+            incoming = worker.endpoint.receive(&mut inbox), if !has_work => worker.handle(incoming),
+        }
+        for _ in 0..MOST_MESSAGES_AT_ONCE {
+            let Some(incoming) = worker.endpoint.try_receive(&mut inbox) else {
+                break;
+            };
+            worker.handle(incoming);
+        }
+        worker.step()?;
+        if ticked {
+            worker.tick();
+        }
+    }
+}
+
+struct Worker {
+    endpoint: Endpoint,
+    memory_limit: Option<u64>,
+    layout: Arc<Layout>,
+    member: Option<WorkerId>,
+    assembly: Assembly,
+    cells: Cells,
+    reads: VecDeque<Read>,
+    loads: VecDeque<(Caller, Load)>,
+    bases: BTreeMap<CellId, Base>,
+    jobs: Jobs<Job, Finished>,
+    pace: Pace,
+}
+
+/// A read that is waiting for its version.
+struct Read {
+    caller: Caller,
+    version: Version,
+    reader: u64,
+    requests: Vec<(CellId, Request)>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    Export(GridId, usize),
+    Save(CellId),
+}
+
+enum Finished {
+    Export(SourceReport),
+    Save(CellId, Result<(Blob, Base), Malformed>),
+}
+
+impl Worker {
+    fn applied(&self) -> Version {
+        self.assembly.applied(self.member)
+    }
+
+    fn has_version(&self) -> bool {
+        self.assembly.is_ready(&self.layout, self.member)
+    }
+
+    fn handle(&mut self, incoming: Incoming) {
+        match incoming {
+            Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
+            Incoming::Notice(_, Notice::Layout(layout)) if layout.epoch > self.layout.epoch => {
+                self.adopt(layout)
+            }
+            Incoming::Call(
+                caller,
+                Call::Read {
+                    version,
+                    reader,
+                    requests,
+                },
+            ) => {
+                if self.reads.len() == MOST_PARKED_READS {
+                    self.reads.pop_front();
+                }
+                self.reads.push_back(Read {
+                    caller,
+                    version,
+                    reader,
+                    requests,
+                });
+            }
+            Incoming::Call(caller, Call::Load(load)) if self.loads.len() < MOST_WAITING_LOADS => {
+                self.loads.push_back((caller, load));
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+    }
+
+    fn adopt(&mut self, layout: Arc<Layout>) {
+        let member = layout.member(self.endpoint.node());
+        self.member = member.map(|(id, _)| id);
+        if let Some((id, member)) = member {
+            self.assembly.join(id, member.joined);
+        }
+        self.cells.adopt(&layout, self.member);
+        self.bases.retain(|cell, _| self.cells.has(*cell));
+        self.jobs
+            .retain(|job| !matches!(job, Job::Export(grid, _) if !layout.is_building(*grid)));
+        self.endpoint
+            .report()
+            .sources
+            .retain(|report| layout.is_building(report.grid));
+        self.layout = layout;
+        self.start_exports();
+    }
+
+    /// Applies at most one version, so that messages are never kept waiting for more than that.
+    fn step(&mut self) -> anyhow::Result<()> {
+        let started = Instant::now();
+        self.report_progress(true);
+        self.answer_reads();
+        if let Some((version, parts)) = self.assembly.take(&self.layout, self.member) {
+            self.cells.apply(version, &parts)?;
+            self.answer_reads();
+            self.start_exports();
+            if let Some(round) = parts.round {
+                self.start_saves(version, round);
+            }
+            self.pace.earn(started.elapsed());
+        }
+        let deadline = Instant::now() + started.elapsed() / 2;
+        while let Some((caller, load)) = self.loads.pop_front() {
+            let loaded = self
+                .cells
+                .load(&load, caller.address != self.endpoint.node().address)?;
+            let refusal = || Reply::Refused("the cell is not here".into());
+            self.endpoint
+                .reply(&caller, if loaded { Reply::Loaded } else { refusal() });
+            if Instant::now() >= deadline {
+                break;
+            }
+        }
+        self.report_progress(self.has_version());
+        Ok(())
+    }
+
+    fn answer_reads(&mut self) {
+        let applied = self.applied();
+        for _ in 0..self.reads.len() {
+            let Some(read) = self.reads.pop_front() else {
+                break;
+            };
+            if read.version > applied {
+                self.reads.push_back(read);
+                continue;
+            }
+            let Read {
+                caller,
+                version,
+                reader,
+                requests,
+            } = read;
+            let responses = (requests.into_iter())
+                .map(|(cell, request)| self.cells.answer(cell, reader, version, request))
+                .collect::<Option<_>>();
+            let refusal = || Reply::Refused(format!("a cell no longer holds version {version}"));
+            self.endpoint
+                .reply(&caller, responses.map_or_else(refusal, Reply::Read));
+        }
+    }
+
+    /// Starts the exports that are due at the version just applied. The next version's frames were
+    /// routed under a layout that has the build, so a worker cannot pass this point unawares.
+    fn start_exports(&mut self) {
+        let (layout, applied) = (self.layout.clone(), self.applied());
+        for (deployment, build) in layout.builds().filter(|(_, build)| build.at == applied) {
+            let Some(old) = deployment.serving() else {
+                continue;
+            };
+            for (source, kind) in build.sources.iter().enumerate() {
+                let (grid, job) = (build.grid.id, Job::Export(build.grid.id, source));
+                let Source::Cell(index) = *kind else { continue };
+                let cell = old.cells.get(index).filter(|_| !self.jobs.has(&job));
+                let Some((program, pages)) = cell.and_then(|cell| self.cells.snapshot(cell.id))
+                else {
+                    continue;
+                };
+                let transfer = export::transfer(&deployment.view, old, &build.grid, index);
+                let courier = Courier::new(self.endpoint.clone(), &layout, build, source);
+                let pace = self.pace.clone();
+                self.jobs.start(job, async move {
+                    let outcome =
+                        export::export(program.view(), pages, transfer, courier, pace).await;
+                    Finished::Export(SourceReport {
+                        grid,
+                        source,
+                        outcome,
+                    })
+                });
+            }
+        }
+    }
+
+    fn start_saves(&mut self, version: Version, round: Round) {
+        self.jobs.retain(|job| !matches!(job, Job::Save(_)));
+        self.endpoint.report().saved.clear();
+        let routers: Vec<_> = self
+            .layout
+            .lanes
+            .iter()
+            .flatten()
+            .map(|r| r.address.clone())
+            .collect();
+        for grid in self
+            .layout
+            .views
+            .values()
+            .filter_map(|view| view.grid_at(version))
+        {
+            for (index, cell) in grid.cells.iter().map(|cell| cell.id).enumerate() {
+                let Some((program, pages)) = self.cells.snapshot(cell) else {
+                    continue;
+                };
+                let saver = Saver {
+                    endpoint: self.endpoint.clone(),
+                    pace: self.pace.clone(),
+                    routers: routers.clone(),
+                    program,
+                    plan: grid.plan.clone(),
+                    index,
+                    version,
+                    round,
+                };
+                let saving = saver.save(pages, self.bases.remove(&cell));
+                self.jobs.start(Job::Save(cell), async move {
+                    Finished::Save(cell, saving.await)
+                });
+            }
+        }
+    }
+
+    fn finish(&mut self, finished: Finished) -> anyhow::Result<()> {
+        match finished {
+            Finished::Export(report) => self.endpoint.report().sources.push(report),
+            Finished::Save(cell, saved) => {
+                let (blob, base) = saved?;
+                let (version, oldest) = (base.version, base.oldest(blob));
+                self.endpoint.report().saved.push(Saved {
+                    version,
+                    part: Part::Cell(cell),
+                    blob,
+                    oldest,
+                });
+                self.bases.insert(cell, base);
+            }
+        }
+        self.endpoint.hurry_report();
+        Ok(())
+    }
+
+    fn report_progress(&self, busy: bool) {
+        let mut report = self.endpoint.report();
+        (report.member, report.epoch) = (self.member, self.layout.epoch);
+        (report.version, report.busy) = (self.applied(), busy);
+    }
+
+    fn tick(&mut self) {
+        let now = Instant::now();
+        self.cells.forget_idle_readers(now);
+        if let Some(worker) = self.member {
+            let overdue = self.assembly.overdue(&self.layout, now);
+            let routers = overdue
+                .iter()
+                .filter_map(|lane| self.layout.lanes[*lane as usize].as_ref());
+            for router in routers
+                .map(|router| &router.address)
+                .collect::<BTreeSet<_>>()
+            {
+                let resend = Notice::Resend {
+                    worker,
+                    after: self.applied(),
+                };
+                self.endpoint
+                    .host()
+                    .send(router, self.endpoint.seal(resend));
+            }
+        }
+        let views = self.cells.work();
+        let held: u64 = views.iter().map(|view| view.state_bytes).sum();
+        let mut report = self.endpoint.report();
+        report.strain = self
+            .memory_limit
+            .filter(|limit| held >= *limit)
+            .map(|limit| {
+                format!(
+                    "{} has reached its memory limit of {limit} bytes",
+                    self.endpoint.node().name
+                )
+            });
+        report.views = views;
+    }
+}
