@@ -119,22 +119,28 @@ impl<'a> DeltaJoin<'a> {
         let mut cursors = Vec::with_capacity(best.len());
         for (number, choice) in choices.iter().enumerate() {
             let table = self.table(choice.source);
-            let chosen = best
-                .iter()
-                .enumerate()
-                .filter(|(_, best)| best.0 == number && best.1.len > 0);
-            cursors.extend(chosen.map(|(index, best)| (index, best.1.first)));
+            let lookup = &table.lookups[choice.lookup];
+            let mut pair = |index: usize, row: u32| {
+                table.rows.prefetch(row);
+                let start = longer.len();
+                longer.extend_from_slice(tuple(index));
+                longer[start + self.node.slots + choice.source] = Word::from(row);
+                if longer.len() == STRIDE * width {
+                    self.advance(choice.source, &choice.then, &mut longer);
+                }
+            };
+            for (index, (_, chain)) in best.iter().enumerate().filter(|(_, best)| best.0 == number)
+            {
+                chain.list.iter().for_each(|&row| pair(index, row));
+                if chain.len as usize > chain.list.len() {
+                    cursors.push((index, chain.first));
+                }
+            }
             // The chains are walked side by side, so that their cache misses overlap.
             while !cursors.is_empty() {
                 cursors.retain_mut(|(index, row)| {
-                    table.rows.prefetch(*row);
-                    let start = longer.len();
-                    longer.extend_from_slice(tuple(*index));
-                    longer[start + self.node.slots + choice.source] = Word::from(*row);
-                    if longer.len() == STRIDE * width {
-                        self.advance(choice.source, &choice.then, &mut longer);
-                    }
-                    *row = table.next(choice.lookup, *row);
+                    pair(*index, *row);
+                    *row = lookup.next(*row);
                     *row != NO_ROW
                 });
             }
@@ -146,14 +152,14 @@ impl<'a> DeltaJoin<'a> {
     }
 
     /// For each tuple, a choice and its chain. A chain of one row is good enough to stop looking.
-    fn shortest_chains(&mut self, choices: &[Choice], tuples: &[Word]) -> Vec<(usize, Chain)> {
+    fn shortest_chains(&mut self, choices: &[Choice], tuples: &[Word]) -> Vec<(usize, Chain<'a>)> {
         let width = self.width();
         let mut best = vec![
             (
                 0,
                 Chain {
-                    first: NO_ROW,
-                    len: u32::MAX
+                    len: u32::MAX,
+                    ..Chain::EMPTY
                 }
             );
             tuples.len() / width
@@ -165,8 +171,8 @@ impl<'a> DeltaJoin<'a> {
                 .map(|index| &tuples[index * width..][..width]);
             gather(&mut self.buffers.keys, asking, &choice.known);
             let found = &mut [Chain::EMPTY; STRIDE][..undecided.len()];
-            self.table(choice.source)
-                .chains(choice.lookup, &self.buffers.keys, found);
+            let table = self.table(choice.source);
+            table.lookups[choice.lookup].chains(&self.buffers.keys, &table.rows, found);
             for (&index, &chain) in undecided.iter().zip(&*found) {
                 if chain.len < best[index].1.len {
                     best[index] = (number, chain);

@@ -252,8 +252,8 @@ impl Entry<'_> {
     }
 }
 
-/// Converting 128 bits is a slow library call, and counts seldom need it.
+/// Converting 128 bits at once is a slow library call.
 #[inline]
 fn as_double(count: Count) -> f64 {
-    i64::try_from(count).map_or_else(|_| count as f64, |count| count as f64)
+    (count >> 64) as u64 as f64 * 2_f64.powi(64) + count as u64 as f64
 }

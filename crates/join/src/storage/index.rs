@@ -3,7 +3,7 @@
 //! A slot holds 32 bits of hash and a row. Its place follows from the top of those bits, so growing
 //! is one pass in order that reads no row.
 
-use super::prefetch;
+use super::{STRIDE, prefetch};
 use crate::word::Word;
 
 const EMPTY: u64 = 0;
@@ -26,6 +26,13 @@ pub(super) struct Index {
     used: usize,
 }
 
+/// A search that is under way: no slot between its hash's home and `slot` has that hash.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Search {
+    pub hash: u32,
+    slot: u32,
+}
+
 /// Where a search ended.
 pub(super) struct Found {
     slot: usize,
@@ -40,7 +47,19 @@ impl Index {
 
     #[inline]
     pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Found {
-        let mut slot = self.home(hash);
+        self.resume(
+            Search {
+                hash,
+                slot: self.home(hash) as u32,
+            },
+            is_it,
+        )
+    }
+
+    /// Goes on with a search that `warm` began. Rows may have been put since, but not reserved.
+    #[inline]
+    pub fn resume(&self, search: Search, is_it: impl Fn(u32) -> bool) -> Found {
+        let (hash, mut slot) = (search.hash, search.slot as usize);
         while let Some(&held) = self.slots.get(slot).filter(|held| **held != EMPTY) {
             let row = held as u32 - 1;
             if (held >> 32) as u32 == hash && is_it(row) {
@@ -65,20 +84,31 @@ impl Index {
         self.slots[found.slot] = u64::from(hash) << 32 | u64::from(row + 1);
     }
 
-    /// Prefetches the slots of some hashes, then lets `touch` prefetch the rows that they name.
+    /// Begins a search for each of at most a stride of hashes: prefetches their slots, then lets
+    /// `touch` prefetch the rows that those name.
     #[inline]
-    pub fn warm(&self, hashes: &[u32], touch: impl Fn(u32)) {
-        if self.used == 0 {
-            return;
+    pub fn warm<'a>(
+        &self,
+        hashes: impl Iterator<Item = u32>,
+        searches: &'a mut [Search; STRIDE],
+        touch: impl Fn(u32),
+    ) -> &'a [Search] {
+        let mut len = 0;
+        for (search, hash) in searches.iter_mut().zip(hashes) {
+            let slot = self.home(hash);
+            self.slots.get(slot).map(prefetch);
+            *search = Search {
+                hash,
+                slot: slot as u32,
+            };
+            len += 1;
         }
-        for &hash in hashes {
-            prefetch(&self.slots[self.home(hash)]);
+        for search in &mut searches[..len] {
+            let found = self.resume(*search, |_| true);
+            search.slot = found.slot as u32;
+            found.row.map(&touch);
         }
-        for &hash in hashes {
-            if let Some(row) = self.find(hash, |_| true).row {
-                touch(row);
-            }
-        }
+        &searches[..len]
     }
 
     #[inline]

@@ -5,12 +5,16 @@
 
 mod factor;
 mod index;
+mod lookup;
 mod rows;
 mod table;
 
 pub(crate) use factor::{Factor, Mark};
+pub(crate) use lookup::Chain;
 pub(crate) use rows::{Batch, Block, Row, RowMut, Rows, UNSEALED, Width};
-pub(crate) use table::{Chain, NO_ROW, Table, TableShape};
+pub(crate) use table::{Table, TableShape};
+
+pub(crate) const NO_ROW: u32 = u32::MAX;
 
 /// Rows handled together: enough to hide memory's delay, few enough to stay in the first cache.
 pub(crate) const STRIDE: usize = 128;
