@@ -165,16 +165,8 @@ mod clients {
 impl Drop for Kafka {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            for id in 1..=3 {
-                let log = std::fs::read_to_string(self.data(id).with_file_name("kafka.log"));
-                let log = log.unwrap_or_default();
-                let guard = log
-                    .lines()
-                    .filter(|line| line.contains(" INFO ") || line.contains(" ERROR "));
-                guard
-                    .take(200)
-                    .for_each(|line| eprintln!("node {id}: {line}"));
-            }
+            self.dir.disable_cleanup(true);
+            eprintln!("Kafka's logs and disks are kept in {:?}", self.dir.path());
         }
         let _ = self.command("kill").status();
     }
