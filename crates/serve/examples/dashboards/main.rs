@@ -223,6 +223,7 @@ fn main() {
     }
     summarise(&samples);
     grid.generation += 1;
+    grid.seal(1);
     print("new generation", &advance(&grid));
     let read = |sql: &str| {
         select(&selection(&catalog, sql), &grid)
