@@ -33,5 +33,5 @@ pub use cell::Cell;
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;
-pub use read::{Entry, Ranked, Ranking, Reading, Watch};
+pub use read::{Entry, Interest, Observer, Outline, Ranked, Ranking, Reading, Scorer, Watch};
 pub use wire::Malformed;

@@ -26,12 +26,6 @@ impl Local<'_> {
         self.view.keys.len() > self.view.group_keys
     }
 
-    /// Replaces `key` with the entry's group keys.
-    pub fn read_key(&self, entry: Entry<'_>, key: &mut Vec<Value>) {
-        key.clear();
-        key.extend((0..self.view.group_keys).map(|index| entry.key_value(index)));
-    }
-
     /// How many cells the group may lie in. `scratch` only saves an allocation.
     pub fn span(&self, key: &[Value], scratch: &mut Vec<(usize, u64)>) -> usize {
         scratch.clear();
@@ -39,21 +33,11 @@ impl Local<'_> {
         self.plan.map_or(1, |plan| plan.span(scratch))
     }
 
-    /// Visits the entries with these fixed keys: those changed `since` a version, or else all.
-    pub fn visit(
-        &self,
-        since: Option<u64>,
-        fixed: &[(usize, Value)],
-        mut visit: impl FnMut(Entry<'_>),
-    ) {
-        let visit = |entry: Entry<'_>| {
+    fn scan(&self, fixed: &[(usize, Value)], mut visit: impl FnMut(Entry<'_>)) {
+        self.reading.scan(fixed, |entry| {
             visit(entry);
             ControlFlow::Continue(())
-        };
-        match since {
-            Some(version) => self.reading.changed_since(version, fixed, visit),
-            None => self.reading.scan(fixed, visit),
-        }
+        });
     }
 
     /// This cell's share of each of these groups that it has any of.
@@ -77,12 +61,14 @@ impl Local<'_> {
         if keys.len() <= 1 || self.reading.is_indexed(&group_keys) {
             for key in &keys {
                 let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
-                self.visit(None, &fixed, |entry| gather(key, entry));
+                self.scan(&fixed, |entry| gather(key, entry));
             }
         } else {
-            let mut key = Vec::new();
-            self.visit(None, &[], |entry| {
-                self.read_key(entry, &mut key);
+            self.scan(&[], |entry| {
+                let key: Vec<_> = group_keys
+                    .iter()
+                    .map(|&index| entry.key_value(index))
+                    .collect();
                 if let Some(key) = keys.get(&key[..]) {
                     gather(key, entry);
                 }

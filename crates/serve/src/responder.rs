@@ -1,12 +1,13 @@
 //! A cell's side of the protocol: keeps one gateway's watches, and runs them at each version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_hypercube::Plan;
-use skewproof_join::Cell;
-use skewproof_query::{Row, View};
+use skewproof_join::{Cell, Interest};
+use skewproof_query::View;
 
+use crate::dispatch::{Directory, Follower, Pass};
 use crate::local::Local;
 use crate::protocol::{Key, Order, Refusal, Report, Request, Response, WatchId};
 use crate::watch::Watch;
@@ -18,7 +19,20 @@ use crate::{Map, Set};
 pub struct Responder {
     digest: Option<u64>,
     plan: Option<Arc<Plan>>,
-    watches: BTreeMap<WatchId, Watch>,
+    watches: Map<WatchId, Watch>,
+    /// The watches that have reported on `version`.
+    directory: Directory,
+    version: u64,
+    interest: Interest,
+}
+
+/// What one request's orders leave to be done.
+#[derive(Default)]
+struct Errands {
+    opened: BTreeSet<WatchId>,
+    has_closed: bool,
+    /// The groups whose parts each watch wants now.
+    wanted: BTreeMap<WatchId, Set<Key>>,
 }
 
 impl Responder {
@@ -48,44 +62,46 @@ impl Responder {
             return Err(Refusal::Spoiled(error.clone()));
         }
         let view = &**reading.view();
-        let wanted = self.obey(view, request.orders)?;
+        let errands = self.obey(view, request.orders)?;
         self.plan = request.plan.or(self.plan.take());
+        let plan = self.plan.clone();
         let local = Local {
             reading,
             view,
-            plan: self.plan.as_deref(),
+            plan: plan.as_deref(),
         };
 
-        let mut due: Vec<_> = self
-            .watches
-            .iter_mut()
-            .filter(|(_, w)| w.since != Some(version))
-            .collect();
-        look(local, &mut due);
-        let news = due
-            .into_iter()
-            .filter_map(|(&id, watch)| Some((id, watch.report(local)?)));
-        let fetched = wanted.into_iter().map(|(id, keys)| {
-            (
-                id,
-                Report {
-                    parts: local.groups(keys),
-                    ..Report::default()
-                },
-            )
-        });
-        Ok(news
-            .chain(fetched.filter(|(_, report)| !report.is_empty()))
-            .collect())
+        let mut roused = Vec::new();
+        self.catch_up(local, &mut roused);
+        if errands.has_closed || !errands.opened.is_empty() {
+            self.restate_interest(local);
+        }
+        self.start(local, &errands.opened, &mut roused);
+
+        let report = |id| Some((id, self.watches.get_mut(&id)?.report(local)?));
+        let mut reports: Vec<_> = roused.into_iter().filter_map(report).collect();
+        for (id, keys) in errands.wanted {
+            let parts = local.groups(keys);
+            // In a view with COUNT(DISTINCT), watches ask to be reminded of every entry anyway.
+            for (key, _) in parts.iter().filter(|_| !local.has_distinct()) {
+                let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
+                reading.observe(&fixed, &mut self.interest, &mut Follower);
+            }
+            reports.extend((!parts.is_empty()).then(|| {
+                (
+                    id,
+                    Report {
+                        parts,
+                        ..Report::default()
+                    },
+                )
+            }));
+        }
+        Ok(reports)
     }
 
-    /// Carries out the orders, and returns the groups whose parts each watch wants now.
-    fn obey(
-        &mut self,
-        view: &View,
-        orders: Vec<(WatchId, Order)>,
-    ) -> Result<BTreeMap<WatchId, Set<Key>>, Refusal> {
-        let mut wanted = BTreeMap::<_, Set<_>>::new();
+    fn obey(&mut self, view: &View, orders: Vec<(WatchId, Order)>) -> Result<Errands, Refusal> {
+        let mut errands = Errands::default();
         for (id, order) in orders {
             match (order, self.watches.get_mut(&id)) {
                 (Order::Open { search, .. }, _) if !search.suits(view) => {
@@ -95,57 +111,90 @@ impl Responder {
                     return Err(Refusal::Unsuitable);
                 }
                 (Order::Open { search, depth, cut }, _) => {
+                    self.close(id);
                     self.watches
                         .insert(id, Watch::new(search, depth, cut.map(Arc::unwrap_or_clone)));
+                    errands.opened.insert(id);
                 }
-                (Order::Close, _) => drop(self.watches.remove(&id)),
+                (Order::Close, _) => {
+                    self.close(id);
+                    errands.opened.remove(&id);
+                    errands.has_closed = true;
+                }
                 (Order::Follow(key), watch) => {
                     if let Some(watch) = watch {
                         watch.follow(key.clone());
                     }
-                    wanted.entry(id).or_default().insert(key);
+                    errands.wanted.entry(id).or_default().insert(key);
                 }
                 (Order::Unfollow(key), Some(watch)) => watch.unfollow(&key),
                 (Order::Tighten(cut), Some(watch)) => watch.tighten(Arc::unwrap_or_clone(cut)),
                 (Order::Unfollow(_) | Order::Tighten(_), None) => {}
             }
         }
-        Ok(wanted)
+        Ok(errands)
     }
-}
 
-/// Shows each watch its entries. Watches that fix the same keys, with no index to find them by,
-/// share one pass, so that the work is not their number times the number of changes.
-fn look(local: Local<'_>, watches: &mut [(&WatchId, &mut Watch)]) {
-    let mut passes = BTreeMap::<(Option<u64>, Vec<usize>), Map<Row, Vec<usize>>>::new();
-    let mut keys = Vec::new();
-    for (index, (_, watch)) in watches.iter_mut().enumerate() {
-        keys.clear();
-        keys.extend(watch.fixed().iter().map(|(key, _)| *key));
-        if keys.is_empty() || local.reading.is_indexed(&keys) {
-            watch.look(local);
-        } else {
-            let values = watch
-                .fixed()
-                .iter()
-                .map(|(_, value)| value.clone())
-                .collect();
-            passes
-                .entry((watch.since, keys.clone()))
-                .or_default()
-                .entry(values)
-                .or_default()
-                .push(index);
+    fn close(&mut self, id: WatchId) {
+        if let Some(watch) = self.watches.remove(&id) {
+            self.directory.remove(id, watch.fixed());
         }
     }
-    let mut values = Row::new();
-    for ((since, keys), by_values) in passes {
-        local.visit(since, &[], |entry| {
-            values.clear();
-            values.extend(keys.iter().map(|&key| entry.key_value(key)));
-            for &index in by_values.get(&values).into_iter().flatten() {
-                watches[index].1.visit(local, entry);
+
+    /// Shows the watches that were open already what has changed since.
+    fn catch_up(&mut self, local: Local<'_>, roused: &mut Vec<WatchId>) {
+        let since = std::mem::replace(&mut self.version, local.reading.version());
+        if self.directory.is_empty() {
+            self.interest = Interest::default();
+        } else if since != self.version {
+            let (directory, watches) = (&self.directory, &mut self.watches);
+            let mut pass = Pass {
+                local,
+                directory,
+                watches,
+                roused,
+                key: Vec::new(),
+            };
+            local
+                .reading
+                .observe_changes(since, &mut self.interest, &mut pass);
+        }
+    }
+
+    fn restate_interest(&mut self, local: Local<'_>) {
+        let rankings = self.watches.values().filter_map(|watch| watch.ranking);
+        self.interest.rankings = rankings.collect::<Set<_>>().into_iter().collect();
+        self.interest.is_total = self
+            .watches
+            .values()
+            .any(|watch| watch.wants_everything(local));
+    }
+
+    /// Shows new watches every entry of theirs: by index if they all have one, else in one scan.
+    fn start(&mut self, local: Local<'_>, opened: &BTreeSet<WatchId>, roused: &mut Vec<WatchId>) {
+        let fixed = |id: &WatchId| (*id, self.watches[id].fixed().to_vec());
+        let opened: Vec<_> = opened.iter().map(fixed).collect();
+        let is_indexed = |(_, fixed): &(WatchId, Vec<_>)| {
+            let keys: Vec<usize> = fixed.iter().map(|(key, _)| *key).collect();
+            local.reading.is_indexed(&keys)
+        };
+        let by_index = opened.iter().all(is_indexed);
+        for sharing in opened.chunks(if by_index { 1 } else { opened.len() }) {
+            let mut directory = Directory::default();
+            for (id, fixed) in sharing {
+                directory.add(*id, fixed);
+                self.directory.add(*id, fixed);
             }
-        });
+            let fixed = if by_index { &sharing[0].1[..] } else { &[] };
+            let (directory, watches) = (&directory, &mut self.watches);
+            let mut pass = Pass {
+                local,
+                directory,
+                watches,
+                roused,
+                key: Vec::new(),
+            };
+            local.reading.observe(fixed, &mut self.interest, &mut pass);
+        }
     }
 }

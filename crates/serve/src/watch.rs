@@ -4,11 +4,10 @@
 //! that makes this watch's cut, has a ceiling for every tallied part above the floor, and has
 //! the current value of every followed group. The cut only ever tightens.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use skewproof_aggregate::Group;
-use skewproof_join::{Entry, Ranking};
+use skewproof_join::{Entry, Outline, Ranking, Scorer};
 use skewproof_query::Value;
 
 use crate::Set;
@@ -17,10 +16,6 @@ use crate::protocol::{Key, Report};
 use crate::rank::{self, Place, Rank, makes};
 use crate::search::{Found, Parts, Search};
 use crate::tally::Ceilings;
-
-/// With more leaders or followed groups than this, a pass over the changes is cheaper than
-/// looking at each of them.
-const CROWD: usize = 2048;
 
 /// A group put forward for the cut.
 struct Candidate {
@@ -32,7 +27,9 @@ struct Candidate {
 
 pub(crate) struct Watch {
     search: Arc<Search>,
-    ranking: Option<Ranking>,
+    pub ranking: Option<Ranking>,
+    /// The ranking as prepared for one version.
+    scorer: Option<(u64, Scorer)>,
     depth: usize,
     cut: Option<Rank>,
     /// No entry that scores under this can make the cut by itself.
@@ -41,18 +38,14 @@ pub(crate) struct Watch {
     precision: Option<u8>,
     ceilings: Ceilings,
     followed: Set<Key>,
-    /// The cell's own cache of the entries at or above `least_score`.
-    leaders: Option<skewproof_join::Watch>,
-    is_crowded: bool,
-    /// The version last reported on.
-    pub since: Option<u64>,
 
     // The report being made.
+    /// Whether there may be anything in it.
+    pub is_roused: bool,
     report: Report,
     candidates: Vec<Candidate>,
     /// Groups that changed, in a view where each has many entries.
     touched: Set<Key>,
-    key: Vec<Value>,
     known: Vec<(usize, u64)>,
 }
 
@@ -70,13 +63,11 @@ impl Watch {
             least_score: f64::NEG_INFINITY,
             ceilings: Ceilings::default(),
             followed: Set::default(),
-            leaders: None,
-            is_crowded: false,
-            since: None,
+            scorer: None,
+            is_roused: false,
             report: Report::default(),
             candidates: Vec::new(),
             touched: Set::default(),
-            key: Vec::new(),
             known: Vec::new(),
         };
         cut.into_iter().for_each(|cut| watch.tighten(cut));
@@ -99,124 +90,69 @@ impl Watch {
         if makes(&cut, self.cut.as_ref()) {
             self.cut = Some(cut);
             if let Some(ranking) = &self.ranking {
-                let least_score = rank::least_score(ranking, self.cut.as_ref());
-                self.is_crowded &= least_score == self.least_score;
-                self.least_score = least_score;
+                self.least_score = rank::least_score(ranking, self.cut.as_ref());
             }
         }
     }
 
-    /// Looks at the cell by the cheapest way that this watch has by itself.
-    pub fn look(&mut self, local: Local<'_>) {
-        let search = self.search.clone();
-        let by_score = self
-            .ranking
-            .filter(|_| search.is_limited && !local.has_distinct());
-        if let (Some(ranking), None) = (by_score, self.since) {
-            self.guess_cut(local, &ranking);
+    /// The scorer, if an entry's score says anything about whether its group matters.
+    fn scorer(&mut self, local: Local<'_>) -> Option<Scorer> {
+        let version = local.reading.version();
+        if self.scorer.is_none_or(|(prepared, _)| prepared != version) {
+            let ranking = self.ranking.filter(|_| !local.has_distinct())?;
+            self.scorer = Some((version, local.reading.scorer(ranking)));
         }
-        // Leaders show neither streamed parts nor tallied ones, whose scores may be low.
-        let leaders_suffice = self.precision.is_none() && search.parts != Parts::Streamed;
-        let is_sparse = self.cut.is_some() && !self.is_crowded && self.followed.len() <= CROWD;
-        match by_score {
-            Some(ranking) if leaders_suffice && is_sparse => self.look_at_leaders(local, ranking),
-            _ => local.visit(self.since, &search.fixed, |entry| self.visit(local, entry)),
-        }
+        self.scorer.map(|(_, scorer)| scorer)
     }
 
-    /// Any cut is safe if the gateway is told. This one saves ranking most of the cell exactly.
-    fn guess_cut(&mut self, local: Local<'_>, ranking: &Ranking) {
-        if self.cut.is_some() || self.search.is_volatile || !self.search.key_filter.is_empty() {
-            return;
-        }
-        let (mut seen, mut last) = (0, None);
-        local.reading.top(
-            ranking,
-            self.depth.saturating_add(1),
-            &self.search.fixed,
-            |entry| {
-                seen += 1;
-                let score = entry.score(ranking);
-                if last.as_ref().is_none_or(|&(least, _, _)| score < least) {
-                    last = Some((score, entry.key(), entry.partial()));
-                }
-                ControlFlow::Continue(())
-            },
-        );
-        if let Some((_, key, partial)) = last.filter(|_| seen > self.depth) {
-            let mut cut = self
-                .search
-                .rank_part(local.view, &key, &Group::new(&[], partial));
-            cut.truncate(1);
-            cut.push(Place::Worst);
-            self.cut_short(cut);
-        }
+    /// Whether every change to the cell may matter.
+    pub fn wants_everything(&self, local: Local<'_>) -> bool {
+        let is_unranked = self.ranking.is_none() || local.has_distinct();
+        is_unranked && self.search.fixed.is_empty() && self.search.key_filter.is_empty()
     }
 
-    fn look_at_leaders(&mut self, local: Local<'_>, ranking: Ranking) {
-        let since = self.since;
-        let is_news = |entry: &Entry<'_>| since.is_none_or(|since| entry.changed_since(since));
-        let mut fixed = Vec::new();
-        for key in &self.followed {
-            fixed.clear();
-            fixed.extend(key.iter().cloned().enumerate());
-            local.visit(since, &fixed, |_| {
-                self.touched.insert(key.clone());
-            });
-        }
-        let new = || skewproof_join::Watch::new(ranking, self.search.fixed.clone());
-        let mut leaders = self.leaders.take().unwrap_or_else(new);
-        let mut seen = 0;
-        local
-            .reading
-            .above(&mut leaders, self.least_score, |entry| {
-                seen += 1;
-                if is_news(&entry) {
-                    local.read_key(entry, &mut self.key);
-                    if !self.touched.contains(&self.key[..]) {
-                        self.visit(local, entry);
-                    }
-                }
-                ControlFlow::Continue(())
-            });
-        self.leaders = Some(leaders);
-        self.is_crowded = seen > CROWD;
+    /// Whether a row that has the fixed keys could matter, whatever its sides turn out to be.
+    pub fn wants(&mut self, local: Local<'_>, outline: Outline<'_>, key: &[Value]) -> bool {
+        let best = self
+            .scorer(local)
+            .map_or(f64::INFINITY, |scorer| outline.best_score(&scorer));
+        self.matters(local, key, best) && self.search.admits(key)
     }
 
-    /// Looks at an entry that has the fixed keys and may have changed.
-    pub fn visit(&mut self, local: Local<'_>, entry: Entry<'_>) {
-        let mut key = std::mem::take(&mut self.key);
-        local.read_key(entry, &mut key);
+    /// Looks at an entry that has the fixed keys and may have changed. Returns whether it needs
+    /// reminding of a small change to the entry's sides.
+    pub fn see(&mut self, local: Local<'_>, entry: Entry<'_>, key: &[Value]) -> bool {
+        let unranked = (f64::INFINITY, f64::INFINITY);
+        let (score, ceiling) = self
+            .scorer(local)
+            .map_or(unranked, |scorer| entry.score_and_ceiling(&scorer));
+        if !(self.matters(local, key, ceiling) && self.search.admits(key)) {
+            return false;
+        }
         if local.has_distinct() {
-            if !self.touched.contains(&key[..]) && self.search.admits(&key) {
-                self.touched.insert(Key::from(&key[..]));
-            }
-        } else if !self.is_dull(local, entry, &key) && self.search.admits(&key) {
-            self.judge(local, Key::from(&key[..]), Group::new(&[], entry.partial()));
+            self.is_roused = true;
+            self.touched.get_or_insert_with(key, |key| Key::from(key));
+        } else if score == ceiling || self.matters(local, key, score) {
+            self.is_roused = true;
+            self.judge(local, Key::from(key), Group::new(&[], entry.partial()));
         }
-        self.key = key;
+        !self.wants_everything(local)
     }
 
-    /// Whether the entry's score alone shows that there is nothing to report.
-    fn is_dull(&mut self, local: Local<'_>, entry: Entry<'_>, key: &[Value]) -> bool {
-        let Some(score) = self.ranking.map(|ranking| entry.score(&ranking)) else {
-            return false;
+    /// Whether the gateway might have to be told of this group, if it scored this or less.
+    #[inline]
+    fn matters(&mut self, local: Local<'_>, key: &[Value], score: f64) -> bool {
+        let is_high = score >= self.least_score;
+        let is_news = match (self.search.parts, self.precision) {
+            (Parts::Streamed, _) => is_high || self.span(local, key) > 1,
+            (_, Some(precision)) if score > 0.0 && !is_high => {
+                let span = self.span(local, key);
+                let floor = Ceilings::floor(self.least_score, precision, span);
+                span > 1 && !self.ceilings.covers(key, score, floor)
+            }
+            _ => is_high,
         };
-        if self.followed.contains(key) {
-            return false;
-        }
-        let is_low = score < self.least_score;
-        match (self.search.parts, self.precision) {
-            (Parts::Streamed, _) => is_low && self.span(local, key) == 1,
-            (_, Some(precision)) if score > 0.0 => match self.span(local, key) {
-                1 => is_low,
-                span => {
-                    let floor = Ceilings::floor(self.least_score, precision, span);
-                    score < f64::MAX && self.ceilings.covers(key, score, floor)
-                }
-            },
-            _ => is_low,
-        }
+        is_news || self.followed.contains(key)
     }
 
     fn span(&mut self, local: Local<'_>, key: &[Value]) -> usize {
@@ -311,7 +247,7 @@ impl Watch {
 
     /// Ends the look at this version, and gives the news if there is any.
     pub fn report(&mut self, local: Local<'_>) -> Option<Report> {
-        self.since = Some(local.reading.version());
+        self.is_roused = false;
         if !self.touched.is_empty() {
             for (key, group) in local.groups(std::mem::take(&mut self.touched)) {
                 self.judge(local, key, group);

@@ -2,6 +2,7 @@
 //! of those rows is worked out only when a reader asks for it.
 
 mod entry;
+mod observe;
 mod score;
 mod watch;
 
@@ -12,6 +13,7 @@ use skewproof_aggregate::Partial;
 use skewproof_query::{SqlError, Type, Value, View};
 
 pub use entry::Entry;
+pub use observe::{Interest, Observer, Outline, Scorer};
 pub use score::{Ranked, Ranking};
 pub use watch::Watch;
 

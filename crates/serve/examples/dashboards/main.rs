@@ -84,7 +84,7 @@ fn load(feed: &Feed, grid: &mut Grid, micros: Range<u64>) {
 /// The 350 subscriptions, and the read that the other 50 dashboards poll with.
 fn dashboards(feed: &Feed, view: &str) -> (Vec<String>, String) {
     let ids = |stream, column: &str, count| {
-        let batch = feed.records(stream, 0..count);
+        let batch = feed.records(stream, (1..=count).map(|index| index * 397));
         let ids = batch
             .column_by_name(column)
             .expect("in the schema")
@@ -135,6 +135,23 @@ fn measure(grid: &Grid, work: impl FnOnce()) -> Figures {
         ms(cost.in_cells),
         ms(cost.in_slowest),
     ]
+}
+
+fn print_heading() {
+    let heads = [
+        "round trips",
+        "requests",
+        "kB sent",
+        "kB back",
+        "gateway ms",
+        "cells ms",
+        "slowest ms",
+    ];
+    println!(
+        "{:<18}{}",
+        "",
+        heads.map(|head| format!("{head:>12}")).concat()
+    );
 }
 
 fn print(label: &str, figures: &[f64]) {
@@ -192,20 +209,7 @@ fn main() {
             }
         })
     };
-    let heads = [
-        "round trips",
-        "requests",
-        "kB sent",
-        "kB back",
-        "gateway ms",
-        "cells ms",
-        "slowest ms",
-    ];
-    println!(
-        "{:<18}{}",
-        "",
-        heads.map(|head| format!("{head:>12}")).concat()
-    );
+    print_heading();
     print("all connect", &advance(&grid));
     let mut owners = args.second_hop.then(|| second_hop::Owners::new(&grid));
     let mut hops = Vec::new();

@@ -8,61 +8,84 @@ use skewproof_query::{Argument, Expr, Row, Selection, Shape, SortKey, SqlError, 
 
 pub type Tables = BTreeMap<String, Vec<Row>>;
 
+/// Some records that agree, one for each alias so far, and how many such combinations there are.
+#[derive(Clone)]
+struct Combination<'a> {
+    records: Vec<&'a Row>,
+    variables: Vec<Option<Value>>,
+    copies: u128,
+}
+
+fn combinations<'a>(view: &View, tables: &'a Tables) -> Vec<Combination<'a>> {
+    let variables = vec![None; view.variables.len()];
+    let mut combinations = vec![Combination {
+        records: Vec::new(),
+        variables,
+        copies: 1,
+    }];
+    for alias in &view.aliases {
+        let mut records = BTreeMap::<&Row, u128>::new();
+        for record in tables.get(&alias.stream.name).into_iter().flatten() {
+            *records.entry(record).or_default() += 1;
+        }
+        let extend = |old: &Combination<'a>, record: &'a Row, copies: u128| {
+            let values = alias
+                .bindings
+                .iter()
+                .map(|(variable, expr)| (*variable, eval(expr, record)));
+            let agrees = |(variable, value): (usize, Value)| {
+                !(value.is_null() && view.variables[variable].joined)
+                    && old.variables[variable]
+                        .as_ref()
+                        .is_none_or(|known| *known == value)
+            };
+            let mut new = values.clone().all(agrees).then(|| old.clone())?;
+            values.for_each(|(variable, value)| new.variables[variable] = Some(value));
+            new.records.push(record);
+            new.copies *= copies;
+            Some(new)
+        };
+        let pairs = combinations
+            .iter()
+            .flat_map(|old| records.iter().map(move |record| (old, record)));
+        combinations = pairs
+            .filter_map(|(old, (record, copies))| extend(old, record, *copies))
+            .collect();
+    }
+    combinations
+}
+
 pub fn groups(view: &View, tables: &Tables) -> BTreeMap<Row, Group> {
     let mut groups = BTreeMap::new();
     if view.shape == Shape::Total {
         groups.insert(Row::new(), Group::empty(view));
     }
-    combine(
-        view,
-        tables,
-        &[],
-        &vec![None; view.variables.len()],
-        &mut groups,
-    );
-    groups
-}
-
-fn combine(
-    view: &View,
-    tables: &Tables,
-    chosen: &[&Row],
-    bound: &[Option<Value>],
-    groups: &mut BTreeMap<Row, Group>,
-) {
-    let Some(alias) = view.aliases.get(chosen.len()) else {
-        let variables: Row = bound.iter().flatten().cloned().collect();
-        let key: Row = view.keys.iter().map(|key| eval(key, &variables)).collect();
+    for Combination {
+        records,
+        variables,
+        copies,
+    } in combinations(view, tables)
+    {
+        let variables: Row = variables.into_iter().flatten().collect();
         let mut partial = Partial {
-            count: 1,
+            count: copies,
             ..Partial::empty(view)
         };
-        for (index, aggregate) in view.aggregates.iter().enumerate() {
+        for (aggregate, state) in view.aggregates.iter().zip(&mut partial.states) {
             match &aggregate.argument {
-                Argument::Local { alias, expr } => {
-                    partial.states[index].add(&eval(expr, chosen[*alias]), 1)
-                }
-                Argument::Across(expr) => partial.states[index].add(&eval(expr, &variables), 1),
+                Argument::Local { alias, expr } => state.add(&eval(expr, records[*alias]), copies),
+                Argument::Across(expr) => state.add(&eval(expr, &variables), copies),
                 Argument::Star | Argument::Distinct(_) => {}
             }
         }
+        let key: Row = view.keys.iter().map(|key| eval(key, &variables)).collect();
         let (key, arguments) = key.split_at(view.group_keys);
         let group = groups
             .entry(key.to_vec())
             .or_insert_with(|| Group::empty(view));
-        return group.merge(&Group::new(arguments, partial));
-    };
-    for record in tables.get(&alias.stream.name).into_iter().flatten() {
-        let mut bound = bound.to_vec();
-        let agrees = alias.bindings.iter().all(|(variable, expr)| {
-            let value = eval(expr, record);
-            !(value.is_null() && view.variables[*variable].joined)
-                && *bound[*variable].get_or_insert(value.clone()) == value
-        });
-        if agrees {
-            combine(view, tables, &[chosen, &[record]].concat(), &bound, groups);
-        }
+        group.merge(&Group::new(arguments, partial));
     }
+    groups
 }
 
 fn eval(expr: &Expr, row: &[Value]) -> Value {

@@ -15,8 +15,18 @@ fn pick(dice: &mut StdRng, choices: &[&str]) -> String {
 }
 
 fn view(dice: &mut StdRng) -> String {
-    let from = "FROM a JOIN b ON a.t = b.t";
-    let keys = pick(dice, &["k, g", "k, g", "k", "k, h", "s, g", "a.t, k", "p"]);
+    // Where `g` is a key, a cell keeps `c` apart and multiplies it in on read.
+    let has_c = dice.random();
+    let from = format!(
+        "FROM a JOIN b ON a.t = b.t{}",
+        if has_c { " JOIN c ON g = cg" } else { "" }
+    );
+    let keys = pick(
+        dice,
+        &[
+            "k, g", "k, g", "k, g", "a.t, g", "k", "k, h", "s, g", "a.t, k", "p",
+        ],
+    );
     let mut aggregate = || {
         let any = [
             "count(*)",
@@ -37,6 +47,8 @@ fn view(dice: &mut StdRng) -> String {
         ];
         if dice.random_ratio(1, 12) {
             pick(dice, &["count(DISTINCT x)", "count(DISTINCT h)"])
+        } else if has_c && dice.random_ratio(1, 3) {
+            pick(dice, &["count(*)", "count(*)", "sum(z)", "max(z)"])
         } else {
             pick(dice, &any)
         }
@@ -53,7 +65,7 @@ fn view(dice: &mut StdRng) -> String {
         ],
     );
     match dice.random_range(0..12) {
-        0 => format!("SELECT {keys}, y AS u {from}"),
+        0 if !has_c => format!("SELECT {keys}, y AS u {from}"),
         1 => format!("SELECT {aggregates} {from}"),
         2 => format!("SELECT {aggregates} {from} HAVING {having}"),
         3 => format!("SELECT {aggregates} {from} GROUP BY {keys}"),
@@ -125,8 +137,10 @@ fn query(dice: &mut StdRng, view: &View) -> String {
 fn records(dice: &mut StdRng, stream: &str, count: usize, least: i64) -> Vec<Row> {
     let record = |dice: &mut StdRng| {
         let mut int = |range| Value::Int(dice.random_range(range));
-        if stream == "b" {
-            return vec![int(0..12), int(0..4), int(least..10)];
+        match stream {
+            "b" => return vec![int(0..12), int(0..4), int(least..10)],
+            "c" => return vec![int(0..6), int(least / 8..2)],
+            _ => {}
         }
         let mut row = vec![int(0..12), int(0..6), int(0..12), int(least..10)];
         let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY]
@@ -190,6 +204,7 @@ fn run(seed: u64) {
         for (stream, most) in [
             ("a", if step % 8 == 0 { 80 } else { 12 }),
             ("b", if step == 0 { 24 } else { 3 }),
+            ("c", if step == 4 { 200 } else { 8 }),
         ] {
             let count = dice.random_range(0..most);
             world.insert(stream, records(dice, stream, count, least));

@@ -15,7 +15,8 @@ use crate::support::{self, Grid};
 
 const STREAMS: &str = "
     CREATE STREAM a (k INT, g INT, t INT, x INT, d DOUBLE PRECISION, p DECIMAL(8,2), s TEXT);
-    CREATE STREAM b (t INT, h INT, y INT);";
+    CREATE STREAM b (t INT, h INT, y INT);
+    CREATE STREAM c (cg INT, z INT);";
 
 pub struct World {
     catalog: Catalog,
