@@ -132,11 +132,7 @@ impl Plan {
     /// Whether the values of `variables` always decide the cell. If the GROUP BY keys do, no group
     /// spans cells.
     pub fn is_decided_by(&self, variables: &[usize]) -> bool {
-        self.axes.iter().all(|axis| {
-            let factors = axis.loans.values().flat_map(|loan| &loan.factors);
-            let mut borrowers = factors.flat_map(|factor| &factor.variables);
-            variables.contains(&axis.variable) && borrowers.all(|v| variables.contains(v))
-        })
+        self.axes.iter().all(|axis| axis.is_decided_by(variables))
     }
 
     /// Whether the plan keeps its invariant on `graph`.
@@ -184,6 +180,12 @@ impl Plan {
 }
 
 impl Axis {
+    pub fn is_decided_by(&self, variables: &[usize]) -> bool {
+        let factors = self.loans.values().flat_map(|loan| &loan.factors);
+        let mut borrowers = factors.flat_map(|factor| &factor.variables);
+        variables.contains(&self.variable) && borrowers.all(|v| variables.contains(v))
+    }
+
     fn coordinates_meeting(&self, known: &[(usize, u64)]) -> Vec<usize> {
         let column = |variable| known.iter().position(|&(v, _)| v == variable);
         let Some(own) = column(self.variable) else {

@@ -52,13 +52,7 @@ impl Forecast {
         }
         let loads: Vec<f64> = cells.iter().map(|cell| cell.load + everywhere).collect();
         let mean = loads.iter().sum::<f64>() / loads.len() as f64;
-        // The largest of n draws lies about sqrt(2 ln n) deviations out; a margin covers small n.
-        let chance = 2.0 * (loads.len() as f64).ln() + 2.0;
-        let excess = |(load, cell): (&f64, &Estimate)| {
-            let above = (load - mean).max(0.0);
-            (above * above - chance * cell.variance).max(0.0).sqrt()
-        };
-        let peak = mean + loads.iter().zip(&cells).map(excess).fold(0.0, f64::max);
+        let peak = mean + excess(&cells);
         Forecast { loads, mean, peak }
     }
 
@@ -69,6 +63,23 @@ impl Forecast {
             1.0
         }
     }
+}
+
+/// How far the busiest cell truly lies above the mean. One hot value shows as a cell that chance
+/// cannot explain. Many warm ones hide in the noise cell by cell, but show in the overall variance.
+fn excess(cells: &[Estimate]) -> f64 {
+    let count = cells.len() as f64;
+    let mean = cells.iter().map(|cell| cell.load).sum::<f64>() / count;
+    // The largest of n draws lies a little under sqrt(2 ln n) deviations out.
+    let reach = 2.0 * count.ln();
+    let (mut highest, mut outlier, mut variance) = (0f64, 0f64, 0.0);
+    for cell in cells {
+        let deviation = cell.load - mean;
+        highest = highest.max(deviation);
+        outlier = outlier.max(deviation * deviation.abs() - (reach + 2.0) * cell.variance);
+        variance += (deviation * deviation - cell.variance) / count;
+    }
+    outlier.max(reach * variance).sqrt().min(highest)
 }
 
 /// The copies of each row that loans add to those that the grid makes.

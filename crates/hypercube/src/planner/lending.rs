@@ -2,7 +2,7 @@
 //!
 //! Axes are treated one at a time, widest first, each given the loans on the others. A value is
 //! hot if it puts more than [`HOT`] of a fair load on some cell. That bar is low because the long
-//! tail matters: a few values of a fifth of a load each are enough to make one cell the busiest.
+//! tail matters: a few values of a tenth of a load each are enough to make one cell the busiest.
 
 use super::{spread::Spread, window::Sample};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The part of a fair load above which a value is worth spreading.
-pub(super) const HOT: f64 = 0.05;
+pub(super) const HOT: f64 = 0.03;
 /// A value sampled fewer times than this may be there by chance.
 pub(super) const MIN_SAMPLED: usize = 8;
 /// No axis has more loans than this, which keeps a plan to a few kilobytes.

@@ -35,13 +35,13 @@ const COOLDOWN_MS: u64 = 2000;
 /// New workers are used once their number has held this long, as they often come in a bunch.
 const SETTLE_MS: u64 = 1000;
 /// The factor by which the busiest cell must improve for any move.
-const MIN_GAIN: f64 = 1.08;
+const MIN_GAIN: f64 = 1.05;
 /// The factor by which another shape must promise to beat the present one.
 const MIN_RESHAPE_GAIN: f64 = 1.1;
 /// The same, for a young view that has to move anyway.
 const MIN_YOUNG_RESHAPE_GAIN: f64 = 1.03;
 /// A gain of fewer rows a second than this is worth nothing.
-const MIN_GAIN_ROWS_PER_SECOND: f64 = 200.0;
+const MIN_GAIN_ROWS_PER_SECOND: f64 = 100.0;
 /// Even with no state, a move costs about this many seconds of a cell's input.
 const MOVE_SECONDS: f64 = 0.25;
 /// Rebuilding this much state costs about as much as one row of input.

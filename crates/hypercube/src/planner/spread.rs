@@ -21,6 +21,8 @@ use crate::{
 const MAX_ROWS: usize = 384;
 /// What it costs that a value's groups span cells, as a part of its load, up to a fair one.
 const SPANNING_PENALTY: f64 = 0.15;
+/// What it costs besides, as a part of a fair load, to be the first value whose groups do.
+const FIRST_SPANNING_PENALTY: f64 = 0.15;
 
 /// A list of (index into `Spread::options`, ways).
 type Choice = Vec<(usize, usize)>;
@@ -77,14 +79,18 @@ impl Spread {
             .map(|(alias, rows)| Portion::new(setting, alias, rows, &options))
             .collect();
         let unspread: f64 = portions.iter().map(|p| p.rate * p.collision).sum();
+        let all_whole =
+            axis.is_decided_by(&graph.grouped) && setting.other_axes.is_decided_by(&graph.grouped);
+        let first = if all_whole {
+            FIRST_SPANNING_PENALTY
+        } else {
+            0.0
+        };
+        let spanning = SPANNING_PENALTY * unspread.min(setting.fair) + first * setting.fair;
         let penalty = |option: &Vec<usize>| {
             let splits_groups =
                 graph.is_grouped(axis.variable) && !option.iter().all(|&v| graph.is_grouped(v));
-            if splits_groups {
-                SPANNING_PENALTY * unspread.min(setting.fair)
-            } else {
-                0.0
-            }
+            if splits_groups { spanning } else { 0.0 }
         };
         let place = |f: &Factor| Some((options.iter().position(|o| *o == f.variables)?, f.ways));
         Spread {
