@@ -34,7 +34,8 @@ pub struct View {
     pub keys: Vec<Expr>,
     /// How many of `keys` are GROUP BY keys.
     pub group_keys: usize,
-    /// Each distinct aggregate of the outputs and HAVING.
+    /// Each distinct aggregate of the outputs and HAVING. Then, in a view of any shape, a COUNT of
+    /// each key that can fail, which makes its group fail.
     pub aggregates: Vec<Aggregate>,
     /// Over the group keys followed by the aggregates.
     pub having: Option<Expr>,

@@ -70,7 +70,8 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
             ty: call.ty,
         }
     });
-    let aggregates = aggregates.collect();
+    let mut aggregates: Vec<_> = aggregates.collect();
+    aggregates.extend(variables.failure_carriers());
     keys.extend(distinct_keys);
     let conditions = conditions
         .iter()

@@ -5,7 +5,10 @@
 
 use super::from::{Reads, Sources};
 use super::predicates::{Class, Member, unwidened};
-use crate::{Alias, Expr, Operator, Type, VariableInfo, position_or_push};
+use crate::{
+    Aggregate, Alias, Argument, Expr, Function, Operator, Type, Variable, VariableInfo,
+    position_or_push,
+};
 
 pub(super) struct Variables<'a> {
     sources: &'a Sources,
@@ -13,6 +16,8 @@ pub(super) struct Variables<'a> {
     classes: Vec<Class>,
     /// The variables that only one source binds.
     private: Vec<Member>,
+    /// The keys whose failures were turned into NULL, and must still be reported.
+    deferred: Vec<Member>,
 }
 
 impl<'a> Variables<'a> {
@@ -21,12 +26,30 @@ impl<'a> Variables<'a> {
             sources,
             classes,
             private: Vec::new(),
+            deferred: Vec::new(),
         }
     }
 
     /// Rewrites a key from the wide row to variables: a bare one, if the key is of one source.
     pub fn key(&mut self, expr: &Expr) -> Expr {
         match self.sources.read_by(expr) {
+            Reads::One(source)
+                if expr.can_fail()
+                    && self.sources.0.len() > 1
+                    && self.joined(source, expr).is_none() =>
+            {
+                position_or_push(
+                    &mut self.deferred,
+                    Member {
+                        source,
+                        expr: expr.clone(),
+                    },
+                );
+                self.variable(
+                    source,
+                    &Expr::call(Operator::Try, vec![expr.clone()], expr.ty()),
+                )
+            }
             Reads::One(source) => self.variable(source, expr),
             _ => self.across(expr),
         }
@@ -49,15 +72,34 @@ impl<'a> Variables<'a> {
         }
     }
 
-    /// The variable whose values are those of `expr`. Its type may be wider.
-    fn variable(&mut self, source: usize, expr: &Expr) -> Expr {
+    /// A key that fails is an error only if its record joins, which is how an aggregate's argument
+    /// fails. So each such key is also counted, by an aggregate that no output reads.
+    pub fn failure_carriers(&self) -> impl Iterator<Item = Aggregate> {
+        self.deferred
+            .iter()
+            .map(|Member { source, expr }| Aggregate {
+                function: Function::Count,
+                argument: Argument::Local {
+                    alias: *source,
+                    expr: self.sources.0[*source].localize(expr),
+                },
+                ty: Type::BigInt,
+            })
+    }
+
+    fn joined(&self, source: usize, expr: &Expr) -> Option<Variable> {
         let member = Member {
             source,
             expr: unwidened(expr).clone(),
         };
-        let holds =
-            |class: &Class| same_values(class.ty, expr.ty()) && class.members.contains(&member);
-        match self.classes.iter().position(holds) {
+        self.classes
+            .iter()
+            .position(|class| same_values(class.ty, expr.ty()) && class.members.contains(&member))
+    }
+
+    /// The variable whose values are those of `expr`. Its type may be wider.
+    fn variable(&mut self, source: usize, expr: &Expr) -> Expr {
+        match self.joined(source, expr) {
             Some(joined) => Expr::Column(joined, self.classes[joined].ty),
             None => {
                 let private = position_or_push(

@@ -121,6 +121,7 @@ fn kernel(operator: Operator, operands: &[Operand], ty: Type, rows: usize) -> Op
     let result = match (operator, operands) {
         (Operator::And, _) => reduce(operands.iter().map(booleans), boolean::and_kleene),
         (Operator::Or, _) => reduce(operands.iter().map(booleans), boolean::or_kleene),
+        (Operator::Try, [operand]) => return operand.spread(rows),
         (Operator::Not, [operand]) => boolean::not(&booleans(operand)?).ok(),
         (Operator::IsNull, [operand]) => boolean::is_null(&operand.array).ok(),
         (Operator::Compare(comparison), [left, right]) => compare(comparison, left, right),

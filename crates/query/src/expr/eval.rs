@@ -21,6 +21,7 @@ fn call(operator: Operator, args: &[Expr], ty: Type, row: &[Value]) -> Result<Va
     match (operator, args) {
         (Operator::And, _) => connective(false, values),
         (Operator::Or, _) => connective(true, values),
+        (Operator::Try, [arg]) => Ok(arg.eval(row).unwrap_or_default()),
         (Operator::IsNull, [arg]) => Ok(Value::Boolean(arg.eval(row)?.is_null())),
         (Operator::IsDistinctFrom, [left, right]) => {
             Ok(Value::Boolean(left.eval(row)? != right.eval(row)?))

@@ -99,9 +99,12 @@ impl Expr {
 
     /// False only if no row can make it fail.
     pub fn can_fail(&self) -> bool {
-        self.nodes().any(
-            |node| matches!(node, Self::Call(operator, args, ty) if operator.can_fail(args, *ty)),
-        )
+        match self {
+            Self::Call(Operator::Try, ..) | Self::Column(..) | Self::Literal(..) => false,
+            Self::Call(operator, args, ty) => {
+                operator.can_fail(args, *ty) || args.iter().any(Self::can_fail)
+            }
+        }
     }
 
     /// A call, folded to a literal if it is constant. A constant that fails stays a call, since

@@ -34,6 +34,8 @@ pub enum Operator {
     Compare(Comparison),
     /// Combines two numbers of one type, or two decimals of any scales.
     Arithmetic(Arithmetic),
+    /// Its argument, or NULL where that fails.
+    Try,
     /// Converts to the call's type.
     Cast,
     /// A function of numbers.

@@ -27,7 +27,7 @@ END $body$;
 
 
 def record(path):
-    lines = [line.split(" => ")[0] for line in path.read_text().splitlines()]
+    lines = [line if line.startswith("#") else line.split(" => ")[0] for line in path.read_text().splitlines()]
     cases = [line for line in lines if line and not line.startswith("#")]
     queries = [case if case.startswith("SELECT") else f"SELECT {case} AS v FROM one" for case in cases]
     schema = (HERE / "schema.sql").read_text().replace("STREAM", "TEMP TABLE").replace("MATERIALIZED", "TEMP")
