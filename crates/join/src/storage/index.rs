@@ -8,6 +8,9 @@ use crate::word::Word;
 
 const EMPTY: u64 = 0;
 
+/// Up to this many keys, an index stays half empty for speed. Past it, memory matters more.
+const SMALL: usize = 1 << 18;
+
 #[inline]
 pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
     let mixed = key
@@ -113,24 +116,35 @@ impl Index {
 
     #[inline]
     pub fn reserve(&mut self, more: usize) {
-        let needed = ((self.used + more) * 4).div_ceil(3);
+        let used = self.used + more;
+        let is_small = used <= SMALL;
+        let needed = if is_small {
+            2 * used
+        } else {
+            (4 * used).div_ceil(3)
+        };
         if needed > self.slots.len() {
             let power = needed.next_power_of_two();
-            self.grow(if needed <= power / 4 * 3 {
-                power / 4 * 3
-            } else {
+            self.grow(if is_small || needed > power / 4 * 3 {
                 power
+            } else {
+                power / 4 * 3
             });
         }
     }
 
     #[cold]
     fn grow(&mut self, slots: usize) {
-        for held in std::mem::replace(&mut self.slots, vec![EMPTY; slots]) {
-            if held != EMPTY {
-                let slot = self.find((held >> 32) as u32, |_| false).slot;
-                self.slots[slot] = held;
-            }
+        let mut old = std::mem::replace(&mut self.slots, vec![EMPTY; slots]);
+        // Closing the gaps first, without a branch, is faster than guessing where they are.
+        let mut end = 0;
+        for slot in 0..old.len() {
+            old[end] = old[slot];
+            end += usize::from(old[slot] != EMPTY);
+        }
+        for &held in &old[..end] {
+            let slot = self.find((held >> 32) as u32, |_| false).slot;
+            self.slots[slot] = held;
         }
     }
 
