@@ -55,6 +55,16 @@ impl Cell {
         {
             *changed_at = UNSEALED;
         }
+        let table = table_of(
+            &self.program,
+            &mut self.tables,
+            &mut self.factors,
+            inputs.alias,
+        );
+        // Inputs that outnumber a table are mostly new to it: its index need grow only once.
+        if inputs.rows.len() > table.rows.len() {
+            table.reserve(inputs.len());
+        }
         for batch in inputs.rows.batches() {
             let mut above = if inputs.boxes.len() == 0 {
                 self.apply(inputs.alias, std::iter::once(batch))
@@ -131,12 +141,12 @@ impl Cell {
     /// nothing is left out, or the dictionary would grow with records instead of with keys.
     fn adopt(&mut self, inputs: &Inputs, batch: Batch<'_>) -> Block {
         let relation = &self.program.relations[inputs.alias];
-        let table = match relation.home {
-            Home::Factor(factor) => &self.factors[factor].table,
-            Home::Operand { node, source } => {
-                &self.tables[self.program.nodes[node].sources[source].table]
-            }
-        };
+        let table = table_of(
+            &self.program,
+            &mut self.tables,
+            &mut self.factors,
+            inputs.alias,
+        );
         let mut adopted = Block::new(batch.width);
         for index in 0..batch.len() {
             adopted.push(batch.row(index));
@@ -205,12 +215,7 @@ impl Cell {
         let mut pages = Vec::new();
         for (alias, (failure, changed_at)) in self.failures.iter().enumerate() {
             let relation = &self.program.relations[alias];
-            let table = match relation.home {
-                Home::Factor(factor) => &mut self.factors[factor].table,
-                Home::Operand { node, source } => {
-                    &mut self.tables[self.program.nodes[node].sources[source].table]
-                }
-            };
+            let table = table_of(&self.program, &mut self.tables, &mut self.factors, alias);
             if let Some(error) = failure {
                 pages.push(Page::of_failure(relation, alias, error, *changed_at));
             }
@@ -241,5 +246,18 @@ impl Cell {
             cell: self,
             mark: mark.ok()?,
         })
+    }
+}
+
+/// The table that stores an alias's inputs.
+fn table_of<'a>(
+    program: &Program,
+    tables: &'a mut [Table],
+    factors: &'a mut [Factor],
+    alias: usize,
+) -> &'a mut Table {
+    match program.relations[alias].home {
+        Home::Factor(factor) => &mut factors[factor].table,
+        Home::Operand { node, source } => &mut tables[program.nodes[node].sources[source].table],
     }
 }

@@ -8,9 +8,6 @@ use crate::word::Word;
 
 const EMPTY: u64 = 0;
 
-/// Up to this many keys, an index stays half empty for speed. Past it, memory matters more.
-const SMALL: usize = 1 << 18;
-
 #[inline]
 pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
     let mixed = key
@@ -116,16 +113,10 @@ impl Index {
 
     #[inline]
     pub fn reserve(&mut self, more: usize) {
-        let used = self.used + more;
-        let is_small = used <= SMALL;
-        let needed = if is_small {
-            2 * used
-        } else {
-            (4 * used).div_ceil(3)
-        };
+        let needed = ((self.used + more) * 4).div_ceil(3);
         if needed > self.slots.len() {
             let power = needed.next_power_of_two();
-            self.grow(if is_small || needed > power / 4 * 3 {
+            self.grow(if needed > power / 4 * 3 {
                 power
             } else {
                 power / 4 * 3
