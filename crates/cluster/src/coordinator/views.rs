@@ -16,6 +16,9 @@ const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Workers come and go in groups. New cells wait this long for the rest, and new plans longer.
 const CALM_BEFORE_BUILDING: Duration = Duration::from_millis(150);
 const CALM_BEFORE_PLANNING: Duration = Duration::from_millis(1500);
+/// A lost worker usually comes back. Until then its cell shares a survivor, which moves far less
+/// state than reshaping the grid twice.
+const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
 /// A build that was given up is not started again at once, in case it always will be.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
@@ -86,7 +89,7 @@ impl Views {
                         builds::recover(state, &mut loads, steward.view, grid)
                     }
                     Some(grid) if calm >= CALM_BEFORE_PLANNING && grid.from <= state.head() => {
-                        steward.improve(state, roster, policy, &mut loads, grid)
+                        steward.improve(state, roster, policy, calm, &mut loads, grid)
                     }
                     Some(_) => None,
                 });
@@ -115,6 +118,7 @@ impl Steward {
         state: &ControlState,
         roster: &Roster,
         policy: &Policy,
+        calm: Duration,
         loads: &mut Loads,
         grid: &Grid,
     ) -> Option<Change> {
@@ -122,7 +126,11 @@ impl Steward {
             return None;
         }
         self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
-        let workers = loads.workers();
+        let draining = state.layout.workers.len() > loads.workers();
+        let awaited = !draining && calm < WAIT_FOR_LOST_WORKERS && policy.shuffle_plans.is_none();
+        let workers = loads
+            .workers()
+            .max(if awaited { grid.cells.len() } else { 0 });
         let proposal = if policy.shuffle_plans.is_some() {
             let (seed, small_integers) = (state.head() ^ (self.view << 32), Vec::from_iter(0..12));
             let plan = Plan::arbitrary(&self.graph, seed, workers + 2, &small_integers);
