@@ -15,7 +15,7 @@
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `project`, `inputs`, `wire` | the router's side |
 //! | `cell`, `delta`, `page` | the worker's side |
-//! | `read` | lookups, changes and rankings |
+//! | `read` | lookups, changes, and scores for ranking |
 
 mod cell;
 mod delta;
@@ -33,5 +33,5 @@ pub use cell::Cell;
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;
-pub use read::{Entry, Interest, Observer, Outline, Ranked, Ranking, Reading, Scorer, Watch};
+pub use read::{Entry, Interest, Observer, Outline, Ranked, Ranking, Reading, Scorer};
 pub use wire::Malformed;

@@ -9,7 +9,6 @@
 
 mod orders;
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,14 +18,14 @@ use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{JoinGraph, Partitioning, Planner, Routes};
-use skewproof_join::{Cell, Program, Ranked, Ranking, Watch};
+use skewproof_join::{Cell, Program};
 use skewproof_query::{Catalog, View};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VERSIONS_A_SECOND: u64 = 25;
-const TOP: usize = 50;
+
 const RETAINED_VERSIONS: u64 = 4;
 
 #[derive(Parser)]
@@ -54,12 +53,11 @@ enum Step {
     Decode,
     Insert,
     Seal,
-    Rank,
 }
 
 #[derive(Default)]
 struct Totals {
-    times: [Duration; 7],
+    times: [Duration; 6],
     events: usize,
     bytes: usize,
 }
@@ -80,34 +78,13 @@ impl Totals {
     }
 }
 
-/// A cell, and a standing search for the highest entries by the view's last aggregate.
 struct Worker {
     cell: Cell,
     frames: Vec<(usize, Vec<u8>)>,
-    watch: Watch,
-}
-
-/// The search over all cells.
-struct Top {
-    ranking: Ranking,
-    threshold: f64,
-    scores: Vec<f64>,
-}
-
-impl Top {
-    fn raise_threshold(&mut self) {
-        if self.scores.len() > TOP {
-            self.threshold = *self
-                .scores
-                .select_nth_unstable_by(TOP - 1, |a, b| b.total_cmp(a))
-                .1;
-        }
-        self.scores.clear();
-    }
 }
 
 impl Worker {
-    fn apply(&mut self, version: u64, top: &mut Top, totals: &mut Totals) -> anyhow::Result<()> {
+    fn apply(&mut self, version: u64, totals: &mut Totals) -> anyhow::Result<()> {
         let cell = &mut self.cell;
         totals.bytes += self
             .frames
@@ -125,13 +102,6 @@ impl Worker {
         totals.time(Step::Seal, || {
             cell.seal(version);
             cell.retain(version.saturating_sub(RETAINED_VERSIONS), &[]);
-        });
-        let reading = cell.at(version).context("the version was just sealed")?;
-        totals.time(Step::Rank, || {
-            reading.above(&mut self.watch, top.threshold, |entry| {
-                top.scores.push(entry.score(&top.ranking));
-                ControlFlow::Continue(())
-            });
         });
         Ok(())
     }
@@ -202,20 +172,9 @@ fn main() -> anyhow::Result<()> {
     );
     let plan = Planner::new(graph.clone(), Partitioning::Static).initial(args.cells);
     let routes = Routes::new(&graph, &plan);
-    let ranking = Ranking {
-        by: Ranked::Aggregate(view.aggregates.len() - 1),
-        descending: true,
-        nulls_first: false,
-    };
     let worker = |_| Worker {
         cell: Cell::new(Arc::clone(&program)),
         frames: Vec::new(),
-        watch: Watch::new(ranking, Vec::new()),
-    };
-    let mut top = Top {
-        ranking,
-        threshold: f64::NEG_INFINITY,
-        scores: Vec::new(),
     };
     let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
     let (mut totals, versions, tick) = (
@@ -256,19 +215,18 @@ fn main() -> anyhow::Result<()> {
             }
         }
         for worker in &mut workers {
-            worker.apply(version, &mut top, &mut totals)?;
+            worker.apply(version, &mut totals)?;
         }
-        top.raise_threshold();
     }
     report(&totals, &mut workers);
     Ok(())
 }
 
 fn report(totals: &Totals, workers: &mut [Worker]) {
-    use Step::{Decode, Encode, Insert, Project, Rank, Route, Seal};
+    use Step::{Decode, Encode, Insert, Project, Route, Seal};
     let events = totals.events as f64;
     let seconds = |step: Step| totals.times[step as usize].as_secs_f64();
-    for step in [Project, Route, Encode, Decode, Insert, Seal, Rank] {
+    for step in [Project, Route, Encode, Decode, Insert, Seal] {
         print!("{step:?} {:.1}  ", seconds(step) * 1e9 / events);
     }
     println!(

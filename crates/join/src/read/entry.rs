@@ -81,13 +81,6 @@ impl<'a> Entry<'a> {
         partial
     }
 
-    /// Whether it is new or has changed since `version`. True if that version cannot be read.
-    pub fn changed_since(&self, version: u64) -> bool {
-        self.reading
-            .earlier(version)
-            .is_none_or(|old| self.is_newer_than(old))
-    }
-
     pub(super) fn is_newer_than(&self, old: Reading<'_>) -> bool {
         self.parts
             .iter()

@@ -4,7 +4,6 @@
 mod entry;
 mod observe;
 mod score;
-mod watch;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -15,7 +14,6 @@ use skewproof_query::{SqlError, Type, Value, View};
 pub use entry::Entry;
 pub use observe::{Interest, Observer, Outline, Scorer};
 pub use score::{Ranked, Ranking};
-pub use watch::Watch;
 
 use crate::Cell;
 use crate::plan::Relation;

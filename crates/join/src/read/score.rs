@@ -1,7 +1,7 @@
 //! Scores: doubles that rise as an entry sorts earlier, and cost far less than its exact value.
 //!
-//! A score is close to the exact value but not equal to it, so thresholds are lowered a little and
-//! a search may return extra entries.
+//! A score is close to the exact value but not equal to it, so whoever compares it with a
+//! threshold must leave a little room.
 
 use serde::{Deserialize, Serialize};
 use skewproof_aggregate::Count;
@@ -174,20 +174,10 @@ pub(super) fn band(count: Count) -> (Count, Count) {
     (count & !loose, count | loose)
 }
 
-/// Room for the rounding in a score, and in an average of decimals.
-pub(super) fn lowered(threshold: f64) -> f64 {
-    threshold.min(f64::MAX) * (1.0 - 1e-12_f64.copysign(threshold)) - 1e-15
-}
-
 impl Entry<'_> {
-    /// About [`Ranking::score`] of its value in this cell. It is infinite if the entry has failed
-    /// or cannot be ranked by itself, so that no search misses it.
-    pub fn score(&self, ranking: &Ranking) -> f64 {
-        self.scores(ranking, Measure::find(&self.reading, ranking.by))
-            .0
-    }
-
-    /// Its score, and the most that could become while the sides' counts stay in their bands.
+    /// About [`Ranking::score`] of its value in this cell, and the most that could become while the
+    /// sides' counts stay in their bands. Both are infinite if the entry has failed or cannot be
+    /// ranked by itself, so that no search misses it.
     pub(super) fn scores(&self, ranking: &Ranking, measure: Measure) -> (f64, f64) {
         let own = self.unscaled_score(ranking, measure);
         let (mut score, mut ceiling) = (own, own);

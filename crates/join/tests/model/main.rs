@@ -3,16 +3,18 @@
 mod draw;
 mod edges;
 mod naive;
+mod search;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use naive::Answer;
 use rand::prelude::*;
-use skewproof_aggregate::{Partial, State};
-use skewproof_join::{Cell, Entry, Inputs, Page, Program, Ranked, Ranking, Reading, Watch};
-use skewproof_query::{Argument, Function, Row, Value, View};
+use search::Search;
+use skewproof_aggregate::Partial;
+use skewproof_join::{Cell, Entry, Inputs, Page, Program, Ranked, Ranking, Reading};
+use skewproof_query::{Row, Value, View};
 
 type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> ControlFlow<()>;
 
@@ -64,60 +66,6 @@ fn deliver(rng: &mut StdRng, inputs: &Inputs, cell: &mut Cell) {
     }
 }
 
-/// The exact value that a ranking sorts on, rounded once, if an entry by itself has one.
-fn ranked_value(view: &View, by: Ranked, key: &Row, partial: &Partial) -> Option<Value> {
-    let index = match by {
-        _ if partial.failure.is_some() => return None,
-        Ranked::Key(index) => return Some(key[index].clone()),
-        Ranked::Aggregate(index) => index,
-    };
-    Some(
-        match (&partial.states[index], &view.aggregates[index].argument) {
-            (State::Implied, Argument::Star) => Value::Double(partial.count as f64),
-            (State::Count(count), _) => Value::Double(*count as f64),
-            (State::Min(value) | State::Max(value), _) => value.clone(),
-            (State::Sum { values: 0, .. }, _) => Value::Null,
-            (
-                State::Sum { total, values },
-                Argument::Local { expr, .. } | Argument::Across(expr),
-            ) => {
-                let divisor = if view.aggregates[index].function == Function::Avg {
-                    *values
-                } else {
-                    1
-                };
-                Value::Double(
-                    total.to_double() / 10_f64.powi(expr.ty().scale().into()) / divisor as f64,
-                )
-            }
-            _ => return None,
-        },
-    )
-}
-
-/// A ranking that is followed from version to version.
-struct Search {
-    ranking: Ranking,
-    fixed: Vec<(usize, Value)>,
-    watch: Watch,
-    threshold: f64,
-}
-
-impl Search {
-    fn new(ranking: Ranking, fixed: Vec<(usize, Value)>) -> Self {
-        Self {
-            watch: Watch::new(ranking, fixed.clone()),
-            threshold: f64::NEG_INFINITY,
-            ranking,
-            fixed,
-        }
-    }
-}
-
-fn matches(key: &Row, fixed: &[(usize, Value)]) -> bool {
-    fixed.iter().all(|(index, value)| key[*index] == *value)
-}
-
 /// One cell's life, beside the answers that it should give.
 struct Run {
     rng: StdRng,
@@ -130,7 +78,7 @@ struct Run {
     /// The latest of every page, replaced only when it says that it changed.
     checkpoint: BTreeMap<(usize, u32), Page>,
     checkpointed: Option<(u64, Answer)>,
-    watches: Vec<Search>,
+    searches: Vec<Search>,
 }
 
 impl Run {
@@ -144,8 +92,8 @@ impl Run {
             nulls_first: rng.random(),
         });
         Self {
-            watches: rankings
-                .map(|ranking| Search::new(ranking, Vec::new()))
+            searches: rankings
+                .map(|ranking| Search::new(ranking, f64::NEG_INFINITY))
                 .collect(),
             cell: Cell::new(Program::new(Arc::clone(&view))),
             records: vec![Vec::new(); view.aliases.len()],
@@ -218,7 +166,7 @@ impl Run {
                 );
             }
             let mut slice = answer.entries.clone();
-            slice.retain(|key, _| matches(key, &fixed));
+            slice.retain(|key, _| fixed.iter().all(|(index, value)| key[*index] == *value));
             assert_eq!(collect(|visit| reading.scan(&fixed, visit)), slice);
             for (&since, old) in self.answers.range(..=version) {
                 let mut changed = slice.clone();
@@ -236,65 +184,8 @@ impl Run {
             return;
         };
         let reading = self.cell.at(version).expect("a retained version");
-        for search in &mut self.watches {
-            if let Some(key) = answer
-                .entries
-                .keys()
-                .choose(&mut self.rng)
-                .filter(|_| self.rng.random_bool(0.1))
-            {
-                *search = Search::new(
-                    search.ranking,
-                    key.iter()
-                        .cloned()
-                        .enumerate()
-                        .choose_multiple(&mut self.rng, 1),
-                );
-            }
-            let Search {
-                ranking,
-                fixed,
-                watch,
-                threshold,
-            } = search;
-            let score = |(key, partial)| {
-                let value = ranked_value(&self.view, ranking.by, key, partial);
-                (
-                    key,
-                    value.map_or(f64::INFINITY, |value| ranking.score(&value)),
-                )
-            };
-            let mut scores: Vec<_> = answer
-                .entries
-                .iter()
-                .filter(|(key, _)| matches(key, fixed))
-                .map(score)
-                .collect();
-            scores.sort_by(|a, b| b.1.total_cmp(&a.1));
-            let n = self.rng.random_range(1..4);
-            let nth = scores.get(n - 1).map_or(f64::NEG_INFINITY, |nth| nth.1);
-            if self.rng.random_bool(0.3) {
-                // A threshold just above the best makes entries cross it while their sides change.
-                *threshold = nth * [1.0, 1.1, 1.5][self.rng.random_range(0..3)];
-            }
-            let top = collect(|visit| reading.top(ranking, n, fixed, visit));
-            let above = collect(|visit| reading.above(watch, *threshold, visit));
-            for (found, least) in [(top, nth), (above, *threshold)] {
-                let wanted: BTreeSet<_> = scores
-                    .iter()
-                    .filter(|(_, score)| *score >= least)
-                    .map(|(key, _)| *key)
-                    .collect();
-                for (key, score) in &scores {
-                    let is_near =
-                        (score - least).abs() <= 1e-9 * score.abs() + 1e-14 && score.is_finite();
-                    let is_found = found.contains_key(*key);
-                    assert!(
-                        is_found == wanted.contains(key) || (is_found && is_near),
-                        "{ranking:?}: {score} and {least}"
-                    );
-                }
-            }
+        for search in &mut self.searches {
+            search.advance(&mut self.rng, reading, answer);
         }
     }
 
@@ -359,9 +250,9 @@ fn random_views_agree_with_nested_loops() {
     );
 }
 
-/// Large slices and counts, with few changes in each version: here a watch's bounds do the work.
+/// Large slices and counts, with few changes in each version: here bands and bounds do the work.
 #[test]
-fn watches_follow_small_changes_to_large_factors() {
+fn searches_follow_small_changes_to_large_factors() {
     let select = "SELECT x.a, x.t, x.d, COUNT(*), SUM(x.c), MAX(x.n) FROM s0 x, s1 y, s2 z \
                   WHERE x.a = y.a AND x.t = z.t GROUP BY 1, 2, 3";
     for seed in 0..12 {
