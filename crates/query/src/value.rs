@@ -74,6 +74,7 @@ impl Value {
 
     /// The same number for equal values of one type; an integer's is itself. It is not mixed.
     /// Stored state is placed by it, so it must never change.
+    #[inline]
     pub fn fingerprint(&self) -> u64 {
         match self {
             Self::Null => NULL_FINGERPRINT,
@@ -146,14 +147,19 @@ impl PartialOrd for Value {
 }
 
 impl PartialEq for Value {
+    #[inline]
     fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
+        match (self, other) {
+            (Self::Int(a), Self::Int(b)) => a == b,
+            _ => self.cmp(other).is_eq(),
+        }
     }
 }
 
 impl Eq for Value {}
 
 impl Hash for Value {
+    #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
             // 1.5 equals 1.50, so trailing zeros must not count.

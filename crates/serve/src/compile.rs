@@ -1,8 +1,6 @@
 //! Works out how much of a selection the cells can decide by themselves.
 
-use skewproof_query::{
-    Comparison, Expr, Function, Operator, Selection, Shape, SortKey, Value, View,
-};
+use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, Value, View};
 
 use crate::rank::{Direction, Place, Rank};
 use crate::search::{Lead, Parts, Search};
@@ -29,12 +27,16 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
         order: is_ordered.then(|| order.collect()),
         outputs: (!is_star).then(|| selection.outputs.clone()),
         is_limited: false,
+        is_slice: false,
         lead: Vec::new(),
         parts: Parts::Streamed,
     };
     let on_aggregates = split_filter(selection, &mut search);
     search.is_volatile = !on_aggregates.is_empty();
-    if view.shape == Shape::Total || search.fixed.len() == view.group_keys {
+    let is_one_group = search.fixed.len() == view.group_keys;
+    let wants_all = selection.limit.is_none() && !search.is_volatile;
+    search.is_slice = is_one_group || (wants_all && !search.fixed.is_empty());
+    if is_one_group {
         return (search, None);
     }
     let mut cut = None;

@@ -139,7 +139,7 @@ impl Links {
                 after,
             }
         });
-        let needs_plan = |(_, order): &(WatchId, Order)| matches!(order, Order::Open { search, .. } if search.parts != Parts::Absent);
+        let needs_plan = |(_, order): &(WatchId, Order)| matches!(order, Order::Open { search, .. } if search.parts != Parts::Absent && !search.sends_only_parts());
         let plan = (!link.has_plan && orders.iter().any(needs_plan)).then(|| self.plan.clone());
         link.has_plan |= plan.is_some() && self.is_standing;
         Request {

@@ -71,6 +71,8 @@ pub(crate) struct Search {
     /// Whether only the first rows are wanted. If so the cut is a row's rank, and moves. If not,
     /// it stands for a condition on an aggregate, and concerns parts alone.
     pub is_limited: bool,
+    /// Whether it wants a single group, or every group with the fixed keys.
+    pub is_slice: bool,
     pub lead: Vec<Lead>,
     pub parts: Parts,
 }
@@ -81,6 +83,13 @@ impl Search {
         self.key_filter
             .iter()
             .all(|condition| condition.eval(key).map_or(true, |v| v.is_true()))
+    }
+
+    /// Whether cells send whole groups as parts too, which spares sending them the plan. That
+    /// suits a slice, all of which is wanted anyway. A total needs it, as its row exists even when
+    /// no cell has any of it.
+    pub fn sends_only_parts(&self) -> bool {
+        self.parts == Parts::Streamed && self.is_slice
     }
 
     /// Judges a complete group.

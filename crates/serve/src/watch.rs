@@ -158,8 +158,7 @@ impl Watch {
     fn span(&mut self, local: Local<'_>, key: &[Value]) -> usize {
         match self.search.parts {
             Parts::Absent => 1,
-            // A total's row exists even where no cell has any of it, so the gateway makes it.
-            _ if key.is_empty() => usize::MAX,
+            _ if self.search.sends_only_parts() => usize::MAX,
             _ => local.span(key, &mut self.known),
         }
     }

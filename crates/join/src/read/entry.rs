@@ -29,6 +29,7 @@ impl<'a> Entry<'a> {
     }
 
     /// The value of one of the view's keys.
+    #[inline]
     pub fn key_value(&self, key: usize) -> Value {
         let cell = self.reading.cell;
         let column = cell.program.key_columns[key];

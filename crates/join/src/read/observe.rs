@@ -45,6 +45,7 @@ pub struct Scorer {
 
 impl Outline<'_> {
     /// The value of one of the view's keys.
+    #[inline]
     pub fn key_value(&self, key: usize) -> Value {
         self.0.key_value(key)
     }
