@@ -36,7 +36,7 @@ pub(crate) enum Parts {
     Nominated,
     /// Parts add up, so a group can make the cut although none of them does. See `tally`.
     Tallied {
-        /// Bounds may be loose by one part in this many.
+        /// The higher it is, the tighter the bounds and the more reports they take.
         precision: u8,
     },
 }

@@ -16,17 +16,27 @@ use crate::subscription::{Audience, Changes};
 use crate::tracker::{Progress, Tracker};
 use crate::{Cells, Map, Subscription, Unavailable};
 
+/// Versions for which a top-N outlives its last reader. Opening one scans the view, and
+/// dashboards that lose their connections all come back at once.
+const LINGER_VERSIONS: u64 = 100;
+
 /// One selection and its readers.
 #[derive(Debug)]
 struct Shared {
     tracker: Tracker,
     audience: Audience,
     is_open: bool,
+    /// The version from which it may be closed for want of readers.
+    kept_until: u64,
     /// Whether the tracker has anything to work on.
     has_news: bool,
 }
 
 impl Shared {
+    fn is_deserted(&self, version: u64) -> bool {
+        self.audience.is_empty() && version >= self.kept_until
+    }
+
     fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         if !self.has_news {
             self.audience.publish_changes(version, &Changes::default());
@@ -94,6 +104,7 @@ impl Standing {
             tracker: Tracker::new(id, selection),
             audience: Audience::default(),
             is_open: false,
+            kept_until: 0,
             has_news: false,
         };
         self.selections
@@ -103,11 +114,11 @@ impl Standing {
             .join(not_before)
     }
 
-    /// Whether nobody is subscribed.
+    /// Whether there is no need to advance: nobody is subscribed, or to a top-N just was.
     pub fn is_idle(&self) -> bool {
         self.selections
             .values()
-            .all(|shared| shared.audience.is_empty())
+            .all(|shared| shared.is_deserted(self.tried))
     }
 
     /// The version last advanced to. The next advance is cheaper if cells can still read it.
@@ -194,7 +205,10 @@ impl Standing {
     fn open_and_close(&mut self, links: &mut Links) {
         let mut deserted = Vec::new();
         for (&id, shared) in &mut self.selections {
-            if shared.audience.is_empty() {
+            if shared.tracker.selection.limit.is_some() && !shared.audience.is_empty() {
+                shared.kept_until = self.tried.saturating_add(LINGER_VERSIONS);
+            }
+            if shared.is_deserted(self.tried) {
                 deserted.push(id);
             } else if !shared.is_open {
                 shared.tracker.open(links);

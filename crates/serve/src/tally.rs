@@ -2,7 +2,7 @@
 //!
 //! Let `T` be the cut's score, `k` the number of cells that a group may span, and `s` the slack.
 //! A cell says nothing of a part while it is under the *floor* `sT/k`. Above that it announces a
-//! *ceiling* `1 + s` times the part's score, and is silent again until the part passes it.
+//! *ceiling* `1 + 2s` times the part's score, and is silent again until the part passes it.
 //! Parts under the floor come to `sT` at most, so a group can make the cut only if its ceilings
 //! come to `(1 - s)T`. Such a group is a *suspect*, and the gateway follows it exactly.
 //!
@@ -15,10 +15,10 @@ use crate::{Map, Set};
 use skewproof_query::Value;
 
 /// The precision, `1/s`, that a watch starts with.
-pub(crate) const COARSEST: u8 = 4;
+pub(crate) const COARSEST: u8 = 2;
 
 /// The precision beyond which fewer suspects are not worth more announcements.
-pub(crate) const FINEST: u8 = 64;
+pub(crate) const FINEST: u8 = 32;
 
 /// A cell's side: the ceilings that it has announced.
 #[derive(Debug, Default)]
@@ -36,7 +36,7 @@ impl Ceilings {
 
     /// Puts the ceiling above `score`, and returns how far it rose.
     pub fn raise(&mut self, key: Key, score: f64, precision: u8) -> f64 {
-        let ceiling = score + score / f64::from(precision);
+        let ceiling = score * (1.0 + 2.0 / f64::from(precision));
         ceiling - self.0.insert(key, ceiling).unwrap_or(0.0)
     }
 }

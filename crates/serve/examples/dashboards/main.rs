@@ -8,7 +8,7 @@ mod second_hop;
 mod support;
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
@@ -18,7 +18,7 @@ use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Plan, Planner, Situation, Traffic};
 use skewproof_query::Catalog;
 use skewproof_serve::{Cells, Standing, select};
-use support::{Cost, Grid, selection};
+use support::{Cost, Grid, cpu_time, selection};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -121,9 +121,9 @@ type Figures = [f64; 7];
 
 fn measure(grid: &Grid, work: impl FnOnce()) -> Figures {
     grid.take_cost();
-    let start = Instant::now();
+    let start = cpu_time();
     work();
-    let (elapsed, cost): (_, Cost) = (start.elapsed(), grid.take_cost());
+    let (elapsed, cost): (_, Cost) = (cpu_time() - start, grid.take_cost());
     let ms = |time: Duration| time.as_secs_f64() * 1e3;
     let kb = |bytes| bytes as f64 / 1e3;
     [

@@ -3,7 +3,6 @@
 
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
-use std::time::Instant;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -12,7 +11,7 @@ use skewproof_join::Entry;
 use skewproof_query::{Row, Value, View};
 use skewproof_serve::Cells;
 
-use crate::support::Grid;
+use crate::support::{Grid, cpu_time};
 
 #[derive(Default)]
 struct Owned {
@@ -47,7 +46,7 @@ impl Owners {
     /// frames with parts in them count, although an owner must hear from every cell to go on.
     pub fn hop(&mut self, grid: &Grid, since: Option<u64>) -> [f64; 5] {
         let view = grid.program.view();
-        let start = Instant::now();
+        let start = cpu_time();
         let mut inboxes = vec![Vec::new(); self.0.len()];
         let (mut parts, mut known) = (0, Vec::new());
         for (sender, cell) in grid.cells.iter().enumerate() {
@@ -72,7 +71,7 @@ impl Owners {
                 inbox.push((sender, frame));
             }
         }
-        let sent = start.elapsed();
+        let sent = cpu_time() - start;
         for (groups, inbox) in self.0.iter_mut().zip(&inboxes) {
             receive(view, groups, inbox);
         }
@@ -82,7 +81,7 @@ impl Owners {
             frames.clone().count() as f64,
             frames.map(|(_, frame)| frame.len()).sum::<usize>() as f64 / 1e3,
             sent.as_secs_f64() * 1e3,
-            (start.elapsed() - sent).as_secs_f64() * 1e3,
+            (cpu_time() - start - sent).as_secs_f64() * 1e3,
         ]
     }
 

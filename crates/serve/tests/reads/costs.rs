@@ -156,3 +156,25 @@ fn equal_subscriptions_share_their_work() {
     };
     assert_eq!(bytes_for(1), bytes_for(100));
 }
+
+#[test]
+fn a_top_n_waits_a_little_for_its_readers_to_come_back() {
+    let mut world = world(heavy_tail);
+    let sql = "SELECT * FROM v ORDER BY total DESC LIMIT 10";
+    let reader = world.subscribe(sql);
+    world.publish();
+    drop(reader);
+    world.publish();
+    world.grid.take_cost();
+    let mut reader = world.subscribe(sql);
+    world.publish();
+    assert_eq!(reader.read(), sorted(world.expected(sql)));
+    assert_eq!(world.grid.take_cost().round_trips, 1);
+
+    drop(reader);
+    (0..200).for_each(|_| world.publish());
+    assert!(world.standing.is_idle());
+    world.grid.take_cost();
+    world.publish();
+    assert_eq!(world.grid.take_cost().requests, 0);
+}

@@ -1,7 +1,7 @@
 //! A view's cells in one process. Messages go through their real encoding, and are counted.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::executor::block_on;
@@ -37,6 +37,12 @@ pub fn join_graph(view: &View) -> JoinGraph {
             .filter_map(|key| key.as_column())
             .collect(),
     }
+}
+
+/// The CPU time of this thread, which a busy host disturbs less than the time of day.
+pub fn cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    Duration::try_from(time).expect("not negative")
 }
 
 /// What the requests so far have cost.
@@ -181,14 +187,15 @@ impl Cells for Grid {
                 continue;
             }
             let request = postcard::to_stdvec(&request).expect("encodes");
-            let start = Instant::now();
+            let start = cpu_time();
             let decoded = postcard::from_bytes(&request).expect("decodes");
             let response =
                 network.responders[cell].answer(&self.cells[cell], self.version, decoded);
             let bytes = postcard::to_stdvec(&response).expect("encodes");
             drop(response);
-            network.cost.in_cells += start.elapsed();
-            slowest = slowest.max(start.elapsed());
+            let spent = cpu_time() - start;
+            network.cost.in_cells += spent;
+            slowest = slowest.max(spent);
             network.cost.requests += 1;
             network.cost.request_bytes += request.len();
             network.cost.response_bytes += bytes.len();
