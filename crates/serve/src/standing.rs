@@ -92,6 +92,10 @@ impl Standing {
 
     /// A subscription that starts with the next advance to `not_before` or later.
     pub fn subscribe(&mut self, selection: Selection, not_before: u64) -> Subscription {
+        if self.is_idle() {
+            // Whatever is left has not been advanced, so its cuts are out of date.
+            self.clear();
+        }
         let id = *self.ids.entry(selection.clone()).or_insert_with(|| {
             while self.selections.contains_key(&self.next_id) {
                 self.next_id = self.next_id.wrapping_add(1);
@@ -131,6 +135,10 @@ impl Standing {
         self.selections
             .values_mut()
             .for_each(|shared| shared.audience.close(&error));
+        self.clear();
+    }
+
+    fn clear(&mut self) {
         self.selections.clear();
         self.ids.clear();
         self.links = None;

@@ -261,15 +261,12 @@ impl Tracker {
         {
             return Some(self.compiled.parts);
         }
-        if pending == 0 || (self.search.is_limited && self.completions == 0 && !self.has_settled) {
-            return None;
-        }
-        let allowance = if self.search.is_limited {
-            self.depth.saturating_mul(4)
-        } else {
-            0
+        let load = match (self.search.is_limited, self.completions) {
+            (false, _) => self.followed + pending,
+            (true, 0) => self.followed,
+            (true, _) => pending,
         };
-        let excess = (self.followed + pending).saturating_sub(allowance);
+        let excess = load.saturating_sub(self.depth.saturating_mul(4));
         let parts = match self.search.parts {
             Parts::Tallied { precision }
                 if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding =>

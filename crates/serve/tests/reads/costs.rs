@@ -178,3 +178,19 @@ fn a_top_n_waits_a_little_for_its_readers_to_come_back() {
     world.publish();
     assert_eq!(world.grid.take_cost().requests, 0);
 }
+
+#[test]
+fn a_burst_of_nominees_does_not_turn_to_streaming() {
+    let mut world = world(heavy_tail);
+    let sql = "SELECT * FROM v ORDER BY most DESC LIMIT 3000";
+    let mut reader = world.subscribe(sql);
+    world.publish();
+    let rising = |k| record(k, 0, k % 16, 20_000_000 + k);
+    world.insert("a", (0..GROUPS * 2).map(rising).collect());
+    world.publish();
+    world.insert("a", (0..GROUPS).map(|k| record(k, 0, 3, 1)).collect());
+    world.grid.take_cost();
+    world.publish();
+    assert_eq!(reader.read(), sorted(world.expected(sql)));
+    assert!(world.grid.take_cost().response_bytes < 1000);
+}
