@@ -220,92 +220,53 @@ impl Display for ViewBalance {
     }
 }
 
+impl Figures {
+    /// Labels and values for the foot of the table.
+    fn totals(&self) -> Vec<(&'static str, String)> {
+        let ms = |ms: u32| format!("{ms} ms");
+        let pause = ms(self.staleness.longest_pause_ms);
+        let resubscription = ms(self.staleness.longest_resubscription_ms);
+        let moved: u64 = self.migrations.iter().map(|m| m.bytes).sum();
+        let migrations = format!("{}, of {} MB", self.migrations.len(), moved / 1_000_000);
+        let cpu_imbalance = format!("{:.2}", self.busiest_worker_cpu_over_mean);
+        let efficiency = format!("{:.0}", self.events_per_cpu_second);
+        let role = |(role, cores)| format!("{role} {cores:.2}, ");
+        let roles: String = self.cores_by_role.iter().map(role).collect();
+        let ingest_bytes = format!("{:.1}", self.ingest_bytes_per_record);
+        let (refused, lost) = (self.refused_requests, self.unanswered_requests);
+        let requests = format!("{}: {refused} refused, {lost} unanswered", self.requests);
+        vec![
+            ("longest pause between versions", pause),
+            ("longest resubscription", resubscription),
+            ("never shown", self.staleness.never_shown.to_string()),
+            ("migrations", migrations),
+            ("state", format!("{:.0} MB", self.state_bytes / 1e6)),
+            ("busiest worker's CPU over mean", cpu_imbalance),
+            ("events per CPU-second", efficiency),
+            ("cores", format!("{roles}and bench {:.2}", self.bench_cores)),
+            ("ingest bytes per record", ingest_bytes),
+            ("requests", requests),
+            ("faults seen", self.faults_at_s.len().to_string()),
+            ("failed reads", self.read_errors.to_string()),
+        ]
+    }
+}
+
 impl Display for Figures {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let staleness = &self.staleness;
-        let (seconds, moves) = (self.seconds, self.moves_at_s.len());
-        line(
-            out,
-            "rate",
-            format!(
-                "{:.0} events/s for {seconds} s, with {moves} moves",
-                self.rate
-            ),
-        )?;
-        line(out, "staleness", staleness.headline())?;
-        write!(out, "{staleness}")?;
+        let (rate, seconds, moves) = (self.rate, self.seconds, self.moves_at_s.len());
+        let run = format!("{rate:.0} events/s for {seconds} s, with {moves} moves");
+        line(out, "rate", run)?;
+        line(out, "staleness", self.staleness.headline())?;
+        write!(out, "{}", self.staleness)?;
         line(out, "a poll's wait in ms", self.polls)?;
-        line(
-            out,
-            "longest pause between versions",
-            format!("{} ms", staleness.longest_pause_ms),
-        )?;
-        line(
-            out,
-            "longest resubscription",
-            format!("{} ms", staleness.longest_resubscription_ms),
-        )?;
-        line(out, "records never shown", staleness.never_shown)?;
-        self.views
-            .iter()
-            .try_for_each(|view| write!(out, "{view}"))?;
-        let moved_mb = self
-            .migrations
-            .iter()
-            .map(|migration| migration.bytes)
-            .sum::<u64>()
-            / 1_000_000;
-        let state_mb = self.state_bytes / 1e6;
-        line(
-            out,
-            "migrations",
-            format!(
-                "{}, which moved {moved_mb} MB; {state_mb:.0} MB of state",
-                self.migrations.len()
-            ),
-        )?;
-        line(
-            out,
-            "busiest worker's CPU over mean",
-            format!("{:.2}", self.busiest_worker_cpu_over_mean),
-        )?;
-        line(
-            out,
-            "events per CPU-second",
-            format!("{:.0}", self.events_per_cpu_second),
-        )?;
-        let cores: Vec<_> = self
-            .cores_by_role
-            .iter()
-            .map(|(role, cores)| format!("{role} {cores:.2}"))
-            .collect();
-        line(
-            out,
-            "cores",
-            format!("{} (bench {:.2})", cores.join(", "), self.bench_cores),
-        )?;
-        line(
-            out,
-            "ingest bytes per record",
-            format!("{:.1}", self.ingest_bytes_per_record),
-        )?;
-        let Self {
-            requests,
-            refused_requests,
-            unanswered_requests,
-            read_errors,
-            ..
-        } = self;
-        line(
-            out,
-            "requests",
-            format!("{requests}: {refused_requests} refused, {unanswered_requests} unanswered"),
-        )?;
-        line(
-            out,
-            "faults seen",
-            format!("{}; {read_errors} reads failed", self.faults_at_s.len()),
-        )
+        for view in &self.views {
+            write!(out, "{view}")?;
+        }
+        for (label, value) in self.totals() {
+            line(out, label, value)?;
+        }
+        Ok(())
     }
 }
 

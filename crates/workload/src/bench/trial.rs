@@ -77,27 +77,10 @@ pub async fn run(args: &Args, rate: u64, cluster: Endpoints) -> Result<Report> {
     let created = trial.create_schema().await?;
     let report = async { trial.conclude(args, trial.observe(args).await?).await }.await;
     // Someone else's cluster is left as it was found.
-    if args.cluster.is_some() {
-        for Definition { name, is_view, .. } in created.iter().rev() {
-            let kind = if *is_view {
-                "MATERIALIZED VIEW"
-            } else {
-                "STREAM"
-            };
-            if let Err(error) = async {
-                anyhow::Ok(
-                    trial
-                        .connect()
-                        .await?
-                        .batch_execute(&format!("DROP {kind} {name}"))
-                        .await?,
-                )
-            }
-            .await
-            {
-                eprintln!("cannot drop {name}: {error:#}");
-            }
-        }
+    if args.cluster.is_some()
+        && let Err(error) = trial.drop_schema(&created).await
+    {
+        eprintln!("cannot clean up: {error:#}");
     }
     report
 }
@@ -154,6 +137,20 @@ impl Trial {
             }
         }
         Ok(created)
+    }
+
+    async fn drop_schema(&self, created: &[Definition]) -> Result<()> {
+        let connection = self.connect().await?;
+        for Definition { name, is_view, .. } in created.iter().rev() {
+            let kind = if *is_view {
+                "MATERIALIZED VIEW"
+            } else {
+                "STREAM"
+            };
+            let sql = format!("DROP {kind} {name}");
+            connection.batch_execute(&sql).await.context(sql)?;
+        }
+        Ok(())
     }
 
     async fn observe(self: &Arc<Self>, args: &Args) -> Result<Observed> {
