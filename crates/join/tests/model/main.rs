@@ -296,9 +296,10 @@ fn tables_of_many_pages_agree_with_nested_loops() {
             25,
         ),
         (
-            "SELECT SUM(x.c) FROM s0 x, s1 y, s2 z WHERE x.b = y.a AND y.b = z.a AND z.b = x.a AND x.d <> y.d",
-            120,
-            6,
+            "SELECT SUM(x.c) FROM s0 x, s1 y, s2 z WHERE x.b = y.a AND y.b = z.a AND z.b = x.a \
+             AND x.d <> y.d AND y.t <> z.t AND z.n <> x.n",
+            110,
+            4,
         ),
     ];
     for (seed, (select, most_records, domain)) in (0..).zip(cases) {
