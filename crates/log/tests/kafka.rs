@@ -115,15 +115,14 @@ async fn nothing_acknowledged_or_read_is_lost_while_brokers_fail() {
         kafka.script("wait");
         tokio::time::sleep(Duration::from_secs(1)).await;
     };
-    let controller = || kafka.status()["controller"].as_u64().unwrap() as usize;
 
     settle().await;
-    let paused = controller();
+    let paused = kafka.controller();
     kafka.signal(paused, "STOP");
     tokio::time::sleep(Duration::from_secs(6)).await;
     kafka.signal(paused, "CONT");
     settle().await;
-    kafka.script(&format!("kill {}", controller()));
+    kafka.script(&format!("kill {}", kafka.controller()));
     kafka.script("start");
     settle().await;
     kafka.script("restart 1");

@@ -14,7 +14,7 @@ use rdkafka::{
     admin::{NewTopic, TopicReplication},
     producer::{FutureProducer, FutureRecord},
 };
-use skewproof_log::{Log, LogError, Partition};
+use skewproof_log::{Log, LogError, Partition, Reader};
 use support::{
     disk::Disk,
     kafka::{Kafka, PREFIX},
@@ -26,6 +26,7 @@ const EARLY: Range<u64> = 0..40;
 const LATE: Range<u64> = 40..120;
 /// Long enough for Kafka to do whatever it is going to: several sessions and elections.
 const SETTLE: Duration = Duration::from_secs(8);
+const QUORUM_STATE: &str = "__cluster_metadata-0/quorum-state";
 
 /// What node 3, or the faulty controller, comes back with.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,23 +80,25 @@ async fn outage(kafka: &Kafka) {
     kafka.script("kill");
 }
 
-/// A stopped cluster, and a client from before the outage. An old disk lacks the late entries.
-async fn after_outage(returns: Returns) -> (Kafka, std::sync::Arc<dyn Log>) {
+/// A stopped cluster, and a reader that saw its last entry. An old disk lacks the late entries.
+async fn after_outage(returns: Returns) -> (Kafka, Box<dyn Reader>) {
     let kafka = Kafka::start();
     let log = kafka.create_log().await;
     append_everywhere(&*log, EARLY).await;
     let old = kafka.copy_disk(3);
     kafka.script("wait");
     append_everywhere(&*log, LATE).await;
+    let mut reader = log.read(Partition::CONTROL, LATE.end - 1).await.unwrap();
+    next(&mut reader).await.unwrap();
     outage(&kafka).await;
     if returns != Returns::Intact {
         kafka.replace_disk(3, (returns == Returns::Old).then_some(&old));
     }
-    (kafka, log)
+    (kafka, reader)
 }
 
 async fn unguarded_return(returns: Returns) -> usize {
-    let (kafka, log) = after_outage(returns).await;
+    let (kafka, mut reader) = after_outage(returns).await;
     kafka.script("start 1 2 --unguarded");
     kafka.await_partitions(1, |leader, _| leader < 0).await;
     kafka.script("start 3 --unguarded");
@@ -108,14 +111,16 @@ async fn unguarded_return(returns: Returns) -> usize {
         .await_partitions(1, |_, in_sync| in_sync.len() == 3)
         .await;
     if returns != Returns::Intact {
-        let resumed = first(&*log, Partition::CONTROL, LATE.end).await;
-        assert!(matches!(resumed, Err(LogError::Missing { .. })));
+        let reopened = first(&*kafka.open().await, Partition::CONTROL, LATE.end).await;
+        for read in [reopened, next(&mut reader).await] {
+            assert!(matches!(read, Err(LogError::Missing { .. })));
+        }
     }
     lost(&kafka).await
 }
 
 async fn guarded_return(returns: Returns) {
-    let (kafka, _) = after_outage(returns).await;
+    let (kafka, mut reader) = after_outage(returns).await;
     kafka.script("start 1 2 --no-wait");
     kafka.await_hold(1, "node 3").await;
     kafka.script("start 3");
@@ -124,6 +129,7 @@ async fn guarded_return(returns: Returns) {
     kafka.script("start 3");
     kafka.script("wait");
     assert_whole_and_writable(&kafka).await;
+    assert_eq!(number_of(&next(&mut reader).await.unwrap()), LATE.end);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -181,41 +187,83 @@ async fn the_last_leader_never_returns() {
     recover_without_node_3(2).await;
 }
 
-/// The log is made while node 3 is down, so only controllers 1 and 2 know of it. Then both die,
-/// and 1 comes back first, having forgotten it.
-async fn with_a_forgetful_controller(returns: Returns) -> Kafka {
+/// The log is made while one node is down, so only two controllers know of it. Then both die, and
+/// one of them forgets it. Returns the nodes: forgetful, whole and behind.
+///
+/// The whole one was the active controller. Otherwise plain Kafka may crash instead of losing data.
+async fn with_a_forgetful_controller(returns: Returns) -> (Kafka, [usize; 3]) {
     let kafka = Kafka::start();
-    let old = kafka.copy_disk(1);
+    let whole = kafka.controller();
+    let (forgetful, behind) = (whole % 3 + 1, (whole + 1) % 3 + 1);
+    let old = kafka.copy_disk(forgetful);
     kafka.script("wait");
-    kafka.script("stop 3");
+    kafka.script(&format!("stop {behind}"));
     append_everywhere(&*kafka.create_log().await, 0..LATE.end).await;
     kafka.script("kill");
-    kafka.replace_disk(1, (returns == Returns::Old).then_some(&old));
-    kafka
+    kafka.replace_disk(forgetful, (returns == Returns::Old).then_some(&old));
+    (kafka, [forgetful, whole, behind])
 }
 
 async fn controller_return(returns: Returns) {
-    let kafka = with_a_forgetful_controller(returns).await;
-    kafka.script("start 1 3 --unguarded");
+    let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns).await;
+    kafka.script(&format!("start {forgetful} {behind} --unguarded"));
     sleep(SETTLE).await;
-    kafka.script("start 2 --unguarded --no-wait");
+    kafka.script(&format!("start {whole} --unguarded --no-wait"));
     sleep(2 * SETTLE).await;
     let refusal = kafka.try_open(PREFIX, false).await.err().unwrap();
     assert!(refusal.to_string().contains("no topic"), "{refusal}");
-    let kept = kafka.data(2).join(format!("{PREFIX}-control-0")).exists();
-    println!(
-        "node 2 is {}; its copy survives: {kept}",
-        kafka.node(2, "state")
-    );
+    let copy = kafka.data(whole).join(format!("{PREFIX}-control-0"));
+    println!("the good copy is still in place: {}", copy.exists());
     drop(kafka);
 
-    let kafka = with_a_forgetful_controller(returns).await;
-    kafka.script("start 1 3 --no-wait");
-    kafka.await_hold(1, "node 2").await;
+    let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns).await;
+    kafka.script(&format!("start {forgetful} {behind} --no-wait"));
+    kafka.await_hold(forgetful, &format!("node {whole}")).await;
     sleep(SETTLE).await;
-    kafka.script("start 2");
+    kafka.script("start");
     kafka.script("wait");
     assert_whole_and_writable(&kafka).await;
+}
+
+/// Plain Kafka crashes when it hears that it leads an epoch which it has forgotten.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn the_active_controller_returns_having_forgotten_that_it_was() {
+    let kafka = Kafka::start();
+    append_everywhere(&*kafka.create_log().await, EARLY).await;
+    let active = kafka.controller();
+    let behind = active % 3 + 1;
+    kafka.script(&format!("stop {behind}"));
+    sleep(Duration::from_secs(1)).await;
+    let old = kafka.copy_disk(active);
+    append_everywhere(&*kafka.open().await, LATE).await;
+    sleep(Duration::from_secs(1)).await;
+    kafka.script("kill");
+    kafka.replace_disk(active, Some(&old));
+    std::fs::remove_file(kafka.data(active).join(QUORUM_STATE)).unwrap();
+    kafka.script("start");
+    assert_whole_and_writable(&kafka).await;
+}
+
+/// A split vote leaves the loser in this state. Plain Kafka then asks for votes again, and crashes
+/// on the answer of a voter that knows of no leader.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn a_controller_that_lost_its_last_election_starts() {
+    let kafka = Kafka::start();
+    let active = kafka.controller();
+    let (loser, voter) = (active % 3 + 1, (active + 1) % 3 + 1);
+    kafka.script("kill");
+    for (id, field, value) in [(loser, "votedId", loser as i64), (voter, "leaderId", -1)] {
+        let path = kafka.data(id).join(QUORUM_STATE);
+        let state = std::fs::read(&path).unwrap();
+        let mut state: serde_json::Value = serde_json::from_slice(&state).unwrap();
+        state[field] = value.into();
+        std::fs::write(path, state.to_string()).unwrap();
+    }
+    // Otherwise the candidacy may expire, or the voter's own begin, before the question is put.
+    let slowly = "--unguarded --set controller.quorum.election.timeout.ms=10000";
+    kafka.script(&format!("start {voter} {loser} {slowly}"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

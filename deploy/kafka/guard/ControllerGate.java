@@ -1,5 +1,6 @@
 package skewproof;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
@@ -16,8 +17,8 @@ import java.util.Map;
  *   <li>the furthest is running, and the third is not and is further behind, so it will wait for case 1.
  * </ol>
  */
-record ControllerGate(int self, List<Integer> voters, Peers peers) {
-    void check() throws Hold {
+record ControllerGate(int self, List<Integer> voters, Peers peers, Disk disk) {
+    void check() throws Hold, IOException {
         List<Integer> others = voters.stream().filter(id -> id != self).toList();
         Map<Integer, Report> reports = peers.reports(others);
         if (reports.size() == others.size() && agree(reports)) {
@@ -32,17 +33,21 @@ record ControllerGate(int self, List<Integer> voters, Peers peers) {
         if (own.equals(furthest)) {
             return;
         }
-        for (int id : others) {
-            Position position = positions.get(id);
-            if (position == null) {
-                continue;
-            }
-            boolean held = reports.containsKey(id) && reports.get(id).stage() == Report.Stage.HELD;
-            boolean ranksBelow = position.isBehind(own) || (position.equals(own) && id > self);
-            if (position.equals(furthest) ? held : !(held && ranksBelow)) {
-                throw new Hold("the other controllers to elect a leader, because this one's log is behind");
-            }
+        int ahead = others.stream().filter(id -> furthest.equals(positions.get(id))).findFirst().orElseThrow();
+        int third = others.get(1 - others.indexOf(ahead));
+        Report.Quorum running = reports.containsKey(ahead) ? reports.get(ahead).quorum() : null;
+        if (running == null || (positions.containsKey(third) && !waitsForUs(third, positions, reports))) {
+            throw new Hold("the other controllers to elect a leader, because this one's log is behind");
         }
+        if (running.leader() == self) {
+            disk.abdicate(running.epoch());
+        }
+    }
+
+    private boolean waitsForUs(int id, Map<Integer, Position> positions, Map<Integer, Report> reports) {
+        int order = positions.get(id).compareTo(positions.get(self));
+        boolean held = reports.containsKey(id) && reports.get(id).stage() == Report.Stage.HELD;
+        return held && (order < 0 || (order == 0 && id > self));
     }
 
     /** Whether one of these controllers leads, and all hold what it has committed. */

@@ -1,5 +1,11 @@
 package skewproof;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -7,9 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
-/** Reads from Kafka's files how far each log will go once Kafka has recovered it. Writes nothing. */
+/** Reads from Kafka's files how far each log will go once Kafka has recovered it. */
 record Disk(Path dir) {
     // Where the fields of a record batch start. The checksum covers everything from the attributes on.
     private static final int LENGTH = 8;
@@ -18,10 +25,33 @@ record Disk(Path dir) {
     private static final int ATTRIBUTES = 21;
     private static final int LAST_OFFSET_DELTA = 23;
     private static final int HEADER_BYTES = 61;
+    private static final String METADATA = "__cluster_metadata-0";
+
+    /**
+     * Moves a stopped controller past an epoch that it led. Kafka crashes if it is told that it leads an epoch
+     * that its disk does not remember. Entering a later epoch with no vote cast is always safe.
+     */
+    void abdicate(int epoch) throws IOException {
+        Path file = Files.createDirectories(dir.resolve(METADATA)).resolve("quorum-state");
+        if (Files.exists(file) && Peers.JSON.readTree(file.toFile()).path("leaderEpoch").asInt() > epoch) {
+            return;
+        }
+        var state = Map.of(
+                "data_version", 0,
+                "clusterId", "",
+                "leaderEpoch", epoch + 1,
+                "leaderId", -1,
+                "votedId", -1,
+                "appliedOffset", 0,
+                "currentVoters", List.of());
+        Path draft = file.resolveSibling("quorum-state.tmp");
+        Files.write(draft, Peers.JSON.writeValueAsBytes(state), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+    }
 
     /** The controller's log, or its latest snapshot. */
     Position metadata() throws IOException {
-        Path folder = dir.resolve("__cluster_metadata-0");
+        Path folder = dir.resolve(METADATA);
         Position position = lastBatch(folder);
         for (Path snapshot : newestFirst(folder, "\\d+-\\d+\\.checkpoint")) {
             String[] name = snapshot.getFileName().toString().split("[-.]");
@@ -41,21 +71,20 @@ record Disk(Path dir) {
         if (segments.isEmpty() || (Files.exists(label) && !Files.readString(label).contains(topicId))) {
             return Position.EMPTY;
         }
-        Position position = lastBatch(folder);
-        long start = Long.parseLong(segments.get(0).getFileName().toString().replace(".log", ""));
-        return position.equals(Position.EMPTY) && start > 0 ? whenAllTrimmed(folder, start) : position;
-    }
-
-    private static Position whenAllTrimmed(Path folder, long offset) throws IOException {
+        Position last = lastBatch(folder);
+        if (last.equals(Position.EMPTY)) { // Everything may have been trimmed.
+            last = new Position(-1, Long.parseLong(segments.get(0).getFileName().toString().replace(".log", "")));
+        }
+        // An epoch counts from when it began here, even with no entry yet: its leader had all that was
+        // acknowledged before. So a deposed leader's unacknowledged tail does not put it ahead.
         Path epochs = folder.resolve("leader-epoch-checkpoint");
-        int epoch = -1;
         for (String line : Files.exists(epochs) ? Files.readAllLines(epochs) : List.<String>of()) {
             String[] epochAndStart = line.split(" ");
-            if (epochAndStart.length == 2 && Long.parseLong(epochAndStart[1]) <= offset) {
-                epoch = Integer.parseInt(epochAndStart[0]);
+            if (epochAndStart.length == 2 && Long.parseLong(epochAndStart[1]) == last.offset()) {
+                last = last.furthest(new Position(Integer.parseInt(epochAndStart[0]), last.offset()));
             }
         }
-        return new Position(epoch, offset);
+        return last;
     }
 
     private static Position lastBatch(Path folder) throws IOException {

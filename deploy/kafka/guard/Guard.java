@@ -43,7 +43,7 @@ public final class Guard {
     private volatile String waitingFor = "";
 
     private interface Gate {
-        void check() throws Hold;
+        void check() throws Hold, IOException;
     }
 
     private Guard(Properties settings) throws IOException, ReflectiveOperationException {
@@ -76,9 +76,9 @@ public final class Guard {
         System.exit(0);
     }
 
-    private void run() throws InterruptedException {
+    private void run() throws InterruptedException, IOException {
         if (voters.contains(self)) {
-            await(new ControllerGate(self, voters, peers)::check);
+            await(new ControllerGate(self, voters, peers, disk)::check);
         }
         stage = Report.Stage.VOTING;
         if (voters.contains(self)) {
@@ -93,7 +93,7 @@ public final class Guard {
         node.awaitShutdown();
     }
 
-    private void await(Gate gate) throws InterruptedException {
+    private void await(Gate gate) throws InterruptedException, IOException {
         while (true) {
             try {
                 gate.check();

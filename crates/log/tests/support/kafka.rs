@@ -53,6 +53,16 @@ impl Kafka {
         }
     }
 
+    /// The active controller, once every node serves and has caught up.
+    pub fn controller(&self) -> usize {
+        loop {
+            self.script("wait");
+            if let Some(id) = self.status()["controller"].as_u64() {
+                return id as usize;
+            }
+        }
+    }
+
     pub fn signal(&self, id: usize, signal: &str) {
         let line = format!("kill -{signal} {}", self.node(id, "pid"));
         run(Command::new("sh").args(["-c", &line]));
