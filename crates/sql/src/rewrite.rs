@@ -1,0 +1,128 @@
+//! Changes to a query's syntax tree that come before either planner sees it.
+
+use std::ops::ControlFlow;
+
+use skewproof_query::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+use skewproof_query::{SqlError, Statement, Type, Value};
+
+use crate::parameter::{self, Parameter};
+use crate::settings::Settings;
+use crate::names;
+
+/// Parses one query.
+pub(crate) fn query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
+    if let Ok([Statement::Other(statement)]) = <[_; 1]>::try_from(skewproof_query::parse(sql)?)
+        && let ast::Statement::Query(query) = *statement
+    {
+        return Ok(query);
+    }
+    Err(SqlError::new("42601", "expected one SELECT"))
+}
+
+/// A call's plain arguments.
+pub(crate) fn arguments(call: &ast::Function) -> Vec<&Expr> {
+    let FunctionArguments::List(list) = &call.args else { return Vec::new() };
+    let plain = list.args.iter().filter_map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    plain.collect()
+}
+
+fn called(expr: &Expr) -> Option<(String, &ast::Function)> {
+    let Expr::Function(call) = expr else { return None };
+    Some((names::folded(call.name.0.last()?.as_ident()?), call))
+}
+
+/// Whether `tree` calls one of `functions`.
+pub(crate) fn calls(tree: &impl ast::Visit, functions: &[&str]) -> bool {
+    let found = ast::visit_expressions(tree, |expr| match called(expr) {
+        Some((name, _)) if functions.contains(&name.as_str()) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
+/// Turns `pg_catalog.f()` into `f()`.
+pub(crate) fn unqualify_functions(query: &mut ast::Query) {
+    let _ = ast::visit_expressions_mut(query, |expr| {
+        if let Expr::Function(call) = expr
+            && call.name.0.len() == 2
+            && names::dotted(&call.name).starts_with("pg_catalog.")
+        {
+            call.name.0.remove(0);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// The items that name the result's columns: those of a union's first branch.
+pub(crate) fn output_items(query: &mut ast::Query) -> &mut [ast::SelectItem] {
+    let mut body = query.body.as_mut();
+    loop {
+        body = match body {
+            ast::SetExpr::Select(select) => return &mut select.projection,
+            ast::SetExpr::Query(inner) => &mut inner.body,
+            ast::SetExpr::SetOperation { left, .. } => left,
+            _ => return &mut [],
+        }
+    }
+}
+
+/// The version that a statement reads.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Moment {
+    pub version: u64,
+    pub time_micros: i64,
+}
+
+impl Moment {
+    pub const FUNCTIONS: &[&str] = &["current_version", "current_version_time"];
+}
+
+/// Replaces the functions that only the session can answer with their values.
+pub(crate) fn resolve_session_functions(
+    query: &mut ast::Query,
+    settings: &Settings,
+    moment: Moment,
+) -> Result<(), SqlError> {
+    let resolve = |expr: &Expr| -> Result<Option<Parameter>, SqlError> {
+        let Some((name, call)) = called(expr) else { return Ok(None) };
+        let setting = |name: &str| Ok::<_, SqlError>((Type::Text, settings.get(name)?.into()));
+        let (ty, value): (Type, Value) = match (name.as_str(), arguments(call).as_slice()) {
+            ("current_version", []) => (Type::BigInt, Value::Int(moment.version.cast_signed())),
+            ("current_version_time", []) => (Type::Timestamp, Value::Timestamp(moment.time_micros)),
+            ("current_user" | "session_user" | "user", []) => setting("session_authorization")?,
+            ("version", []) => {
+                let version = format!("PostgreSQL {}", settings.get("server_version")?);
+                (Type::Text, version.as_str().into())
+            }
+            ("current_setting", [name, missing_ok @ ..]) => {
+                let Some(name) = parameter::string_constant(name) else { return Ok(None) };
+                match setting(&name) {
+                    Err(_) if !missing_ok.is_empty() => (Type::Text, Value::Null),
+                    found => found?,
+                }
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Parameter::typed(ty, &value)))
+    };
+    for item in output_items(query) {
+        if let (Some(name), ast::SelectItem::UnnamedExpr(expr)) = (names::of_item(item), &*item)
+            && resolve(expr)?.is_some()
+        {
+            let alias = ast::Ident::with_quote('"', name);
+            *item = ast::SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+        }
+    }
+    let failure = ast::visit_expressions_mut(query, |expr| {
+        match resolve(expr) {
+            Ok(Some(constant)) => *expr = constant.literal(),
+            Ok(None) => {}
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    });
+    failure.break_value().map_or(Ok(()), Err)
+}

@@ -1,0 +1,127 @@
+//! COPY TO STDOUT: a result, or a subscription's changes, as lines of text or CSV.
+
+use std::fmt::Write;
+
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use skewproof_query::Value;
+use skewproof_serve::Subscription;
+
+use super::Failure;
+use super::socket::Socket;
+use crate::Table;
+use crate::command::CopyFormat;
+
+pub(super) async fn table(
+    socket: &mut Socket,
+    table: &Table,
+    format: &CopyFormat,
+) -> Result<(), Failure> {
+    begin(socket, table.columns.len());
+    if format.header {
+        let names: Vec<Value> = table.columns.iter().map(|c| c.name.as_str().into()).collect();
+        socket.send_with(b'd', |out| write_line(&names, format, out));
+    }
+    for row in &table.rows {
+        socket.send_with(b'd', |out| write_line(row, format, out));
+        socket.flush_if_full().await?;
+    }
+    socket.send(CopyDone::new());
+    Ok(())
+}
+
+/// Sends each version with one write, until something fails. While a write waits for the client,
+/// the subscription merges the versions that it misses.
+pub(super) async fn changes(
+    socket: &mut Socket,
+    width: usize,
+    mut subscription: Subscription,
+) -> Result<(), Failure> {
+    begin(socket, width + 2);
+    let format = CopyFormat::default();
+    let blank = vec![Value::Null; width];
+    loop {
+        socket.flush().await?;
+        let update = subscription.next().await?;
+        let version = Value::Int(update.version.cast_signed());
+        let send = |socket: &mut Socket, diff, row: &[Value]| {
+            let head = [version.clone(), Value::Int(diff)];
+            socket.send_with(b'd', |out| write_line(head.iter().chain(row), &format, out));
+        };
+        for (row, diff) in update.changes.iter() {
+            for _ in 0..diff.unsigned_abs() {
+                send(socket, diff.signum(), row);
+                socket.flush_if_full().await?;
+            }
+        }
+        send(socket, 0, &blank);
+    }
+}
+
+fn begin(socket: &mut Socket, width: usize) {
+    socket.send(CopyOutResponse::new(0, width as i16, vec![0; width]));
+}
+
+fn write_line<'a>(row: impl IntoIterator<Item = &'a Value>, format: &CopyFormat, out: &mut BytesMut) {
+    let delimiter = format.delimiter.unwrap_or(if format.csv { ',' } else { '\t' });
+    let null = format.null.as_deref().unwrap_or(if format.csv { "" } else { "\\N" });
+    let write_text = if format.csv { write_quoted } else { write_escaped };
+    for (position, value) in row.into_iter().enumerate() {
+        if position > 0 {
+            put_char(delimiter, out);
+        }
+        match value {
+            Value::Null => out.put_slice(null.as_bytes()),
+            Value::Text(text) => write_text(text, delimiter, null, out),
+            // Only text can hold a tab, a comma or a quote. Writing to memory does not fail.
+            other if format.delimiter.is_none() => drop(write!(out, "{other}")),
+            other => write_text(&other.to_string(), delimiter, null, out),
+        }
+    }
+    out.put_u8(b'\n');
+}
+
+fn write_escaped(text: &str, delimiter: char, _null: &str, out: &mut BytesMut) {
+    for character in text.chars() {
+        match character {
+            '\\' => out.put_slice(b"\\\\"),
+            '\n' => out.put_slice(b"\\n"),
+            '\r' => out.put_slice(b"\\r"),
+            '\t' => out.put_slice(b"\\t"),
+            _ if character == delimiter => ['\\', character].into_iter().for_each(|c| put_char(c, out)),
+            _ => put_char(character, out),
+        }
+    }
+}
+
+fn write_quoted(text: &str, delimiter: char, null: &str, out: &mut BytesMut) {
+    if text == null || text == "\\." || text.contains([delimiter, '"', '\n', '\r']) {
+        out.put_u8(b'"');
+        out.put_slice(text.replace('"', "\"\"").as_bytes());
+        out.put_u8(b'"');
+    } else {
+        out.put_slice(text.as_bytes());
+    }
+}
+
+fn put_char(character: char, out: &mut BytesMut) {
+    out.put_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(csv: bool) -> BytesMut {
+        let row = [Value::Null, "".into(), "a\tb,\"c\"\\\n".into(), Value::Int(-1)];
+        let mut out = BytesMut::new();
+        write_line(&row, &CopyFormat { csv, ..CopyFormat::default() }, &mut out);
+        out
+    }
+
+    #[test]
+    fn null_and_special_characters_survive_both_formats() {
+        assert_eq!(line(false), "\\N\t\ta\\tb,\"c\"\\\\\\n\t-1\n");
+        assert_eq!(line(true), ",\"\",\"a\tb,\"\"c\"\"\\\n\",-1\n");
+    }
+}

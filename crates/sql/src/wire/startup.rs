@@ -1,0 +1,100 @@
+//! The handshake, and the registry through which one connection cancels another's statement.
+//!
+//! Everything that decides who may connect belongs in [`handshake`]: encryption where it is now
+//! declined, and authentication before `Authentication::Ok`.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
+use tokio::sync::Notify;
+
+use super::frontend::Greeting;
+use super::socket::Socket;
+
+const PROTOCOL_3_0: i32 = 3 << 16;
+
+/// A connection's process number and secret.
+type Key = (i32, i32);
+
+/// The open sessions of one listener.
+#[derive(Clone, Default)]
+pub(super) struct Registry(Arc<Mutex<HashMap<Key, Arc<Notify>>>>);
+
+/// A session's entry in the registry, removed when dropped.
+pub(super) struct Registration {
+    registry: Registry,
+    key: Key,
+    /// Wakes the running statement, if there is one.
+    pub cancel: Arc<Notify>,
+}
+
+impl Registry {
+    fn sessions(&self) -> MutexGuard<'_, HashMap<Key, Arc<Notify>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn register(&self) -> Registration {
+        loop {
+            let key = (rand::random_range(1..i32::MAX), rand::random());
+            if let Entry::Vacant(entry) = self.sessions().entry(key) {
+                let cancel = entry.insert(Arc::default()).clone();
+                return Registration { registry: self.clone(), key, cancel };
+            }
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.registry.sessions().remove(&self.key);
+    }
+}
+
+/// A client that has been let in.
+pub(super) struct Admitted {
+    pub socket: Socket,
+    pub registration: Registration,
+    pub parameters: Vec<(String, String)>,
+}
+
+/// Greets a client. `None` if it came only to cancel, or was refused.
+pub(super) async fn handshake(
+    mut socket: Socket,
+    registry: &Registry,
+) -> io::Result<Option<Admitted>> {
+    loop {
+        match Greeting::decode(socket.greeting().await?) {
+            Ok(Greeting::Encrypt) => {
+                socket.decline_encryption();
+                socket.flush().await?;
+            }
+            Ok(Greeting::Cancel { process, secret }) => {
+                if let Some(cancel) = registry.sessions().get(&(process, secret)) {
+                    cancel.notify_waiters();
+                }
+                return Ok(None);
+            }
+            Ok(Greeting::Start { minor_version, parameters }) => {
+                let names = parameters.iter().map(|(name, _)| name);
+                let extensions: Vec<_> =
+                    names.filter(|name| name.starts_with("_pq_.")).cloned().collect();
+                if minor_version > 0 || !extensions.is_empty() {
+                    socket.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions));
+                }
+                socket.send(Authentication::Ok);
+                let registration = registry.register();
+                let (process, secret) = registration.key;
+                socket.send(BackendKeyData::new(process, SecretKey::I32(secret)));
+                return Ok(Some(Admitted { socket, registration, parameters }));
+            }
+            Err(error) => {
+                socket.report("FATAL", &error);
+                socket.flush().await?;
+                return Ok(None);
+            }
+        }
+    }
+}
