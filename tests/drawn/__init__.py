@@ -1,0 +1,1 @@
+"""Random streams, views and reads, in the SQL that both Skewproof and DuckDB understand."""
