@@ -18,6 +18,7 @@ class Reference:
             rows = (", ".join(map(literal, (n, *row))) for n, row in enumerate(stream.records))
             self.db.execute(f"INSERT INTO all_{stream.name} VALUES ({'), ('.join(rows)})")
         self.prefix = {}
+        self.materialized = {}
         self.move_to({stream.name: len(stream.records) for stream in streams})
 
     def move_to(self, prefix):
@@ -28,6 +29,13 @@ class Reference:
                 f"SELECT * EXCLUDE (number) FROM all_{name} WHERE number < {length}"
             )
         self.prefix = prefix
+
+    def materialize(self, view, sql, prefix):
+        """Makes `view` a table with the answer to `sql` over `prefix`."""
+        if self.materialized.get(view) != prefix:
+            self.move_to(prefix)
+            self.db.execute(f"CREATE OR REPLACE TABLE {view} AS {sql}")
+            self.materialized[view] = prefix
 
     def rows(self, sql):
         return self.db.execute(sql).fetchall()

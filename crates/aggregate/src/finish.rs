@@ -53,10 +53,19 @@ impl Group {
                 bigint(values.map_or(0, |values| values.len() as Count))
             }
             (State::Implied, _) => bigint(self.partial.count),
-            (State::Count(count), _) => bigint(*count),
-            (State::Sum { values: 0, .. }, _) => Ok(Value::Null),
-            (State::Sum { total, values }, _) => sum_or_mean(aggregate, total, *values),
-            (State::Min(value) | State::Max(value), _) => Ok(value.clone()),
+            _ => state.value(aggregate),
+        }
+    }
+}
+
+impl State {
+    /// The result of `aggregate` from its complete state. An implied one has none of its own.
+    pub fn value(&self, aggregate: &Aggregate) -> Result<Value, SqlError> {
+        match self {
+            Self::Count(count) => bigint(*count),
+            Self::Implied | Self::Sum { values: 0, .. } => Ok(Value::Null),
+            Self::Sum { total, values } => sum_or_mean(aggregate, total, *values),
+            Self::Min(value) | Self::Max(value) => Ok(value.clone()),
         }
     }
 }

@@ -33,6 +33,7 @@ pub use insert::insert_rows;
 pub use selection::{Selection, SortKey};
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
+pub use syntax::{data_type, name as folded_name, output_name};
 pub use types::{Column, Stream, Type};
 pub use value::{Row, Value};
 pub use view::{Aggregate, Alias, Argument, Function, Shape, Variable, VariableInfo, View};

@@ -6,7 +6,7 @@ use crate::expr::MAX_PRECISION;
 use crate::{SqlError, Type};
 
 /// Folds an identifier to lower case unless it is quoted.
-pub(crate) fn name(ident: &ast::Ident) -> String {
+pub fn name(ident: &ast::Ident) -> String {
     if ident.quote_style.is_some() {
         ident.value.clone()
     } else {
@@ -34,7 +34,8 @@ pub(crate) fn relation_name(object: &ast::ObjectName) -> Result<String, SqlError
 }
 
 /// The type that a column or a cast names.
-pub(crate) fn data_type(written: &DataType) -> Result<Type, SqlError> {
+/// The type that SQL names so.
+pub fn data_type(written: &DataType) -> Result<Type, SqlError> {
     Ok(match written {
         DataType::Bool | DataType::Boolean => Type::Boolean,
         DataType::Int(None) | DataType::Int4(None) | DataType::Integer(None) => Type::Int,
@@ -166,7 +167,7 @@ pub(crate) fn table(
 }
 
 /// The name that PostgreSQL gives an output with no alias.
-pub(crate) fn output_name(expr: &ast::Expr) -> String {
+pub fn output_name(expr: &ast::Expr) -> String {
     strong_name(expr).unwrap_or_else(|| match expr {
         ast::Expr::Nested(inner) => output_name(inner),
         ast::Expr::Case { .. } => "case".into(),

@@ -93,18 +93,31 @@ fn classify(statement: ast::Statement, text: Option<&str>) -> Result<Command, Sq
             Some(worker) => Command::Drain(Box::new(worker.clone())),
             None => Command::Select(adhoc::adapt_catalog_query(query, text)?),
         },
-        Sql::Copy { source, to: true, target: ast::CopyTarget::Stdout, options, legacy_options, .. } => {
-            Command::Copy(copied_query(source)?, copy_format(options, legacy_options)?)
+        Sql::Copy {
+            source,
+            to: true,
+            target: ast::CopyTarget::Stdout,
+            options,
+            legacy_options,
+            ..
+        } => Command::Copy(copied_query(source)?, copy_format(options, legacy_options)?),
+        Sql::Copy { to: true, .. } => {
+            return Err(SqlError::unsupported("COPY to a file or program"));
         }
-        Sql::Copy { to: true, .. } => return Err(SqlError::unsupported("COPY to a file or program")),
         Sql::Copy { .. } => {
-            return Err(SqlError::new("0A000", "COPY FROM is not supported: post records over HTTP"));
+            return Err(SqlError::new(
+                "0A000",
+                "COPY FROM is not supported: post records over HTTP",
+            ));
         }
-        Sql::StartTransaction { modes, statements, .. } if statements.is_empty() => {
-            Command::Begin(modes)
-        }
+        Sql::StartTransaction {
+            modes, statements, ..
+        } if statements.is_empty() => Command::Begin(modes),
         Sql::Commit { chain: false, .. } => Command::Commit,
-        Sql::Rollback { chain: false, savepoint: None } => Command::Rollback,
+        Sql::Rollback {
+            chain: false,
+            savepoint: None,
+        } => Command::Rollback,
         Sql::Set(set) => classify_set(set)?,
         Sql::Reset(reset) => match reset.reset {
             ast::Reset::ALL => Command::ResetAll,
@@ -148,28 +161,39 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
         other => Some(parameter::string_constant(other).unwrap_or_else(|| other.to_string())),
     };
     let default_of = |mode: &TransactionMode| match mode {
-        TransactionMode::AccessMode(access) => {
-            ("default_transaction_read_only".into(), Some((*access == ReadOnly).to_string()))
-        }
-        TransactionMode::IsolationLevel(level) => {
-            ("default_transaction_isolation".into(), Some(level.to_string()))
-        }
+        TransactionMode::AccessMode(access) => (
+            "default_transaction_read_only".into(),
+            Some((*access == ReadOnly).to_string()),
+        ),
+        TransactionMode::IsolationLevel(level) => (
+            "default_transaction_isolation".into(),
+            Some(level.to_string()),
+        ),
     };
     Ok(match set {
-        Set::SingleAssignment { variable, values, .. } => {
+        Set::SingleAssignment {
+            variable, values, ..
+        } => {
             let words: Option<Vec<_>> = values.iter().map(word).collect();
-            Command::Set(vec![(names::dotted(&variable), words.map(|words| words.join(", ")))])
+            Command::Set(vec![(
+                names::dotted(&variable),
+                words.map(|words| words.join(", ")),
+            )])
         }
         Set::SetTimeZone { value, .. } => Command::Set(vec![("timezone".into(), word(&value))]),
         Set::SetNames { charset_name, .. } => {
             Command::Set(vec![("client_encoding".into(), Some(charset_name.value))])
         }
-        Set::SetTransaction { modes, snapshot: None, session: false } => {
-            Command::SetTransaction(modes)
-        }
-        Set::SetTransaction { modes, snapshot: None, session: true } => {
-            Command::Set(modes.iter().map(default_of).collect())
-        }
+        Set::SetTransaction {
+            modes,
+            snapshot: None,
+            session: false,
+        } => Command::SetTransaction(modes),
+        Set::SetTransaction {
+            modes,
+            snapshot: None,
+            session: true,
+        } => Command::Set(modes.iter().map(default_of).collect()),
         other => return Err(SqlError::unsupported(other)),
     })
 }
@@ -177,10 +201,17 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
 fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>, SqlError> {
     match source {
         ast::CopySource::Query(query) => Ok(query),
-        ast::CopySource::Table { table_name, columns } => {
+        ast::CopySource::Table {
+            table_name,
+            columns,
+        } => {
             let list = match columns.as_slice() {
                 [] => "*".to_owned(),
-                columns => columns.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "),
+                columns => columns
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect::<Vec<_>>()
+                    .join(", "),
             };
             rewrite::query(&format!("SELECT {list} FROM {table_name}"))
         }
@@ -191,7 +222,8 @@ fn copy_format(
     options: Vec<CopyOption>,
     legacy_options: Vec<CopyLegacyOption>,
 ) -> Result<CopyFormat, SqlError> {
-    let refuse = |option: &dyn std::fmt::Display| SqlError::unsupported(format!("COPY with {option}"));
+    let refuse =
+        |option: &dyn std::fmt::Display| SqlError::unsupported(format!("COPY with {option}"));
     let mut format = CopyFormat::default();
     for option in options {
         match option {
@@ -205,7 +237,9 @@ fn copy_format(
     }
     for option in legacy_options {
         match option {
-            CopyLegacyOption::Csv(more) if more.iter().all(|o| *o == CopyLegacyCsvOption::Header) => {
+            CopyLegacyOption::Csv(more)
+                if more.iter().all(|o| *o == CopyLegacyCsvOption::Header) =>
+            {
                 format.csv = true;
                 format.header = !more.is_empty();
             }

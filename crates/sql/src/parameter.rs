@@ -24,7 +24,10 @@ pub(crate) struct Parameter {
 
 impl Parameter {
     pub fn typed(ty: Type, value: &Value) -> Self {
-        Self { ty: Some(ty), text: (!value.is_null()).then(|| value.to_string()) }
+        Self {
+            ty: Some(ty),
+            text: (!value.is_null()).then(|| value.to_string()),
+        }
     }
 
     pub fn literal(&self) -> Expr {
@@ -47,9 +50,9 @@ fn data_type(ty: Type) -> DataType {
         Type::Int => DataType::Int(None),
         Type::BigInt => DataType::BigInt(None),
         Type::Double => DataType::DoublePrecision,
-        Type::Decimal { precision, scale } => {
-            DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))
-        }
+        Type::Decimal { precision, scale } => DataType::Decimal(
+            ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()),
+        ),
         Type::Text => DataType::Text,
         Type::Date => DataType::Date,
         Type::Timestamp => DataType::Timestamp(Some(6), TimezoneInfo::None),
@@ -58,14 +61,22 @@ fn data_type(ty: Type) -> DataType {
 
 /// For `$n`, the number `n - 1`.
 pub(crate) fn position(expr: &Expr) -> Option<usize> {
-    let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else {
+    let Expr::Value(ast::ValueWithSpan {
+        value: ast::Value::Placeholder(name),
+        ..
+    }) = expr
+    else {
         return None;
     };
     position_of(name)
 }
 
 pub(crate) fn position_of(name: &str) -> Option<usize> {
-    name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|&at| at < LIMIT)
+    name.strip_prefix('$')?
+        .parse::<usize>()
+        .ok()?
+        .checked_sub(1)
+        .filter(|&at| at < LIMIT)
 }
 
 /// How many parameters `tree` needs.
@@ -93,7 +104,10 @@ pub(crate) fn substitute(
         ControlFlow::Continue(())
     });
     match missing.break_value() {
-        Some(number) => Err(SqlError::new("42P02", format!("there is no parameter ${number}"))),
+        Some(number) => Err(SqlError::new(
+            "42P02",
+            format!("there is no parameter ${number}"),
+        )),
         None => Ok(()),
     }
 }
@@ -112,28 +126,50 @@ pub(crate) fn inserted_types(
     catalog: &Catalog,
     statement: &ast::Statement,
 ) -> Option<Vec<(usize, Type)>> {
-    let ast::Statement::Insert(insert) = statement else { return None };
-    let ast::TableObject::TableName(name) = &insert.table else { return None };
-    let ast::SetExpr::Values(values) = insert.source.as_ref()?.body.as_ref() else { return None };
+    let ast::Statement::Insert(insert) = statement else {
+        return None;
+    };
+    let ast::TableObject::TableName(name) = &insert.table else {
+        return None;
+    };
+    let ast::SetExpr::Values(values) = insert.source.as_ref()?.body.as_ref() else {
+        return None;
+    };
     let stream = catalog.stream(&names::folded(name.0.last()?.as_ident()?))?;
     let column = |place: usize| match insert.columns.get(place) {
-        Some(name) => stream.columns.iter().find(|column| column.name == names::dotted(name)),
+        Some(name) => stream
+            .columns
+            .iter()
+            .find(|column| column.name == names::dotted(name)),
         None => stream.columns.get(place),
     };
     let places = values.rows.iter().flat_map(|row| row.iter().enumerate());
-    Some(places.filter_map(|(place, expr)| Some((position(expr)?, column(place)?.ty))).collect())
+    Some(
+        places
+            .filter_map(|(place, expr)| Some((position(expr)?, column(place)?.ty)))
+            .collect(),
+    )
 }
 
 /// The parameters of `query` that are cast, or that count rows, with the types that this gives them.
 pub(crate) fn written_types(query: &ast::Query) -> Vec<(usize, Type)> {
     let mut types = Vec::new();
     if let Some(ast::LimitClause::LimitOffset { limit, offset, .. }) = &query.limit_clause {
-        let counts = limit.iter().chain(offset.as_ref().map(|offset| &offset.value));
-        types.extend(counts.filter_map(position).map(|position| (position, Type::BigInt)));
+        let counts = limit
+            .iter()
+            .chain(offset.as_ref().map(|offset| &offset.value));
+        types.extend(
+            counts
+                .filter_map(position)
+                .map(|position| (position, Type::BigInt)),
+        );
     }
     let _ = ast::visit_expressions(query, |expr| {
-        if let Expr::Cast { expr, data_type, .. } = expr {
-            types.extend(position(expr).zip(Type::named(data_type).ok()));
+        if let Expr::Cast {
+            expr, data_type, ..
+        } = expr
+        {
+            types.extend(position(expr).zip(skewproof_query::data_type(data_type).ok()));
         }
         ControlFlow::<()>::Continue(())
     });

@@ -26,21 +26,32 @@ pub(crate) struct Reading {
 
 impl fmt::Debug for Reading {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Reading").field(&self.snapshot.get().map(Snapshot::version)).finish()
+        f.debug_tuple("Reading")
+            .field(&self.snapshot.get().map(Snapshot::version))
+            .finish()
     }
 }
 
 impl Reading {
     pub fn of_statement(client: &Client) -> Self {
-        Self { client: client.clone(), snapshot: Arc::default(), held: false }
+        Self {
+            client: client.clone(),
+            snapshot: Arc::default(),
+            held: false,
+        }
     }
 
     pub fn of_transaction(client: &Client) -> Self {
-        Self { held: true, ..Self::of_statement(client) }
+        Self {
+            held: true,
+            ..Self::of_statement(client)
+        }
     }
 
     pub async fn snapshot(&self) -> Result<&Snapshot, SqlError> {
-        self.snapshot.get_or_try_init(|| self.client.snapshot()).await
+        self.snapshot
+            .get_or_try_init(|| self.client.snapshot())
+            .await
     }
 
     pub async fn select(
@@ -52,7 +63,10 @@ impl Reading {
         let mut moment = Moment::default();
         if rewrite::calls(&query, Moment::FUNCTIONS) {
             let snapshot = self.snapshot().await?;
-            moment = Moment { version: snapshot.version(), time_micros: snapshot.time_micros() };
+            moment = Moment {
+                version: snapshot.version(),
+                time_micros: snapshot.time_micros(),
+            };
         }
         rewrite::resolve_session_functions(&mut query, settings, moment)?;
         let Some(selection) = self.bind(&query).await? else {
@@ -63,7 +77,10 @@ impl Reading {
         } else {
             self.client.select(&selection).await?
         };
-        Ok(Table { columns: selection.columns, rows })
+        Ok(Table {
+            columns: selection.columns,
+            rows,
+        })
     }
 
     /// The columns that [`select`](Self::select) would give.
@@ -82,10 +99,10 @@ impl Reading {
 
     /// The query as a plain read of one view, if it is one.
     ///
-    /// DataFusion is also given what the view compiler does not support, such as a rare function.
+    /// DataFusion is also given a query with a function that the view compiler does not know.
     async fn bind(&self, query: &ast::Query) -> Result<Option<Selection>, SqlError> {
         let bind = |catalog: &_| match Selection::bind(catalog, query, &[]) {
-            Err(error) if matches!(error.code.as_str(), "0A000" | "42883") => Ok(None),
+            Err(error) if error.code == "42883" => Ok(None),
             bound => bound,
         };
         // This gateway's catalog is enough to tell that a query reads no view.

@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use skewproof_query::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 use skewproof_query::{SqlError, Statement, Type, Value};
 
+use crate::names;
 use crate::parameter::{self, Parameter};
 use crate::settings::Settings;
-use crate::names;
 
 /// Parses one query.
 pub(crate) fn query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
@@ -21,7 +21,9 @@ pub(crate) fn query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
 
 /// A call's plain arguments.
 pub(crate) fn arguments(call: &ast::Function) -> Vec<&Expr> {
-    let FunctionArguments::List(list) = &call.args else { return Vec::new() };
+    let FunctionArguments::List(list) = &call.args else {
+        return Vec::new();
+    };
     let plain = list.args.iter().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
         _ => None,
@@ -30,7 +32,9 @@ pub(crate) fn arguments(call: &ast::Function) -> Vec<&Expr> {
 }
 
 fn called(expr: &Expr) -> Option<(String, &ast::Function)> {
-    let Expr::Function(call) = expr else { return None };
+    let Expr::Function(call) = expr else {
+        return None;
+    };
     Some((names::folded(call.name.0.last()?.as_ident()?), call))
 }
 
@@ -87,7 +91,9 @@ pub(crate) fn resolve_session_functions(
     moment: Moment,
 ) -> Result<(), SqlError> {
     let resolve = |expr: &Expr| -> Result<Option<Parameter>, SqlError> {
-        let Some((name, call)) = called(expr) else { return Ok(None) };
+        let Some((name, call)) = called(expr) else {
+            return Ok(None);
+        };
         let setting = |name: &str| Ok::<_, SqlError>((Type::Text, settings.get(name)?.into()));
         let (ty, value): (Type, Value) = match (name.as_str(), arguments(call).as_slice()) {
             ("current_version", []) => (Type::BigInt, Value::Int(moment.version.cast_signed())),
@@ -98,7 +104,9 @@ pub(crate) fn resolve_session_functions(
                 (Type::Text, version.as_str().into())
             }
             ("current_setting", [name, missing_ok @ ..]) => {
-                let Some(name) = parameter::string_constant(name) else { return Ok(None) };
+                let Some(name) = parameter::string_constant(name) else {
+                    return Ok(None);
+                };
                 match setting(&name) {
                     Err(_) if !missing_ok.is_empty() => (Type::Text, Value::Null),
                     found => found?,
@@ -113,7 +121,10 @@ pub(crate) fn resolve_session_functions(
             && resolve(expr)?.is_some()
         {
             let alias = ast::Ident::with_quote('"', name);
-            *item = ast::SelectItem::ExprWithAlias { expr: expr.clone(), alias };
+            *item = ast::SelectItem::ExprWithAlias {
+                expr: expr.clone(),
+                alias,
+            };
         }
     }
     let failure = ast::visit_expressions_mut(query, |expr| {

@@ -65,21 +65,34 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(client: Client, engine: Engine, settings: Settings) -> Self {
-        Self { client, engine, settings, transaction: None }
+        Self {
+            client,
+            engine,
+            settings,
+            transaction: None,
+        }
     }
 
     /// Runs a command that has no parameters left in it.
     pub async fn execute(&mut self, command: Command) -> Result<Outcome, SqlError> {
-        let failed = self.transaction.as_ref().is_some_and(|transaction| transaction.failed);
-        if failed && !matches!(command, Command::Commit | Command::Rollback | Command::Empty) {
+        let failed = self
+            .transaction
+            .as_ref()
+            .is_some_and(|transaction| transaction.failed);
+        if failed
+            && !matches!(
+                command,
+                Command::Commit | Command::Rollback | Command::Empty
+            )
+        {
             let message =
                 "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlError::new("25P02", message));
         }
         match self.settings.statement_timeout() {
-            Some(limit) => {
-                tokio::time::timeout(limit, self.run(command)).await.map_err(|_| timed_out())?
-            }
+            Some(limit) => tokio::time::timeout(limit, self.run(command))
+                .await
+                .map_err(|_| timed_out())?,
             None => self.run(command).await,
         }
     }
@@ -94,9 +107,10 @@ impl Session {
                 let (columns, subscription) = subscribe::to_query(&self.client, &query).await?;
                 Outcome::Changes(columns, subscription)
             }
-            Command::Explain(subject) => {
-                text_rows(explain::COLUMN, explain::lines(&self.client, &subject).await?)
-            }
+            Command::Explain(subject) => text_rows(
+                explain::COLUMN,
+                explain::lines(&self.client, &subject).await?,
+            ),
             Command::Define(sql) => {
                 self.allow_write()?;
                 let defined = self.client.define(&sql).await?;
@@ -150,7 +164,9 @@ impl Session {
     pub async fn describe(&self, command: Command) -> Result<Option<Vec<Column>>, SqlError> {
         Ok(Some(match command {
             Command::Select(query) => {
-                self.reading().describe(query, &self.settings, &self.engine).await?
+                self.reading()
+                    .describe(query, &self.settings, &self.engine)
+                    .await?
             }
             Command::Explain(_) => text_column(explain::COLUMN),
             Command::Drain(_) => text_column("drain"),
@@ -176,7 +192,9 @@ impl Session {
     }
 
     async fn select(&self, query: Box<ast::Query>) -> Result<Table, SqlError> {
-        self.reading().select(query, &self.settings, &self.engine).await
+        self.reading()
+            .select(query, &self.settings, &self.engine)
+            .await
     }
 
     fn reading(&self) -> Reading {
@@ -199,8 +217,16 @@ impl Session {
     }
 
     fn allow_write(&self) -> Result<(), SqlError> {
-        if self.transaction.as_ref().unwrap_or(&self.defaults()).read_only {
-            return Err(SqlError::new("25006", "cannot write in a read-only transaction"));
+        if self
+            .transaction
+            .as_ref()
+            .unwrap_or(&self.defaults())
+            .read_only
+        {
+            return Err(SqlError::new(
+                "25006",
+                "cannot write in a read-only transaction",
+            ));
         }
         Ok(())
     }
@@ -241,10 +267,20 @@ impl Session {
 }
 
 fn text_column(name: &str) -> Vec<Column> {
-    vec![Column { name: name.to_owned(), ty: Type::Text, nullable: false }]
+    vec![Column {
+        name: name.to_owned(),
+        ty: Type::Text,
+        nullable: false,
+    }]
 }
 
 fn text_rows(name: &str, lines: Vec<String>) -> Outcome {
-    let rows = lines.into_iter().map(|line| vec![Value::Text(line.into())]).collect();
-    Outcome::Rows(Table { columns: text_column(name), rows })
+    let rows = lines
+        .into_iter()
+        .map(|line| vec![Value::Text(line.into())])
+        .collect();
+    Outcome::Rows(Table {
+        columns: text_column(name),
+        rows,
+    })
 }

@@ -13,7 +13,10 @@ const LENGTH_LIMIT_BYTES: usize = 1_000;
 
 /// Sent to every client at the start. They cannot be changed.
 const FIXED: &[(&str, &str)] = &[
-    ("server_version", concat!("16.0 (Skewproof ", env!("CARGO_PKG_VERSION"), ")")),
+    (
+        "server_version",
+        concat!("16.0 (Skewproof ", env!("CARGO_PKG_VERSION"), ")"),
+    ),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
@@ -61,7 +64,10 @@ impl Settings {
                 _ => settings.set(&name, Some(value))?,
             }
         }
-        Ok(Self { at_start: settings.changed, changed: BTreeMap::new() })
+        Ok(Self {
+            at_start: settings.changed,
+            changed: BTreeMap::new(),
+        })
     }
 
     pub fn reported() -> &'static [(&'static str, &'static str)] {
@@ -71,12 +77,25 @@ impl Settings {
     pub fn get(&self, name: &str) -> Result<&str, SqlError> {
         let name = name.to_lowercase();
         let built_in = |table: &[(&str, &'static str)]| {
-            table.iter().find(|(known, _)| known.eq_ignore_ascii_case(&name)).map(|entry| entry.1)
+            table
+                .iter()
+                .find(|(known, _)| known.eq_ignore_ascii_case(&name))
+                .map(|entry| entry.1)
         };
-        let chosen = self.changed.get(&name).or(self.at_start.get(&name)).map(String::as_str);
-        built_in(FIXED).or(chosen).or(built_in(DEFAULTS)).ok_or_else(|| {
-            SqlError::new("42704", format!("unrecognized configuration parameter \"{name}\""))
-        })
+        let chosen = self
+            .changed
+            .get(&name)
+            .or(self.at_start.get(&name))
+            .map(String::as_str);
+        built_in(FIXED)
+            .or(chosen)
+            .or(built_in(DEFAULTS))
+            .ok_or_else(|| {
+                SqlError::new(
+                    "42704",
+                    format!("unrecognized configuration parameter \"{name}\""),
+                )
+            })
     }
 
     /// Changes a setting, or with `None` restores it.
@@ -116,7 +135,10 @@ impl Settings {
 }
 
 fn duration(text: &str) -> Option<Duration> {
-    let (number, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
+    let (number, unit) = text.split_at(
+        text.find(|c: char| !c.is_ascii_digit())
+            .unwrap_or(text.len()),
+    );
     let unit_ms = match unit.trim() {
         "" | "ms" => 1,
         "s" => 1_000,
@@ -124,7 +146,9 @@ fn duration(text: &str) -> Option<Duration> {
         "h" => 3_600_000,
         _ => return None,
     };
-    Some(Duration::from_millis(u64::from(number.parse::<u32>().ok()?) * unit_ms))
+    Some(Duration::from_millis(
+        u64::from(number.parse::<u32>().ok()?) * unit_ms,
+    ))
 }
 
 #[cfg(test)]
@@ -139,6 +163,10 @@ mod tests {
         assert_eq!(settings.statement_timeout(), None);
         settings.set("Statement_Timeout", None).unwrap();
         assert_eq!(settings.statement_timeout(), Some(Duration::from_secs(2)));
-        assert!(settings.set("statement_timeout", Some("soon".into())).is_err());
+        assert!(
+            settings
+                .set("statement_timeout", Some("soon".into()))
+                .is_err()
+        );
     }
 }

@@ -7,7 +7,10 @@ use skewproof_serve::Subscription;
 use crate::{rewrite, system};
 
 /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
-pub async fn subscribe(client: &Client, sql: &str) -> Result<(Vec<Column>, Subscription), SqlError> {
+pub async fn subscribe(
+    client: &Client,
+    sql: &str,
+) -> Result<(Vec<Column>, Subscription), SqlError> {
     match skewproof_query::parse(sql)?.as_slice() {
         [Statement::Subscribe(query)] => to_query(client, query).await,
         _ => to_query(client, &*rewrite::query(sql)?).await,
@@ -19,19 +22,26 @@ pub(crate) async fn to_query(
     query: &ast::Query,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
     if is_all_of_producers(query) {
-        return Ok((system::PRODUCERS.columns(), client.subscribe_producers().await?));
+        return Ok((
+            system::PRODUCERS.columns(),
+            client.subscribe_producers().await?,
+        ));
     }
-    let Some(selection) = Selection::bind(&*client.fresh_catalog().await?, query, &[])? else {
-        let message = "SUBSCRIBE takes a SELECT of one view with WHERE, ORDER BY and LIMIT, or \
-                       SELECT * FROM skewproof.producers; create a view for anything else";
-        return Err(SqlError::new("0A000", message));
-    };
-    Ok((selection.columns.clone(), client.subscribe(selection).await?))
+    let catalog = client.fresh_catalog().await?;
+    let selection = Selection::require(&catalog, query, &[]).map_err(|mut error| {
+        if error.code == "0A000" {
+            error.message += " in SUBSCRIBE";
+        }
+        error
+    })?;
+    Ok((
+        selection.columns.clone(),
+        client.subscribe(selection).await?,
+    ))
 }
 
 fn is_all_of_producers(query: &ast::Query) -> bool {
-    match query.body.as_ref() {
-        ast::SetExpr::Query(inner) if query.limit_clause.is_none() => is_all_of_producers(inner),
-        _ => query.to_string().eq_ignore_ascii_case("SELECT * FROM skewproof.producers"),
-    }
+    query
+        .to_string()
+        .eq_ignore_ascii_case("SELECT * FROM skewproof.producers")
 }

@@ -34,7 +34,12 @@ enum Source {
 pub(crate) const PRODUCERS: SystemTable = SystemTable {
     schema: "skewproof",
     name: "producers",
-    columns: &[("stream", Text), ("producer", Text), ("next_sequence", BigInt), ("beyond", Text)],
+    columns: &[
+        ("stream", Text),
+        ("producer", Text),
+        ("next_sequence", BigInt),
+        ("beyond", Text),
+    ],
     source: Source::Producers,
 };
 
@@ -45,7 +50,10 @@ pub(crate) const TABLES: &[SystemTable] = &[
         name: "streams",
         columns: &[("stream", Text), ("id", BigInt), ("definition", Text)],
         source: Source::Definitions(|catalog| {
-            catalog.streams().map(|s| vec![text(&s.name), count(s.id), text(&s.sql)]).collect()
+            catalog
+                .streams()
+                .map(|s| vec![text(&s.name), count(s.id), text(&s.sql)])
+                .collect()
         }),
     },
     SystemTable {
@@ -53,7 +61,10 @@ pub(crate) const TABLES: &[SystemTable] = &[
         name: "views",
         columns: &[("view", Text), ("definition", Text)],
         source: Source::Definitions(|catalog| {
-            catalog.views().map(|view| vec![text(&view.name), text(&view.sql)]).collect()
+            catalog
+                .views()
+                .map(|view| vec![text(&view.name), text(&view.sql)])
+                .collect()
         }),
     },
     SystemTable {
@@ -136,7 +147,11 @@ pub(crate) const TABLES: &[SystemTable] = &[
 
 impl SystemTable {
     pub fn columns(&self) -> Vec<Column> {
-        let column = |&(name, ty): &(&str, Type)| Column { name: name.into(), ty, nullable: true };
+        let column = |&(name, ty): &(&str, Type)| Column {
+            name: name.into(),
+            ty,
+            nullable: true,
+        };
         self.columns.iter().map(column).collect()
     }
 
@@ -145,9 +160,10 @@ impl SystemTable {
             Source::Producers => reading.snapshot().await?.producers().await?,
             Source::Definitions(rows) => rows(&reading.snapshot().await?.catalog()),
             Source::Status(rows) => rows(&reading.client.status().await?),
-            Source::Catalog(rows) => {
-                relations(&*reading.client.fresh_catalog().await?).iter().flat_map(rows).collect()
-            }
+            Source::Catalog(rows) => relations(&*reading.client.fresh_catalog().await?)
+                .iter()
+                .flat_map(rows)
+                .collect(),
         })
     }
 }
@@ -167,9 +183,15 @@ pub(crate) fn relations(catalog: &Catalog) -> Vec<Relation> {
         is_stream,
         columns,
     };
-    let streams = catalog.streams().map(|s| relation(PUBLIC, &s.name, true, s.columns.clone()));
-    let views = catalog.views().map(|v| relation(PUBLIC, &v.name, false, v.columns.clone()));
-    let system = TABLES.iter().map(|table| relation(table.schema, table.name, false, table.columns()));
+    let streams = catalog
+        .streams()
+        .map(|s| relation(PUBLIC, &s.name, true, s.columns.clone()));
+    let views = catalog
+        .views()
+        .map(|v| relation(PUBLIC, &v.name, false, v.columns.clone()));
+    let system = TABLES
+        .iter()
+        .map(|table| relation(table.schema, table.name, false, table.columns()));
     streams.chain(views).chain(system).collect()
 }
 
@@ -239,8 +261,16 @@ fn nodes(status: &Status) -> Vec<Row> {
 }
 
 fn described_table(relation: &Relation) -> Vec<Row> {
-    let kind = if relation.is_stream { "BASE TABLE" } else { "VIEW" };
-    vec![[DATABASE, relation.schema, &relation.name, kind].map(text).into()]
+    let kind = if relation.is_stream {
+        "BASE TABLE"
+    } else {
+        "VIEW"
+    };
+    vec![
+        [DATABASE, relation.schema, &relation.name, kind]
+            .map(text)
+            .into(),
+    ]
 }
 
 fn described_columns(relation: &Relation) -> Vec<Row> {
@@ -250,8 +280,14 @@ fn described_columns(relation: &Relation) -> Vec<Row> {
             Timestamp => "timestamp without time zone".to_owned(),
             other => other.to_string(),
         };
-        let mut row: Row = [DATABASE, relation.schema, &relation.name, &column.name].map(text).into();
-        row.extend([count(position), text(if column.nullable { "YES" } else { "NO" }), text(&ty)]);
+        let mut row: Row = [DATABASE, relation.schema, &relation.name, &column.name]
+            .map(text)
+            .into();
+        row.extend([
+            count(position),
+            text(if column.nullable { "YES" } else { "NO" }),
+            text(&ty),
+        ]);
         row
     });
     rows.collect()

@@ -176,6 +176,16 @@ fn bitwise(function: MathFunction, left: Term, right: Term) -> Result<Option<Ter
     ))
 }
 
+impl Arithmetic {
+    /// This operator on two expressions, typed as in a view. `None` if it does not take their types.
+    pub fn of(self, left: Expr, right: Expr) -> Option<Expr> {
+        arithmetic(self, left.into(), right.into())
+            .ok()??
+            .settle()
+            .ok()
+    }
+}
+
 /// `None` if there is no such operator.
 pub(super) fn arithmetic(
     operator: Arithmetic,

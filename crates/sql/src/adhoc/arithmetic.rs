@@ -46,14 +46,24 @@ impl ExprPlanner for Planner {
             BinaryOperator::Modulo => ("remainder", Arithmetic::Remainder),
             _ => return Ok(PlannerResult::Original(raw)),
         };
-        let (Some(left), Some(right)) = (number(&raw.left, schema), number(&raw.right, schema)) else {
+        let (Some(left), Some(right)) = (number(&raw.left, schema), number(&raw.right, schema))
+        else {
             return Ok(PlannerResult::Original(raw));
         };
         let column = skewproof_query::Expr::Column;
-        let formula = operator.of(column(0, left), column(1, right)).map_err(external)?;
+        let Some(formula) = operator.of(column(0, left), column(1, right)) else {
+            return Ok(PlannerResult::Original(raw));
+        };
         let signature = Signature::any(2, Volatility::Immutable);
-        let function = ScalarUDF::from(Formula { name, operands: [left, right], formula, signature });
-        Ok(PlannerResult::Planned(function.call(vec![raw.left, raw.right])))
+        let function = ScalarUDF::from(Formula {
+            name,
+            operands: [left, right],
+            formula,
+            signature,
+        });
+        Ok(PlannerResult::Planned(
+            function.call(vec![raw.left, raw.right]),
+        ))
     }
 }
 
@@ -63,7 +73,11 @@ fn number(operand: &Expr, schema: &DFSchema) -> Option<Type> {
         Expr::Literal(ScalarValue::Int64(Some(value)), _) if i32::try_from(*value).is_ok() => {
             Some(Type::Int)
         }
-        _ => operand.get_type(schema).ok().filter(DataType::is_numeric).map(|ty| convert::nearest_type(&ty)),
+        _ => operand
+            .get_type(schema)
+            .ok()
+            .filter(DataType::is_numeric)
+            .map(|ty| convert::nearest_type(&ty)),
     }
 }
 
@@ -92,9 +106,14 @@ impl ScalarUDFImpl for Formula {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let mut columns = Vec::new();
         for (operand, ty) in call.args.iter().zip(self.operands) {
-            columns.push(("operand", convert::cast(&operand.to_array(call.number_rows)?, ty)?));
+            columns.push((
+                "operand",
+                convert::cast(&operand.to_array(call.number_rows)?, ty)?,
+            ));
         }
-        let evaluated = self.formula.eval_batch(&RecordBatch::try_from_iter(columns)?);
+        let evaluated = self
+            .formula
+            .eval_batch(&RecordBatch::try_from_iter(columns)?);
         match evaluated.failures.into_iter().next() {
             Some((_, error)) => Err(external(error)),
             None => Ok(ColumnarValue::Array(evaluated.values)),

@@ -28,10 +28,14 @@ pub(super) fn nearest_type(ty: &DataType) -> Type {
         | Decimal64(precision, scale)
         | Decimal128(precision, scale)
         | Decimal256(precision, scale) => match u8::try_from(scale) {
-            Ok(scale) => {
-                Type::Decimal { precision: precision.min(MAX_DIGITS), scale: scale.min(MAX_DIGITS) }
-            }
-            Err(_) => Type::Decimal { precision: MAX_DIGITS, scale: 0 },
+            Ok(scale) => Type::Decimal {
+                precision: precision.min(MAX_DIGITS),
+                scale: scale.min(MAX_DIGITS),
+            },
+            Err(_) => Type::Decimal {
+                precision: MAX_DIGITS,
+                scale: 0,
+            },
         },
         Date32 | Date64 => Type::Date,
         Timestamp(..) => Type::Timestamp,
@@ -42,15 +46,27 @@ pub(super) fn nearest_type(ty: &DataType) -> Type {
 
 /// `array` as `ty`. A value that does not fit is an error.
 pub(super) fn cast(array: &ArrayRef, ty: Type) -> Result<ArrayRef, ArrowError> {
-    cast_with_options(array, &ty.arrow(), &CastOptions { safe: false, ..CastOptions::default() })
+    cast_with_options(
+        array,
+        &ty.arrow(),
+        &CastOptions {
+            safe: false,
+            ..CastOptions::default()
+        },
+    )
 }
 
 pub(super) fn values(array: &ArrayRef, ty: Type) -> Result<Vec<Value>, DataFusionError> {
     if let Some(lists) = array.as_list_opt::<i32>() {
-        return lists.iter().map(|list| list.as_ref().map_or(Ok(Value::Null), list_text)).collect();
+        return lists
+            .iter()
+            .map(|list| list.as_ref().map_or(Ok(Value::Null), list_text))
+            .collect();
     }
     let array = cast(array, ty)?;
-    Ok((0..array.len()).map(|row| Value::from_array(&array, row)).collect())
+    Ok((0..array.len())
+        .map(|row| Value::from_array(&array, row))
+        .collect())
 }
 
 /// PostgreSQL's text for an array.
@@ -60,13 +76,17 @@ fn list_text(list: &ArrayRef) -> Result<Value, DataFusionError> {
             || text.eq_ignore_ascii_case("null")
             || text.contains(|c: char| c.is_whitespace() || "{},\"\\".contains(c))
     };
-    let items = values(list, nearest_type(list.data_type()))?.into_iter().map(|item| match item {
-        Value::Text(text) if !list.data_type().is_nested() && needs_quotes(&text) => {
-            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
-        }
-        other => other.to_string(),
-    });
-    Ok(Value::Text(format!("{{{}}}", items.collect::<Vec<_>>().join(",")).into()))
+    let items = values(list, nearest_type(list.data_type()))?
+        .into_iter()
+        .map(|item| match item {
+            Value::Text(text) if !list.data_type().is_nested() && needs_quotes(&text) => {
+                format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))
+            }
+            other => other.to_string(),
+        });
+    Ok(Value::Text(
+        format!("{{{}}}", items.collect::<Vec<_>>().join(",")).into(),
+    ))
 }
 
 pub(super) fn scalar(value: &Value, ty: Type) -> Result<ScalarValue, DataFusionError> {
@@ -74,7 +94,9 @@ pub(super) fn scalar(value: &Value, ty: Type) -> Result<ScalarValue, DataFusionE
 }
 
 pub(super) fn schema(columns: &[Column]) -> SchemaRef {
-    Arc::new(Schema::new(columns.iter().map(Column::field).collect::<Vec<_>>()))
+    Arc::new(Schema::new(
+        columns.iter().map(Column::field).collect::<Vec<_>>(),
+    ))
 }
 
 pub(super) fn batch(columns: &[Column], rows: &[Row]) -> Result<RecordBatch, DataFusionError> {
@@ -83,7 +105,11 @@ pub(super) fn batch(columns: &[Column], rows: &[Row]) -> Result<RecordBatch, Dat
     });
     let arrays = arrays.collect::<Result<_, _>>()?;
     let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-    Ok(RecordBatch::try_new_with_options(schema(columns), arrays, &options)?)
+    Ok(RecordBatch::try_new_with_options(
+        schema(columns),
+        arrays,
+        &options,
+    )?)
 }
 
 /// Gathers a result, which counts against the memory pool while it grows.
@@ -95,13 +121,21 @@ pub(super) struct Collector {
 impl Collector {
     pub fn new(columns: Vec<Column>, state: &SessionState) -> Self {
         let memory = MemoryConsumer::new("the result").register(&state.runtime_env().memory_pool);
-        Self { table: Table { columns, rows: Vec::new() }, memory }
+        Self {
+            table: Table {
+                columns,
+                rows: Vec::new(),
+            },
+            memory,
+        }
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<(), SqlError> {
         let Table { columns, rows } = &mut self.table;
         let start = rows.len();
-        rows.resize_with(start + batch.num_rows(), || Vec::with_capacity(columns.len()));
+        rows.resize_with(start + batch.num_rows(), || {
+            Vec::with_capacity(columns.len())
+        });
         let mut bytes = batch.num_rows() * (size_of::<Row>() + columns.len() * size_of::<Value>());
         for (array, column) in batch.columns().iter().zip(columns.iter()) {
             let values = values(array, column.ty).map_err(sql_error)?;
@@ -137,7 +171,10 @@ pub(super) fn sql_error(error: DataFusionError) -> SqlError {
     let message = root.message();
     let code = match root {
         DataFusionError::ResourcesExhausted(_) => {
-            return SqlError::new("53200", "the query needs more memory than ad hoc queries may use");
+            return SqlError::new(
+                "53200",
+                "the query needs more memory than ad hoc queries may use",
+            );
         }
         DataFusionError::ArrowError(arrow, _) => match **arrow {
             ArrowError::DivideByZero => return SqlError::new("22012", "division by zero"),

@@ -45,8 +45,15 @@ const MEMORY_LIMIT_BYTES: usize = 1 << 30;
 /// Applies when the session has no `statement_timeout`.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// These allocate as much as an argument says, outside the memory pool.
-const UNBOUNDED_FUNCTIONS: &[&str] =
-    &["repeat", "lpad", "rpad", "array_repeat", "array_resize", "range", "generate_series"];
+const UNBOUNDED_FUNCTIONS: &[&str] = &[
+    "repeat",
+    "lpad",
+    "rpad",
+    "array_repeat",
+    "array_resize",
+    "range",
+    "generate_series",
+];
 /// This rule sums partial sums, which would change the type of a sum of integers.
 const UNSOUND_RULE: &str = "single_distinct_aggregation_to_group_by";
 
@@ -79,7 +86,11 @@ impl Engine {
             .thread_stack_size(STACK_BYTES)
             .enable_time()
             .build()?;
-        Ok(Self(Arc::new(Shared { threads: Some(threads), template, pg_catalog })))
+        Ok(Self(Arc::new(Shared {
+            threads: Some(threads),
+            template,
+            pg_catalog,
+        })))
     }
 
     pub async fn run(
@@ -109,7 +120,8 @@ impl Engine {
         reading: &Reading,
     ) -> Result<Vec<Column>, SqlError> {
         let state = self.state(reading)?;
-        self.apart(TIME_LIMIT, async move { Ok(plan(&state, query).await?.1) }).await
+        self.apart(TIME_LIMIT, async move { Ok(plan(&state, query).await?.1) })
+            .await
     }
 
     /// The parameters whose types follow from their places, by position. A query that cannot be
@@ -151,9 +163,14 @@ impl Engine {
         if let Some(threads) = &self.0.threads {
             task.spawn_on(work, threads.handle());
         }
-        match tokio::time::timeout(limit, task.join_next()).await.map_err(|_| timed_out())? {
+        match tokio::time::timeout(limit, task.join_next())
+            .await
+            .map_err(|_| timed_out())?
+        {
             Some(Ok(result)) => result,
-            _ => Err(SqlError::internal("the query processor failed on this query")),
+            _ => Err(SqlError::internal(
+                "the query processor failed on this query",
+            )),
         }
     }
 }
@@ -168,7 +185,9 @@ fn template() -> datafusion::error::Result<SessionState> {
         .set_bool("datafusion.execution.enable_recursive_ctes", false);
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_limit(MEMORY_LIMIT_BYTES, 1.0)
-        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
+        .with_disk_manager_builder(
+            DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled),
+        )
         .build_arc()?;
     let context = SessionContext::new_with_config_rt(config, runtime);
     context.deregister_object_store(ObjectStoreUrl::local_filesystem().as_ref())?;
@@ -192,13 +211,20 @@ async fn plan(
     let renamed = name_outputs(&mut query);
     rewrite::unqualify_functions(&mut query);
     let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));
-    let plan = state.statement_to_plan(statement).await.map_err(sql_error)?;
-    let only_reads =
-        SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+    let plan = state
+        .statement_to_plan(statement)
+        .await
+        .map_err(sql_error)?;
+    let only_reads = SQLOptions::new()
+        .with_allow_ddl(false)
+        .with_allow_dml(false)
+        .with_allow_statements(false);
     only_reads.verify_plan(&plan).map_err(sql_error)?;
     // Only after coercion does a union have its final types.
     let options = state.config_options();
-    let typed = state.analyzer().execute_and_check(plan.clone(), options, |_, _| {});
+    let typed = state
+        .analyzer()
+        .execute_and_check(plan.clone(), options, |_, _| {});
     let schema = typed.as_ref().unwrap_or(&plan).schema();
     let columns = schema.fields().iter().map(|field| Column {
         name: renamed.get(field.name()).unwrap_or(field.name()).clone(),
@@ -217,8 +243,11 @@ fn name_outputs(query: &mut ast::Query) -> HashMap<String, String> {
     let items = rewrite::output_items(query);
     let has_wildcard = items.iter().any(|item| names::of_item(item).is_none());
     for (position, item) in items.iter_mut().enumerate() {
-        let Some(name) = names::of_item(item) else { continue };
-        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &*item else {
+        let Some(name) = names::of_item(item) else {
+            continue;
+        };
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = &*item
+        else {
             continue;
         };
         let is_column = matches!(
@@ -226,10 +255,17 @@ fn name_outputs(query: &mut ast::Query) -> HashMap<String, String> {
             SelectItem::UnnamedExpr(Expr::Identifier(_) | Expr::CompoundIdentifier(_))
         );
         let may_repeat = renamed.contains_key(&name) || (has_wildcard && is_column);
-        let alias = if may_repeat { format!("{name} {position}") } else { name.clone() };
+        let alias = if may_repeat {
+            format!("{name} {position}")
+        } else {
+            name.clone()
+        };
         if may_repeat || !is_column {
             let expr = arithmetic::with_integer_type(expr);
-            *item = SelectItem::ExprWithAlias { expr, alias: ast::Ident::with_quote('"', &alias) };
+            *item = SelectItem::ExprWithAlias {
+                expr,
+                alias: ast::Ident::with_quote('"', &alias),
+            };
         }
         renamed.insert(alias, name);
     }

@@ -21,7 +21,8 @@ use super::convert::{self, external};
 use crate::system::{self, DATABASE, PUBLIC, Relation};
 use crate::{names, rewrite};
 
-static DIALECT: LazyLock<PostgresCompatibilityParser> = LazyLock::new(PostgresCompatibilityParser::new);
+static DIALECT: LazyLock<PostgresCompatibilityParser> =
+    LazyLock::new(PostgresCompatibilityParser::new);
 
 pub(super) fn register_functions(context: &SessionContext) -> Result<()> {
     datafusion_pg_catalog::setup_pg_catalog(context, DATABASE, EmptyContextProvider).map_err(|e| *e)
@@ -30,7 +31,11 @@ pub(super) fn register_functions(context: &SessionContext) -> Result<()> {
 /// One provider serves every query, because it remembers the object ids that it gave out.
 pub(super) fn schema(client: Client) -> Result<Arc<dyn SchemaProvider>> {
     let tables = Arc::new(PgCatalogStaticTables::try_new()?);
-    Ok(Arc::new(PgCatalogSchemaProvider::try_new(Listing(client), tables, EmptyContextProvider)?))
+    Ok(Arc::new(PgCatalogSchemaProvider::try_new(
+        Listing(client),
+        tables,
+        EmptyContextProvider,
+    )?))
 }
 
 /// Rewrites a query of the catalogs into what DataFusion can plan. `text` is the query as typed.
@@ -45,8 +50,14 @@ pub(crate) fn adapt_catalog_query(
         return Ok(query);
     }
     let changed = resolve_search_path(&mut query);
-    let text = text.filter(|_| !changed).map_or_else(|| query.to_string(), str::to_owned);
-    match DIALECT.parse(&text).map_err(|error| SqlError::new("42601", error.to_string()))?.pop() {
+    let text = text
+        .filter(|_| !changed)
+        .map_or_else(|| query.to_string(), str::to_owned);
+    match DIALECT
+        .parse(&text)
+        .map_err(|error| SqlError::new("42601", error.to_string()))?
+        .pop()
+    {
         Some(ast::Statement::Query(adapted)) => Ok(adapted),
         _ => Ok(query),
     }
@@ -71,12 +82,24 @@ fn reads_only_catalogs(query: &ast::Query) -> bool {
 fn resolve_search_path(query: &mut ast::Query) -> bool {
     let mut changed = false;
     let _ = ast::visit_expressions_mut(query, |expr| {
-        if let ast::Expr::InSubquery { expr: schema, subquery, negated } = expr
+        if let ast::Expr::InSubquery {
+            expr: schema,
+            subquery,
+            negated,
+        } = expr
             && rewrite::calls(subquery, &["string_to_array"])
-            && subquery.to_string().contains("current_setting('search_path')")
+            && subquery
+                .to_string()
+                .contains("current_setting('search_path')")
         {
-            let list = vec![ast::Expr::value(ast::Value::SingleQuotedString(PUBLIC.into()))];
-            *expr = ast::Expr::InList { expr: schema.clone(), list, negated: *negated };
+            let list = vec![ast::Expr::value(ast::Value::SingleQuotedString(
+                PUBLIC.into(),
+            ))];
+            *expr = ast::Expr::InList {
+                expr: schema.clone(),
+                list,
+                negated: *negated,
+            };
             changed = true;
         }
         ControlFlow::<()>::Continue(())
@@ -96,11 +119,14 @@ impl fmt::Debug for Listing {
 impl Listing {
     fn relations(&self, schema: &str) -> impl Iterator<Item = Relation> {
         let relations = system::relations(&self.0.catalog());
-        relations.into_iter().filter(move |relation| relation.schema == schema)
+        relations
+            .into_iter()
+            .filter(move |relation| relation.schema == schema)
     }
 
     fn relation(&self, schema: &str, name: &str) -> Option<Relation> {
-        self.relations(schema).find(|relation| relation.name == name)
+        self.relations(schema)
+            .find(|relation| relation.name == name)
     }
 }
 
@@ -118,15 +144,27 @@ impl CatalogInfo for Listing {
     }
 
     async fn table_names(&self, _: &str, schema: &str) -> Result<Option<Vec<String>>> {
-        Ok(Some(self.relations(schema).map(|relation| relation.name).collect()))
+        Ok(Some(
+            self.relations(schema)
+                .map(|relation| relation.name)
+                .collect(),
+        ))
     }
 
     async fn table_schema(&self, _: &str, schema: &str, name: &str) -> Result<Option<SchemaRef>> {
-        Ok(self.relation(schema, name).map(|relation| convert::schema(&relation.columns)))
+        Ok(self
+            .relation(schema, name)
+            .map(|relation| convert::schema(&relation.columns)))
     }
 
     async fn table_type(&self, _: &str, schema: &str, name: &str) -> Result<Option<TableType>> {
-        let kind = |relation: Relation| if relation.is_stream { TableType::Base } else { TableType::View };
+        let kind = |relation: Relation| {
+            if relation.is_stream {
+                TableType::Base
+            } else {
+                TableType::View
+            }
+        };
         Ok(self.relation(schema, name).map(kind))
     }
 }

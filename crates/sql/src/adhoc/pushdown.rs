@@ -25,7 +25,7 @@ pub(super) fn selection(
         sql += if position == 0 { " WHERE " } else { " AND " };
         sql += &condition(filter).ok_or_else(unpushable)?;
     }
-    Selection::bind(catalog, &*rewrite::query(&sql)?, &[])?.ok_or_else(unpushable)
+    Selection::require(catalog, &*rewrite::query(&sql)?, &[])
 }
 
 /// `filter` as SQL, if the workers can apply it.
@@ -48,13 +48,22 @@ fn sql(expr: &Expr, depth: usize) -> Option<String> {
         Expr::IsNull(operand) => format!("({} IS NULL)", inner(operand)?),
         Expr::IsNotNull(operand) => format!("({} IS NOT NULL)", inner(operand)?),
         Expr::InList(list) if !list.list.is_empty() => {
-            let items = list.list.iter().map(inner).collect::<Option<Vec<_>>>()?.join(", ");
+            let items = list
+                .list
+                .iter()
+                .map(inner)
+                .collect::<Option<Vec<_>>>()?
+                .join(", ");
             let not = if list.negated { "NOT " } else { "" };
             format!("({} {not}IN ({items}))", inner(&list.expr)?)
         }
         Expr::Like(like) if like.escape_char.is_none() && !like.case_insensitive => {
             let not = if like.negated { "NOT " } else { "" };
-            format!("({} {not}LIKE {})", inner(&like.expr)?, inner(&like.pattern)?)
+            format!(
+                "({} {not}LIKE {})",
+                inner(&like.expr)?,
+                inner(&like.pattern)?
+            )
         }
         _ => return None,
     })

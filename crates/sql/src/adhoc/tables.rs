@@ -30,7 +30,13 @@ pub(super) fn catalogs(
     let database = MemoryCatalogProvider::new();
     database.register_schema("pg_catalog", pg_catalog)?;
     for name in system::SCHEMAS.into_iter().chain([PUBLIC]) {
-        database.register_schema(name, Arc::new(Schema { name, reading: reading.clone() }))?;
+        database.register_schema(
+            name,
+            Arc::new(Schema {
+                name,
+                reading: reading.clone(),
+            }),
+        )?;
     }
     let catalogs = MemoryCatalogProviderList::new();
     catalogs.register_catalog(DATABASE.to_owned(), Arc::new(database));
@@ -57,7 +63,9 @@ impl SchemaProvider for Schema {
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         let reading = self.reading.clone();
         if self.name != PUBLIC {
-            let table = system::TABLES.iter().find(|t| t.schema == self.name && t.name == name);
+            let table = system::TABLES
+                .iter()
+                .find(|t| t.schema == self.name && t.name == name);
             return Ok(table.map(|table| Arc::new(System { table, reading }) as _));
         }
         let catalog = reading.snapshot().await.map_err(external)?.catalog();
@@ -65,7 +73,12 @@ impl SchemaProvider for Schema {
             let message = format!("\"{name}\" is a stream: create a materialized view to read it");
             return Err(external(SqlError::new("42809", message)));
         }
-        Ok(catalog.view(name).map(|view| Arc::new(Live { view: view.clone(), reading }) as _))
+        Ok(catalog.view(name).map(|view| {
+            Arc::new(Live {
+                view: view.clone(),
+                reading,
+            }) as _
+        }))
     }
 }
 
@@ -74,9 +87,15 @@ fn in_memory(
     rows: &[Row],
     projection: Option<&Vec<usize>>,
 ) -> Result<Arc<dyn ExecutionPlan>> {
-    let batches = rows.chunks(BATCH_ROWS).map(|rows| convert::batch(columns, rows));
+    let batches = rows
+        .chunks(BATCH_ROWS)
+        .map(|rows| convert::batch(columns, rows));
     let batches = [batches.collect::<Result<_>>()?];
-    Ok(MemorySourceConfig::try_new_exec(&batches, convert::schema(columns), projection.cloned())?)
+    Ok(MemorySourceConfig::try_new_exec(
+        &batches,
+        convert::schema(columns),
+        projection.cloned(),
+    )?)
 }
 
 #[derive(Debug)]
@@ -123,11 +142,16 @@ impl TableProvider for Live {
         TableType::View
     }
 
-    fn supports_filters_pushdown(&self, filters: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
-        let support = filters.iter().map(|filter| match pushdown::condition(filter) {
-            Some(_) => TableProviderFilterPushDown::Exact,
-            None => TableProviderFilterPushDown::Unsupported,
-        });
+    fn supports_filters_pushdown(
+        &self,
+        filters: &[&Expr],
+    ) -> Result<Vec<TableProviderFilterPushDown>> {
+        let support = filters
+            .iter()
+            .map(|filter| match pushdown::condition(filter) {
+                Some(_) => TableProviderFilterPushDown::Exact,
+                None => TableProviderFilterPushDown::Unsupported,
+            });
         Ok(support.collect())
     }
 
@@ -143,8 +167,14 @@ impl TableProvider for Live {
             pushdown::selection(&snapshot.catalog(), &self.view, filters).map_err(external)?;
         selection.limit = limit;
         if let Some(projection) = projection {
-            selection.outputs = projection.iter().map(|&at| selection.outputs[at].clone()).collect();
-            selection.columns = projection.iter().map(|&at| selection.columns[at].clone()).collect();
+            selection.outputs = projection
+                .iter()
+                .map(|&at| selection.outputs[at].clone())
+                .collect();
+            selection.columns = projection
+                .iter()
+                .map(|&at| selection.columns[at].clone())
+                .collect();
         }
         let rows = snapshot.select(&selection).await.map_err(external)?;
         in_memory(&selection.columns, &rows, None)

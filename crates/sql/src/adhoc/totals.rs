@@ -11,7 +11,9 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{ScalarValue, plan_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility,
+};
 use skewproof_aggregate::State;
 use skewproof_query::{Aggregate, Argument, Expr, Function, SqlError, Type, Value};
 
@@ -20,7 +22,14 @@ use super::convert::{self, external};
 pub(super) fn functions() -> [Arc<AggregateUDF>; 2] {
     [("sum", Function::Sum), ("avg", Function::Avg)].map(|(name, function)| {
         let signature = Signature::any(1, Volatility::Immutable);
-        Arc::new(Total { name, function, signature }.into())
+        Arc::new(
+            Total {
+                name,
+                function,
+                signature,
+            }
+            .into(),
+        )
     })
 }
 
@@ -36,13 +45,26 @@ impl Total {
         let Some(input) = argument.map(convert::nearest_type) else {
             return plan_err!("{} takes one argument", self.name);
         };
-        let ty = self.function.result_type(input).map_err(external)?;
+        let ty = self.function.result_type(input).ok_or_else(|| {
+            external(SqlError::new(
+                "42883",
+                format!("function {}({input}) does not exist", self.name),
+            ))
+        })?;
         let argument = Argument::Across(Expr::Column(0, input));
-        Ok((input, Aggregate { function: self.function, argument, ty }))
+        Ok((
+            input,
+            Aggregate {
+                function: self.function,
+                argument,
+                ty,
+            },
+        ))
     }
 
     fn start(&self, args: &AccumulatorArgs<'_>, sliding: bool) -> Result<Box<dyn Accumulator>> {
-        let (input, aggregate) = self.over(args.expr_fields.first().map(|field| field.data_type()))?;
+        let (input, aggregate) =
+            self.over(args.expr_fields.first().map(|field| field.data_type()))?;
         Ok(Box::new(Running {
             input,
             state: State::empty(&aggregate),
@@ -71,12 +93,19 @@ impl AggregateUDFImpl for Total {
         self.start(&args, false)
     }
 
-    fn create_sliding_accumulator(&self, args: AccumulatorArgs<'_>) -> Result<Box<dyn Accumulator>> {
+    fn create_sliding_accumulator(
+        &self,
+        args: AccumulatorArgs<'_>,
+    ) -> Result<Box<dyn Accumulator>> {
         self.start(&args, true)
     }
 
     fn state_fields(&self, args: StateFieldsArgs<'_>) -> Result<Vec<FieldRef>> {
-        Ok(vec![Arc::new(Field::new(format!("{}[state]", args.name), DataType::Binary, true))])
+        Ok(vec![Arc::new(Field::new(
+            format!("{}[state]", args.name),
+            DataType::Binary,
+            true,
+        ))])
     }
 }
 
@@ -93,7 +122,9 @@ struct Running {
 
 impl Accumulator for Running {
     fn update_batch(&mut self, arguments: &[ArrayRef]) -> Result<()> {
-        let Some(array) = arguments.first() else { return Ok(()) };
+        let Some(array) = arguments.first() else {
+            return Ok(());
+        };
         let values = convert::values(array, self.input)?;
         if self.distinct || self.sliding {
             self.kept.extend(values);
@@ -116,9 +147,15 @@ impl Accumulator for Running {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let mut state = self.state.clone();
         let mut seen = BTreeSet::new();
-        let counted = self.kept.iter().filter(|&value| !self.distinct || seen.insert(value));
+        let counted = self
+            .kept
+            .iter()
+            .filter(|&value| !self.distinct || seen.insert(value));
         counted.for_each(|value| state.add(value, 1));
-        convert::scalar(&state.total(&self.aggregate).map_err(external)?, self.aggregate.ty)
+        convert::scalar(
+            &state.value(&self.aggregate).map_err(external)?,
+            self.aggregate.ty,
+        )
     }
 
     fn size(&self) -> usize {
@@ -127,11 +164,15 @@ impl Accumulator for Running {
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
         let bytes = postcard::to_stdvec(&(&self.state, &self.kept));
-        Ok(vec![ScalarValue::Binary(Some(bytes.map_err(|e| external(SqlError::internal(e)))?))])
+        Ok(vec![ScalarValue::Binary(Some(
+            bytes.map_err(|e| external(SqlError::internal(e)))?,
+        ))])
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        let encoded = states.iter().filter_map(|array| array.as_binary_opt::<i32>());
+        let encoded = states
+            .iter()
+            .filter_map(|array| array.as_binary_opt::<i32>());
         for bytes in encoded.flatten().flatten() {
             let (state, kept): (State, Vec<Value>) =
                 postcard::from_bytes(bytes).map_err(|e| external(SqlError::internal(e)))?;

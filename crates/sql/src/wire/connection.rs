@@ -26,7 +26,11 @@ pub(super) struct Connection {
 }
 
 pub(super) async fn run(admitted: Admitted, client: Client, engine: Engine) -> io::Result<()> {
-    let Admitted { mut socket, registration, parameters } = admitted;
+    let Admitted {
+        mut socket,
+        registration,
+        parameters,
+    } = admitted;
     let settings = match Settings::new(parameters) {
         Ok(settings) => settings,
         Err(error) => {
@@ -38,7 +42,11 @@ pub(super) async fn run(admitted: Admitted, client: Client, engine: Engine) -> i
         socket.send(ParameterStatus::new(name.into(), value.into()));
     }
     let session = Session::new(client, engine, settings);
-    let mut connection = Connection { socket, session, named: Named::default() };
+    let mut connection = Connection {
+        socket,
+        session,
+        named: Named::default(),
+    };
     connection.ready().await?;
 
     // After an error in the extended protocol, everything up to the next Sync is ignored.
@@ -108,7 +116,8 @@ impl Connection {
         for command in Command::parse(sql)? {
             let outcome = self.run(command.with(&[])?).await?;
             if let Outcome::Rows(table) = &outcome {
-                self.socket.send(values::describe(&table.columns, &Formats::default()));
+                self.socket
+                    .send(values::describe(&table.columns, &Formats::default()));
             }
             self.deliver(outcome).await?;
         }

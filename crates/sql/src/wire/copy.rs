@@ -19,7 +19,11 @@ pub(super) async fn table(
 ) -> Result<(), Failure> {
     begin(socket, table.columns.len());
     if format.header {
-        let names: Vec<Value> = table.columns.iter().map(|c| c.name.as_str().into()).collect();
+        let names: Vec<Value> = table
+            .columns
+            .iter()
+            .map(|c| c.name.as_str().into())
+            .collect();
         socket.send_with(b'd', |out| write_line(&names, format, out));
     }
     for row in &table.rows {
@@ -62,10 +66,23 @@ fn begin(socket: &mut Socket, width: usize) {
     socket.send(CopyOutResponse::new(0, width as i16, vec![0; width]));
 }
 
-fn write_line<'a>(row: impl IntoIterator<Item = &'a Value>, format: &CopyFormat, out: &mut BytesMut) {
-    let delimiter = format.delimiter.unwrap_or(if format.csv { ',' } else { '\t' });
-    let null = format.null.as_deref().unwrap_or(if format.csv { "" } else { "\\N" });
-    let write_text = if format.csv { write_quoted } else { write_escaped };
+fn write_line<'a>(
+    row: impl IntoIterator<Item = &'a Value>,
+    format: &CopyFormat,
+    out: &mut BytesMut,
+) {
+    let delimiter = format
+        .delimiter
+        .unwrap_or(if format.csv { ',' } else { '\t' });
+    let null = format
+        .null
+        .as_deref()
+        .unwrap_or(if format.csv { "" } else { "\\N" });
+    let write_text = if format.csv {
+        write_quoted
+    } else {
+        write_escaped
+    };
     for (position, value) in row.into_iter().enumerate() {
         if position > 0 {
             put_char(delimiter, out);
@@ -88,7 +105,9 @@ fn write_escaped(text: &str, delimiter: char, _null: &str, out: &mut BytesMut) {
             '\n' => out.put_slice(b"\\n"),
             '\r' => out.put_slice(b"\\r"),
             '\t' => out.put_slice(b"\\t"),
-            _ if character == delimiter => ['\\', character].into_iter().for_each(|c| put_char(c, out)),
+            _ if character == delimiter => {
+                ['\\', character].into_iter().for_each(|c| put_char(c, out))
+            }
             _ => put_char(character, out),
         }
     }
@@ -113,9 +132,21 @@ mod tests {
     use super::*;
 
     fn line(csv: bool) -> BytesMut {
-        let row = [Value::Null, "".into(), "a\tb,\"c\"\\\n".into(), Value::Int(-1)];
+        let row = [
+            Value::Null,
+            "".into(),
+            "a\tb,\"c\"\\\n".into(),
+            Value::Int(-1),
+        ];
         let mut out = BytesMut::new();
-        write_line(&row, &CopyFormat { csv, ..CopyFormat::default() }, &mut out);
+        write_line(
+            &row,
+            &CopyFormat {
+                csv,
+                ..CopyFormat::default()
+            },
+            &mut out,
+        );
         out
     }
 

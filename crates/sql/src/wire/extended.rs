@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 
 use pgwire::messages::data::{NoData, ParameterDescription};
-use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
+use pgwire::messages::extendedquery::{
+    BindComplete, CloseComplete, ParseComplete, PortalSuspended,
+};
 use pgwire::messages::response::CommandComplete;
 use skewproof_query::{Column, SqlError};
 
@@ -45,7 +47,10 @@ struct Portal {
 enum Progress {
     Waiting(Command),
     /// Has run, and `sent` of its rows are delivered.
-    Rows { table: Table, sent: usize },
+    Rows {
+        table: Table,
+        sent: usize,
+    },
     Finished,
 }
 
@@ -55,12 +60,16 @@ impl Named {
     }
 
     pub fn deallocate(&mut self, name: Option<&str>) {
-        self.statements.retain(|known, _| name.is_some_and(|name| name != known));
+        self.statements
+            .retain(|known, _| name.is_some_and(|name| name != known));
     }
 
     fn statement(&mut self, name: &str) -> Result<&mut Prepared, SqlError> {
         self.statements.get_mut(name).ok_or_else(|| {
-            SqlError::new("26000", format!("prepared statement \"{name}\" does not exist"))
+            SqlError::new(
+                "26000",
+                format!("prepared statement \"{name}\" does not exist"),
+            )
         })
     }
 
@@ -79,7 +88,9 @@ impl Prepared {
         let inferred: HashMap<_, _> = session.infer(&self.command).await?.into_iter().collect();
         for (position, oid) in self.oids.iter_mut().enumerate() {
             if *oid == oid::UNSPECIFIED {
-                *oid = inferred.get(&position).map_or(oid::TEXT, |&ty| values::oid_of(ty));
+                *oid = inferred
+                    .get(&position)
+                    .map_or(oid::TEXT, |&ty| values::oid_of(ty));
             }
         }
         Ok(())
@@ -87,7 +98,10 @@ impl Prepared {
 }
 
 fn oids(columns: &[Column]) -> Vec<u32> {
-    columns.iter().map(|column| values::oid_of(column.ty)).collect()
+    columns
+        .iter()
+        .map(|column| values::oid_of(column.ty))
+        .collect()
 }
 
 fn admit<T>(
@@ -100,7 +114,10 @@ fn admit<T>(
         return Err(SqlError::new("42P05", format!("\"{name}\" already exists")));
     }
     if !name.is_empty() && named.len() >= limit {
-        return Err(SqlError::new("54000", "too many prepared statements or portals"));
+        return Err(SqlError::new(
+            "54000",
+            "too many prepared statements or portals",
+        ));
     }
     named.insert(name, value);
     Ok(())
@@ -113,7 +130,11 @@ impl Connection {
             return Err(SqlError::new("42601", message));
         };
         oids.resize(oids.len().max(command.parameter_count()), oid::UNSPECIFIED);
-        let prepared = Prepared { command, oids, described: None };
+        let prepared = Prepared {
+            command,
+            oids,
+            described: None,
+        };
         admit(&mut self.named.statements, name, prepared, STATEMENT_LIMIT)?;
         self.socket.send(ParseComplete::new());
         Ok(())
@@ -123,7 +144,8 @@ impl Connection {
         let prepared = self.named.statement(&bind.statement)?;
         let (given, needed) = (bind.arguments.len(), prepared.oids.len());
         if given != needed {
-            let message = format!("{given} parameters were given, but the statement takes {needed}");
+            let message =
+                format!("{given} parameters were given, but the statement takes {needed}");
             return Err(protocol_violation(message));
         }
         // Text can stay without a type, as a quoted constant does. Binary cannot be read without one.
@@ -139,7 +161,10 @@ impl Connection {
             let binary = bind.argument_formats.is_binary(at);
             values::read_parameter(prepared.oids[at], bind.arguments[at].as_deref(), binary)
         });
-        let command = prepared.command.clone().with(&parameters.collect::<Result<Vec<_>, _>>()?)?;
+        let command = prepared
+            .command
+            .clone()
+            .with(&parameters.collect::<Result<Vec<_>, _>>()?)?;
         let portal = Portal {
             formats: bind.result_formats,
             described: prepared.described.clone(),
@@ -153,9 +178,10 @@ impl Connection {
     pub async fn describe(&mut self, target: Target) -> Result<(), SqlError> {
         let (columns, formats) = match target {
             Target::Statement(name) => (self.describe_statement(&name).await?, Formats::default()),
-            Target::Portal(name) => {
-                (self.describe_portal(&name).await?, self.named.portal(&name)?.formats.clone())
-            }
+            Target::Portal(name) => (
+                self.describe_portal(&name).await?,
+                self.named.portal(&name)?.formats.clone(),
+            ),
         };
         match columns {
             Some(columns) => self.socket.send(values::describe(&columns, &formats)),
@@ -167,17 +193,27 @@ impl Connection {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         let prepared = self.named.statement(name)?;
         prepared.settle_types(&self.session).await?;
-        let nulls = prepared.oids.iter().map(|&oid| values::read_parameter(oid, None, false));
-        let command = prepared.command.clone().with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
+        let nulls = prepared
+            .oids
+            .iter()
+            .map(|&oid| values::read_parameter(oid, None, false));
+        let command = prepared
+            .command
+            .clone()
+            .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.session.describe(command).await?;
         prepared.described = columns.as_deref().map(oids);
-        self.socket.send(ParameterDescription::new(prepared.oids.clone()));
+        self.socket
+            .send(ParameterDescription::new(prepared.oids.clone()));
         Ok(columns)
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         // An Execute almost always follows, so running a query now saves planning it twice.
-        if matches!(self.named.portal(name)?.progress, Progress::Waiting(Command::Select(_))) {
+        if matches!(
+            self.named.portal(name)?.progress,
+            Progress::Waiting(Command::Select(_))
+        ) {
             self.start(name).await?;
         }
         match &self.named.portal(name)?.progress {
@@ -202,8 +238,15 @@ impl Connection {
             other => return Ok(Some(other)),
         };
         let portal = self.named.portal(name)?;
-        if portal.described.as_ref().is_some_and(|described| *described != oids(&table.columns)) {
-            return Err(SqlError::new("0A000", "cached plan must not change result type"));
+        if portal
+            .described
+            .as_ref()
+            .is_some_and(|described| *described != oids(&table.columns))
+        {
+            return Err(SqlError::new(
+                "0A000",
+                "cached plan must not change result type",
+            ));
         }
         portal.progress = Progress::Rows { table, sent: 0 };
         Ok(None)
@@ -224,7 +267,8 @@ impl Connection {
         if *sent < table.rows.len() {
             self.socket.send(PortalSuspended::new());
         } else {
-            self.socket.send(CommandComplete::new(format!("SELECT {}", rows.len())));
+            self.socket
+                .send(CommandComplete::new(format!("SELECT {}", rows.len())));
         }
         Ok(())
     }

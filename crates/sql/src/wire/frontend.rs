@@ -16,8 +16,14 @@ const GSS_CODE: i32 = 80_877_104;
 pub(super) enum Greeting {
     /// A request for TLS or GSS encryption. Another greeting follows the answer.
     Encrypt,
-    Cancel { process: i32, secret: i32 },
-    Start { minor_version: u16, parameters: Vec<(String, String)> },
+    Cancel {
+        process: i32,
+        secret: i32,
+    },
+    Start {
+        minor_version: u16,
+        parameters: Vec<(String, String)>,
+    },
 }
 
 /// What a Describe or a Close refers to.
@@ -50,10 +56,17 @@ pub(super) struct Bind {
 /// A message of an established session.
 pub(super) enum Message {
     Query(String),
-    Parse { name: String, sql: String, oids: Vec<u32> },
+    Parse {
+        name: String,
+        sql: String,
+        oids: Vec<u32>,
+    },
     Bind(Bind),
     Describe(Target),
-    Execute { portal: String, row_limit: Option<usize> },
+    Execute {
+        portal: String,
+        row_limit: Option<usize>,
+    },
     Close(Target),
     Flush,
     Sync,
@@ -67,18 +80,26 @@ impl Greeting {
         let mut body = Body(body);
         match body.i32()? {
             TLS_CODE | GSS_CODE => Ok(Self::Encrypt),
-            CANCEL_CODE => Ok(Self::Cancel { process: body.i32()?, secret: body.i32()? }),
+            CANCEL_CODE => Ok(Self::Cancel {
+                process: body.i32()?,
+                secret: body.i32()?,
+            }),
             version if version >> 16 == 3 => {
                 let mut parameters = Vec::new();
                 loop {
                     let name = body.text()?;
                     if name.is_empty() {
-                        return Ok(Self::Start { minor_version: version as u16, parameters });
+                        return Ok(Self::Start {
+                            minor_version: version as u16,
+                            parameters,
+                        });
                     }
                     parameters.push((name, body.text()?));
                 }
             }
-            _ => Err(protocol_violation("only version 3 of the protocol is supported")),
+            _ => Err(protocol_violation(
+                "only version 3 of the protocol is supported",
+            )),
         }
     }
 }
@@ -119,7 +140,10 @@ impl Message {
 pub(super) fn utf8(bytes: &[u8]) -> Result<String, SqlError> {
     match str::from_utf8(bytes) {
         Ok(text) if !text.contains('\0') => Ok(text.to_owned()),
-        _ => Err(SqlError::new("22021", "invalid byte sequence for encoding \"UTF8\"")),
+        _ => Err(SqlError::new(
+            "22021",
+            "invalid byte sequence for encoding \"UTF8\"",
+        )),
     }
 }
 
@@ -140,7 +164,11 @@ impl Body {
     }
 
     fn text(&mut self) -> Result<String, SqlError> {
-        let length = self.0.iter().position(|&byte| byte == 0).ok_or_else(truncated)?;
+        let length = self
+            .0
+            .iter()
+            .position(|&byte| byte == 0)
+            .ok_or_else(truncated)?;
         utf8(&self.0.split_to(length + 1)[..length])
     }
 

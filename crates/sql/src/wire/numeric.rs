@@ -18,10 +18,14 @@ pub(super) fn write(digits: i128, scale: u8, out: &mut BytesMut) {
     let mut groups = Vec::new();
     while rest != i256::ZERO {
         groups.push((rest % base).as_i128() as u16);
-        rest = rest / base;
+        rest /= base;
     }
     out.put_u16(groups.len() as u16);
-    out.put_i16(if digits == 0 { 0 } else { groups.len() as i16 - i16::from(fraction_groups) - 1 });
+    out.put_i16(if digits == 0 {
+        0
+    } else {
+        groups.len() as i16 - i16::from(fraction_groups) - 1
+    });
     out.put_u16(if digits < 0 { NEGATIVE } else { 0 });
     out.put_u16(scale.into());
     groups.iter().rev().for_each(|&group| out.put_u16(group));
@@ -34,18 +38,27 @@ pub(super) fn read(bytes: &[u8]) -> Result<Value, SqlError> {
 fn decode(mut bytes: &[u8]) -> Option<Value> {
     let mut field = || bytes.try_get_i16().ok();
     let (count, weight, sign, scale) = (field()?, field()?, field()? as u16, field()?);
-    let scale = u8::try_from(scale).ok().filter(|&scale| scale <= MAX_DIGITS)?;
+    let scale = u8::try_from(scale)
+        .ok()
+        .filter(|&scale| scale <= MAX_DIGITS)?;
     let mut digits = 0_i128;
     for place in 0..i32::from(count) {
         let group = i128::from(field()?);
         let exponent = 4 * (i32::from(weight) - place) + i32::from(scale);
         let factor = 10_i128.checked_pow(exponent.unsigned_abs())?;
-        let term = if exponent < 0 { group / factor } else { group.checked_mul(factor)? };
+        let term = if exponent < 0 {
+            group / factor
+        } else {
+            group.checked_mul(factor)?
+        };
         digits = digits.checked_add(term)?;
     }
     match sign {
         0 => Some(Value::Decimal { digits, scale }),
-        NEGATIVE => Some(Value::Decimal { digits: digits.checked_neg()?, scale }),
+        NEGATIVE => Some(Value::Decimal {
+            digits: digits.checked_neg()?,
+            scale,
+        }),
         _ => None,
     }
 }
@@ -59,7 +72,10 @@ pub(super) fn type_of(text: &str) -> Result<Type, SqlError> {
     let scale = (fraction.len() as i64 - exponent).max(0);
     let whole = (whole.trim_start_matches('0').len() as i64 + exponent).max(0);
     match u8::try_from((whole + scale).max(1)) {
-        Ok(precision @ ..=MAX_DIGITS) => Ok(Type::Decimal { precision, scale: scale as u8 }),
+        Ok(precision @ ..=MAX_DIGITS) => Ok(Type::Decimal {
+            precision,
+            scale: scale as u8,
+        }),
         _ => Err(SqlError::out_of_range("numeric")),
     }
 }

@@ -29,7 +29,11 @@ pub(super) struct Socket {
 
 impl Socket {
     pub fn new(transport: impl Transport + 'static) -> Self {
-        Self { transport: Box::new(transport), input: BytesMut::new(), output: BytesMut::new() }
+        Self {
+            transport: Box::new(transport),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+        }
     }
 
     /// The body of a packet that has no tag, as a connection's first ones do not.

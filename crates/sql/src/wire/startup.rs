@@ -8,7 +8,9 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey,
+};
 use tokio::sync::Notify;
 
 use super::frontend::Greeting;
@@ -41,7 +43,11 @@ impl Registry {
             let key = (rand::random_range(1..i32::MAX), rand::random());
             if let Entry::Vacant(entry) = self.sessions().entry(key) {
                 let cancel = entry.insert(Arc::default()).clone();
-                return Registration { registry: self.clone(), key, cancel };
+                return Registration {
+                    registry: self.clone(),
+                    key,
+                    cancel,
+                };
             }
         }
     }
@@ -77,10 +83,15 @@ pub(super) async fn handshake(
                 }
                 return Ok(None);
             }
-            Ok(Greeting::Start { minor_version, parameters }) => {
+            Ok(Greeting::Start {
+                minor_version,
+                parameters,
+            }) => {
                 let names = parameters.iter().map(|(name, _)| name);
-                let extensions: Vec<_> =
-                    names.filter(|name| name.starts_with("_pq_.")).cloned().collect();
+                let extensions: Vec<_> = names
+                    .filter(|name| name.starts_with("_pq_."))
+                    .cloned()
+                    .collect();
                 if minor_version > 0 || !extensions.is_empty() {
                     socket.send(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions));
                 }
@@ -88,7 +99,11 @@ pub(super) async fn handshake(
                 let registration = registry.register();
                 let (process, secret) = registration.key;
                 socket.send(BackendKeyData::new(process, SecretKey::I32(secret)));
-                return Ok(Some(Admitted { socket, registration, parameters }));
+                return Ok(Some(Admitted {
+                    socket,
+                    registration,
+                    parameters,
+                }));
             }
             Err(error) => {
                 socket.report("FATAL", &error);

@@ -56,11 +56,21 @@ pub(super) fn describe(columns: &[Column], formats: &Formats) -> RowDescription 
     let fields = columns.iter().enumerate().map(|(position, column)| {
         let (oid, size) = layout(column.ty);
         let modifier = match column.ty {
-            Type::Decimal { precision, scale } => (i32::from(precision) << 16) + i32::from(scale) + 4,
+            Type::Decimal { precision, scale } => {
+                (i32::from(precision) << 16) + i32::from(scale) + 4
+            }
             _ => -1,
         };
         let format = formats.is_binary(position).into();
-        FieldDescription::new(column.name.replace('\0', " "), 0, 0, oid, size, modifier, format)
+        FieldDescription::new(
+            column.name.replace('\0', " "),
+            0,
+            0,
+            oid,
+            size,
+            modifier,
+            format,
+        )
     });
     RowDescription::new(fields.collect())
 }
@@ -137,7 +147,9 @@ fn binary_to_text(oid: u32, mut bytes: &[u8]) -> Result<String, SqlError> {
             Value::Timestamp(bytes.get_i64().saturating_add(EPOCH_MICROS))
         }
         (oid::NUMERIC, _) => numeric::read(bytes)?,
-        (oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::UNKNOWN, _) => return utf8(bytes),
+        (oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::UNKNOWN, _) => {
+            return utf8(bytes);
+        }
         _ => {
             let message = format!("cannot read a binary parameter of type {oid}");
             return Err(SqlError::new("22P03", message));
