@@ -18,6 +18,7 @@ mod subscribe;
 mod system;
 mod wire;
 
+pub use adhoc::QUERY_THREAD;
 pub use subscribe::subscribe;
 pub use wire::serve;
 

@@ -137,3 +137,39 @@ pub(crate) fn resolve_session_functions(
     });
     failure.break_value().map_or(Ok(()), Err)
 }
+
+/// Refuses expressions nested more than `limit` deep. Chains of AND and OR do not count.
+pub(crate) fn limit_nesting(query: &ast::Query, limit: usize) -> Result<(), SqlError> {
+    struct Room(usize);
+
+    fn cost(expr: &Expr) -> usize {
+        use ast::BinaryOperator::{And, Or};
+        usize::from(!matches!(
+            expr,
+            Expr::Nested(_) | Expr::BinaryOp { op: And | Or, .. }
+        ))
+    }
+
+    impl ast::Visitor for Room {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            let Some(left) = self.0.checked_sub(cost(expr)) else {
+                return ControlFlow::Break(());
+            };
+            self.0 = left;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            self.0 += cost(expr);
+            ControlFlow::Continue(())
+        }
+    }
+
+    if ast::Visit::visit(query, &mut Room(limit)).is_break() {
+        let message = format!("an ad hoc query may nest expressions only {limit} deep");
+        return Err(SqlError::new("54001", message));
+    }
+    Ok(())
+}

@@ -38,12 +38,16 @@ use crate::read::Reading;
 use crate::system::{DATABASE, PUBLIC};
 use crate::{Table, names, parameter, rewrite};
 
+/// The name of the threads that run ad hoc queries. A panic on one fails only its query.
+pub const QUERY_THREAD: &str = "ad-hoc-query";
 const THREADS: usize = 2;
 /// DataFusion's planner recurses over the syntax tree with large frames.
 const STACK_BYTES: usize = 256 << 20;
 const MEMORY_LIMIT_BYTES: usize = 1 << 30;
 /// Applies when the session has no `statement_timeout`.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
+/// Planning cannot be interrupted, and its time grows steeply with the nesting of calls.
+const NESTING_LIMIT: usize = 50;
 /// These allocate as much as an argument says, outside the memory pool.
 const UNBOUNDED_FUNCTIONS: &[&str] = &[
     "repeat",
@@ -82,7 +86,7 @@ impl Engine {
         let pg_catalog = pg_catalog::schema(client.clone())?;
         let threads = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(THREADS)
-            .thread_name("ad-hoc-query")
+            .thread_name(QUERY_THREAD)
             .thread_stack_size(STACK_BYTES)
             .enable_time()
             .build()?;
@@ -198,6 +202,8 @@ fn template() -> datafusion::error::Result<SessionState> {
         state.deregister_udf(name)?;
     }
     for function in totals::functions() {
+        // Left in place under an alias, the old function would return in each copy of the state.
+        state.deregister_udaf(function.name())?;
         state.register_udaf(function)?;
     }
     state.register_expr_planner(Arc::new(arithmetic::Planner))?;
@@ -208,6 +214,7 @@ async fn plan(
     state: &SessionState,
     mut query: Box<ast::Query>,
 ) -> Result<(LogicalPlan, Vec<Column>), SqlError> {
+    rewrite::limit_nesting(&query, NESTING_LIMIT)?;
     let renamed = name_outputs(&mut query);
     rewrite::unqualify_functions(&mut query);
     let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));
