@@ -6,7 +6,7 @@ WITH orders AS (SELECT item_id, cents, 1 AS bid, 0 AS ask FROM bids
                         SUM(ask_count) OVER below AS asks_met,
                         MIN(CASE WHEN ask_count > 0 THEN cents END) OVER below AS lowest_ask
                  FROM prices WINDOW below AS (PARTITION BY item_id ORDER BY cents))
-SELECT item_id, MAX(cents - lowest_ask) AS widest, SUM(bid_count * asks_met) AS matches
+SELECT item_id, MAX(cents - lowest_ask)::BIGINT AS widest, SUM(bid_count * asks_met) AS matches
 FROM running
 WHERE bid_count > 0 AND asks_met > 0
 GROUP BY 1

@@ -44,8 +44,6 @@ pub struct Reading {
     version: u64,
     prefix: Prefix,
     answers: Vec<(String, Table)>,
-    /// Versions from about then, for use if most subscribers skipped this one.
-    neighbours: Vec<(u64, Prefix)>,
 }
 
 impl Reading {
@@ -62,25 +60,29 @@ impl Reading {
             }
         }
         connection.batch_execute("COMMIT").await?;
-        let neighbours = std::mem::take(&mut trial.timeline.lock().kept);
         Ok(Self {
             version,
             prefix,
             answers,
-            neighbours,
         })
     }
 
-    pub async fn check(&self, trial: &Trial, subscribers: &[Notes]) -> Result<Vec<Check>> {
+    /// If most subscribers skipped this version, they are checked at one of `kept` as well.
+    pub async fn check(
+        &self,
+        trial: &Trial,
+        subscribers: &[Notes],
+        kept: &[(u64, Prefix)],
+    ) -> Result<Vec<Check>> {
         let mut checker = Checker::new(trial, self.version, &self.prefix).await?;
         for (sql, answer) in &self.answers {
             checker.compare_answer(sql, answer).await?;
         }
         let seen = receipts_of(subscribers, self.version);
         let mut checks = vec![checker.finish(&seen).await?];
-        let neighbours = self
-            .neighbours
-            .iter()
+        let later = kept.iter().filter(|(version, _)| *version > self.version);
+        let neighbours = later
+            .take(CANDIDATES)
             .map(|(version, prefix)| (receipts_of(subscribers, *version), *version, prefix));
         if let Some((more, version, prefix)) = neighbours.max_by_key(|(seen, ..)| seen.len())
             && more.len() > 2 * seen.len()

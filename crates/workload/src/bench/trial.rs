@@ -217,7 +217,7 @@ impl Trial {
         eprintln!("checking the answers");
         let mut checks = Vec::new();
         for reading in readings {
-            checks.extend(reading.check(self, subscribers).await?);
+            checks.extend(reading.check(self, subscribers, &timeline.kept).await?);
         }
         checks.push(
             check::at_the_end(
