@@ -1,3 +1,66 @@
-//! The `skewproof` command.
+//! The `skewproof` command: every role of a cluster, and the tools around it.
 
-fn main() {}
+mod demo;
+mod node;
+mod process;
+mod tuning;
+mod up;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use skewproof_workload::{bench, generate, reference};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Standing SQL joins, kept live and exact under skew.
+#[derive(Parser)]
+#[command(name = "skewproof", version)]
+enum Command {
+    /// Start a cluster sized to this machine, with example views and a feed for them.
+    Demo(demo::Args),
+    /// Start a whole cluster on this host, and stay in the foreground.
+    Up(up::Args),
+    /// Run one node of a cluster.
+    Node(node::Args),
+    /// Send a seeded feed to a cluster, or write it to files.
+    Generate(generate::Args),
+    /// Compute a view with an independent engine, and compare it with the cluster's.
+    Reference(reference::Args),
+    /// Measure staleness and throughput, with every answer checked.
+    Bench(bench::Args),
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,skewproof=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    process::raise_open_file_limit();
+    match run(command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    let cores = process::cores();
+    match command {
+        Command::Demo(args) => process::block_on(Some(2), demo::run(args)),
+        Command::Up(args) => process::block_on(None, up::run(args)),
+        Command::Node(args) => process::block_on(args.threads(), node::run(args)),
+        Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
+        Command::Reference(args) => process::block_on(Some(cores), reference::run(args)),
+        Command::Bench(args) => process::block_on(Some(cores), bench::run(args)),
+    }
+}

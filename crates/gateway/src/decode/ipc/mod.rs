@@ -1,0 +1,222 @@
+//! Arrow's IPC stream, for flat columns.
+//!
+//! Arrow's own reader trusts the lengths in a stream: a wrong one makes it panic or allocate
+//! without limit, and either ends the process. This reader takes only the verified metadata from
+//! that library, and checks each length before it is used. Aligned values are not copied.
+
+mod arrays;
+mod schema;
+
+use std::fmt::Display;
+
+use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
+use arrow::buffer::Buffer;
+use arrow::compute::concat;
+use arrow::ipc::{self, Endianness, Message};
+use bytes::Bytes;
+use skewproof_query::Stream;
+
+use self::arrays::{Allowance, Arrays};
+use self::schema::Source;
+use super::convert::convert;
+use super::{match_header, max_rows, too_many_records};
+use crate::Rejection;
+
+const CONTINUATION: [u8; 4] = [0xff; 4];
+
+pub fn decode(stream: &Stream, body: &Bytes) -> Result<Vec<ArrayRef>, Rejection> {
+    let mut messages = Messages { body, position: 0 };
+    let schema = messages
+        .next()?
+        .and_then(|(message, _)| message.header_as_schema());
+    let mut reader = Reader::new(
+        stream,
+        schema.ok_or_else(|| malformed("it does not start with a schema"))?,
+    )?;
+    while let Some((message, buffers)) = messages.next()? {
+        if let Some(batch) = message.header_as_record_batch() {
+            reader.read_batch(batch, &buffers)?;
+        } else if let Some(dictionary) = message.header_as_dictionary_batch() {
+            reader.read_dictionary(dictionary, &buffers)?;
+        } else {
+            return Err(malformed("a message is neither a batch nor a dictionary"));
+        }
+    }
+    reader.finish()
+}
+
+fn malformed(reason: impl Display) -> Rejection {
+    Rejection::invalid(format!("expected an Arrow IPC stream, but {reason}"))
+}
+
+fn length(claimed: i64) -> Result<usize, Rejection> {
+    claimed
+        .try_into()
+        .map_err(|_| malformed("a length is negative"))
+}
+
+/// Splits a stream into messages, each with the bytes of its buffers.
+struct Messages<'a> {
+    body: &'a Bytes,
+    position: usize,
+}
+
+impl<'a> Messages<'a> {
+    fn next(&mut self) -> Result<Option<(Message<'a>, Buffer)>, Rejection> {
+        // The format lets a stream end without its end marker.
+        if self.position == self.body.len() {
+            return Ok(None);
+        }
+        let mut prefix = self.take(4)?;
+        if prefix == CONTINUATION {
+            prefix = self.take(4)?;
+        }
+        let metadata_bytes = u32::from_le_bytes([prefix[0], prefix[1], prefix[2], prefix[3]]);
+        if metadata_bytes == 0 {
+            let ended = self.position == self.body.len();
+            return ended
+                .then_some(None)
+                .ok_or_else(|| malformed("bytes follow its end"));
+        }
+        let message = ipc::root_as_message(self.take(metadata_bytes as usize)?);
+        let message = message.map_err(|_| malformed("a message is damaged"))?;
+        let buffers = self.take(length(message.bodyLength())?)?;
+        Ok(Some((message, self.body.slice_ref(buffers).into())))
+    }
+
+    fn take(&mut self, bytes: usize) -> Result<&'a [u8], Rejection> {
+        let taken = self.body[self.position..]
+            .get(..bytes)
+            .ok_or_else(|| malformed("it is cut short"))?;
+        self.position += bytes;
+        Ok(taken)
+    }
+}
+
+struct Reader<'a> {
+    stream: &'a Stream,
+    fields: Vec<Field>,
+    rows: usize,
+    allowance: Allowance,
+}
+
+struct Field {
+    /// The stream's column that it fills.
+    column: usize,
+    source: Source,
+    dictionary: Option<ArrayRef>,
+    /// One array for each batch so far.
+    parts: Vec<ArrayRef>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(stream: &'a Stream, schema: ipc::Schema) -> Result<Self, Rejection> {
+        if schema.endianness() != Endianness::Little {
+            return Err(malformed("it is not little-endian"));
+        }
+        let declared = schema.fields().unwrap_or_default();
+        let header = match_header(
+            stream,
+            declared
+                .iter()
+                .map(|field| field.name().unwrap_or_default()),
+        )?;
+        let field = |(field, column): (ipc::Field, usize)| match Source::of(field) {
+            Some(source) => Ok(Field {
+                column,
+                source,
+                dictionary: None,
+                parts: Vec::new(),
+            }),
+            None => {
+                let found = format!("an unsupported kind of {:?} array", field.type_type());
+                Err(Rejection::mismatch(&stream.columns[column], found).at_row(0))
+            }
+        };
+        let fields = declared
+            .iter()
+            .zip(header)
+            .map(field)
+            .collect::<Result<_, _>>()?;
+        Ok(Self {
+            stream,
+            fields,
+            rows: 0,
+            allowance: Allowance::new(),
+        })
+    }
+
+    fn read_batch(&mut self, batch: ipc::RecordBatch, buffers: &Buffer) -> Result<(), Rejection> {
+        let mut arrays = Arrays::new(batch, buffers, &mut self.allowance)?;
+        self.rows += arrays.rows();
+        if self.rows > max_rows(self.stream) {
+            return Err(too_many_records());
+        }
+        for field in &mut self.fields {
+            let array = match &field.source.keys {
+                None => arrays.next(&field.source.values),
+                Some((_, keys)) => {
+                    let none = || new_empty_array(&field.source.decoded());
+                    arrays.next_by_key(keys, &field.dictionary.clone().unwrap_or_else(none))
+                }
+            };
+            field.parts.push(
+                array.map_err(|error| error.in_column(&self.stream.columns[field.column].name))?,
+            );
+        }
+        Ok(())
+    }
+
+    fn read_dictionary(
+        &mut self,
+        dictionary: ipc::DictionaryBatch,
+        buffers: &Buffer,
+    ) -> Result<(), Rejection> {
+        let batch = dictionary
+            .data()
+            .ok_or_else(|| malformed("a dictionary has no values"))?;
+        for field in &mut self.fields {
+            if field
+                .source
+                .keys
+                .as_ref()
+                .is_none_or(|(id, _)| *id != dictionary.id())
+            {
+                continue;
+            }
+            let mut values =
+                Arrays::new(batch, buffers, &mut self.allowance)?.next(&field.source.values)?;
+            if let Some(earlier) = field.dictionary.take().filter(|_| dictionary.isDelta()) {
+                self.allowance.spend(
+                    earlier
+                        .to_data()
+                        .get_slice_memory_size()
+                        .map_err(malformed)?,
+                )?;
+                values = concat(&[&earlier, &values]).map_err(malformed)?;
+            }
+            field.dictionary = Some(values);
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Vec<ArrayRef>, Rejection> {
+        let columns = self
+            .stream
+            .columns
+            .iter()
+            .enumerate()
+            .map(|(index, column)| {
+                let field = self.fields.iter().find(|field| field.column == index);
+                match field.map_or(&[][..], |field| &field.parts) {
+                    [] => Ok(new_null_array(&column.ty.arrow(), self.rows)),
+                    [only] => convert(only.clone(), column),
+                    parts => {
+                        let parts: Vec<&dyn Array> = parts.iter().map(AsRef::as_ref).collect();
+                        convert(concat(&parts).map_err(malformed)?, column)
+                    }
+                }
+            });
+        columns.collect()
+    }
+}

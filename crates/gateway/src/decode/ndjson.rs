@@ -1,0 +1,121 @@
+//! One JSON object on each line. Numbers are read from their digits, never through a double.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use arrow::array::ArrayRef;
+use serde::Deserialize;
+use serde::de::{self, Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+use skewproof_query::{Stream, Type};
+
+use super::find_column;
+use super::table::Table;
+use crate::Rejection;
+
+pub fn decode(stream: &Stream, body: &[u8]) -> Result<Vec<ArrayRef>, Rejection> {
+    let mut table = Table::new(stream);
+    let text = str::from_utf8(body).map_err(|error| {
+        let lines = body[..error.valid_up_to()]
+            .split(|&byte| byte == b'\n')
+            .rev()
+            .skip(1);
+        let row = lines.filter(|line| !line.trim_ascii().is_empty()).count();
+        Rejection::invalid("expected UTF-8").at_row(row)
+    })?;
+    for line in text.lines().filter(|line| !line.trim_ascii().is_empty()) {
+        read_line(stream, line, &mut table).map_err(|error| error.at_row(table.rows()))?;
+        table.end_row()?;
+    }
+    Ok(table.finish())
+}
+
+fn read_line(stream: &Stream, line: &str, table: &mut Table) -> Result<(), Rejection> {
+    if !line.trim_ascii_start().starts_with('{') {
+        return Err(Rejection::invalid("expected a JSON object"));
+    }
+    let mut json = serde_json::Deserializer::from_str(line);
+    let mut rejection = None;
+    let record = Record {
+        stream,
+        table,
+        rejection: &mut rejection,
+    };
+    json.deserialize_map(record)
+        .and_then(|()| json.end())
+        .map_err(|error| {
+            rejection.unwrap_or_else(|| {
+                let fault = if error.is_eof() {
+                    "it ends"
+                } else {
+                    "it is malformed"
+                };
+                Rejection::invalid(format!(
+                    "expected one whole JSON object, but {fault} at byte {}",
+                    error.column()
+                ))
+            })
+        })
+}
+
+/// A JSON string, borrowed unless it has escapes.
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+struct Record<'a, 'b> {
+    stream: &'a Stream,
+    table: &'a mut Table<'b>,
+    /// Carries our own reason past serde, whose errors are only text.
+    rejection: &'a mut Option<Rejection>,
+}
+
+impl<'de> Visitor<'de> for Record<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<(), A::Error> {
+        let mut next = 0;
+        while let Some((Text(name), value)) = map.next_entry::<Text, &RawValue>()? {
+            next = 1 + self.set(next, &name, value.get()).map_err(|rejection| {
+                *self.rejection = Some(rejection);
+                de::Error::custom("rejected")
+            })?;
+        }
+        Ok(())
+    }
+}
+
+impl Record<'_, '_> {
+    /// Sets the column called `name`, which is most often the one at `guess`, and returns its index.
+    fn set(&mut self, guess: usize, name: &str, json: &str) -> Result<usize, Rejection> {
+        let index = match self.stream.columns.get(guess) {
+            Some(column) if column.name == name => guess,
+            _ => find_column(self.stream, name)?,
+        };
+        let column = &self.stream.columns[index];
+        let mismatch = || Rejection::mismatch(column, json);
+        let text = match (json.bytes().next(), column.ty) {
+            (Some(b'n'), _) => None,
+            (Some(b't' | b'f'), Type::Boolean)
+            | (
+                Some(b'-' | b'0'..=b'9'),
+                Type::Int | Type::BigInt | Type::Double | Type::Decimal { .. },
+            ) => Some(Cow::Borrowed(json)),
+            (Some(b'"'), Type::Text | Type::Date | Type::Timestamp | Type::Decimal { .. }) => Some(
+                serde_json::from_str::<Text>(json)
+                    .map_err(|_| mismatch())?
+                    .0,
+            ),
+            // JSON has no numbers for these.
+            (_, Type::Double) if matches!(json, "\"NaN\"" | "\"Infinity\"" | "\"-Infinity\"") => {
+                Some(Cow::Borrowed(json.trim_matches('"')))
+            }
+            _ => return Err(mismatch()),
+        };
+        self.table.set(index, text.as_deref())?;
+        Ok(index)
+    }
+}

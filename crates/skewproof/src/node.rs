@@ -1,0 +1,277 @@
+//! `skewproof node`: one process in one role.
+//!
+//! Nothing that a node holds needs saving, so it has no orderly shutdown: it just ends.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use skewproof_cluster::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
+use skewproof_log::{Location, Log, LogError, Partitions};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::process;
+use crate::tuning::Tuning;
+
+/// Connections that may wait to be accepted. Thousands of clients can reconnect at once.
+const BACKLOG: u32 = 4096;
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Holds a part of each view.
+    Worker,
+    /// Reads the input log and sends records to workers.
+    Router,
+    /// Serves HTTP and SQL.
+    Gateway,
+    /// Logs versions and plans. One leads, and any others stand by.
+    Coordinator,
+    /// Keeps the embedded log, where there is no Kafka.
+    Log,
+}
+
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Worker => "worker",
+            Self::Router => "router",
+            Self::Gateway => "gateway",
+            Self::Coordinator => "coordinator",
+            Self::Log => "log",
+        }
+    }
+
+    fn default_port(self) -> u16 {
+        match self {
+            Self::Coordinator => 6870,
+            Self::Log => 6871,
+            Self::Router => 6872,
+            Self::Worker => 6873,
+            Self::Gateway => 6874,
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// What this node does.
+    #[arg(long, env = "SKEWPROOF_ROLE")]
+    role: Role,
+    /// Its name, unique in the cluster [default: its role and advertised address].
+    #[arg(long, env = "SKEWPROOF_NAME")]
+    name: Option<String>,
+    /// Where it listens for other nodes [default: loopback, port 6870 for a coordinator, 6871 for
+    /// the log, 6872 for a router, 6873 for a worker, 6874 for a gateway].
+    #[arg(long, env = "SKEWPROOF_LISTEN", value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where other nodes reach it [default: --listen].
+    #[arg(long, env = "SKEWPROOF_ADVERTISE", value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Every coordinator.
+    #[arg(
+        long,
+        env = "SKEWPROOF_COORDINATORS",
+        value_name = "HOST:PORT,...",
+        value_delimiter = ',',
+        default_value = "127.0.0.1:6870"
+    )]
+    coordinators: Vec<String>,
+    /// Its own files. Deleting them loses nothing [default: its name, in the temporary directory].
+    #[arg(long, env = "SKEWPROOF_DIR")]
+    dir: Option<PathBuf>,
+    /// A file to keep locked while it runs, so that a second copy refuses to start.
+    #[arg(long, env = "SKEWPROOF_LOCK_FILE")]
+    lock_file: Option<PathBuf>,
+    /// The memory that a worker may use. Input is refused as it nears this.
+    #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
+    memory_limit_mib: Option<u32>,
+    /// Threads for a gateway or the log [default: one a core, up to 16 for a gateway and 4 for the log].
+    #[arg(long, env = "SKEWPROOF_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// Where a gateway serves PostgreSQL's protocol.
+    #[arg(
+        long,
+        env = "SKEWPROOF_SQL_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:6875"
+    )]
+    sql_listen: SocketAddr,
+    /// Where a gateway serves HTTP.
+    #[arg(
+        long,
+        env = "SKEWPROOF_HTTP_LISTEN",
+        value_name = "IP:PORT",
+        default_value = "127.0.0.1:6876"
+    )]
+    http_listen: SocketAddr,
+    #[command(flatten)]
+    log: LogArgs,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The log (workers need none of these)")]
+struct LogArgs {
+    /// Kafka's brokers. Without them the embedded log is used.
+    #[arg(long, env = "SKEWPROOF_KAFKA", value_name = "HOST:PORT,...")]
+    kafka: Option<String>,
+    /// Starts the names of this cluster's Kafka topics.
+    #[arg(long, env = "SKEWPROOF_KAFKA_PREFIX", default_value = "skewproof")]
+    kafka_prefix: String,
+    /// The node that keeps the embedded log.
+    #[arg(
+        long,
+        env = "SKEWPROOF_LOG",
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:6871"
+    )]
+    log: String,
+    /// Where that node keeps it. This is the cluster's only copy of its data.
+    #[arg(long, env = "SKEWPROOF_LOG_DIR", required_if_eq("role", "log"))]
+    log_dir: Option<PathBuf>,
+    /// Partitions of a new log's input. Routers share them, so choose a multiple of their number.
+    #[arg(long, env = "SKEWPROOF_INPUT_PARTITIONS", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    input_partitions: u32,
+    /// Partitions of a new log's checkpoints.
+    #[arg(long, env = "SKEWPROOF_CHECKPOINT_PARTITIONS", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    checkpoint_partitions: u32,
+}
+
+impl Args {
+    /// The size of the runtime's pool. Most roles have none, so that a thousand fit on a host.
+    pub fn threads(&self) -> Option<usize> {
+        let most = match self.role {
+            Role::Gateway => 16,
+            Role::Log => 4,
+            Role::Worker | Role::Router | Role::Coordinator => return None,
+        };
+        Some(self.threads.map_or(process::cores().min(most), usize::from))
+    }
+
+    fn listen(&self) -> SocketAddr {
+        self.listen
+            .unwrap_or(([127, 0, 0, 1], self.role.default_port()).into())
+    }
+
+    fn config(&self) -> Result<NodeConfig> {
+        let listen = self.listen();
+        let reachable = !listen.ip().is_unspecified() && listen.port() != 0;
+        ensure!(
+            reachable || self.advertise.is_some(),
+            "other nodes cannot reach {listen}: give --advertise"
+        );
+        let advertise = self.advertise.clone().unwrap_or_else(|| listen.to_string());
+        let name = self
+            .name
+            .clone()
+            .unwrap_or_else(|| format!("{}-{advertise}", self.role.name()));
+        let dir = self
+            .dir
+            .clone()
+            .unwrap_or_else(|| std::env::temp_dir().join(format!("skewproof-{name}")));
+        std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+        let memory_limit = self.memory_limit_mib.map(|mib| u64::from(mib) << 20);
+        Ok(NodeConfig {
+            name,
+            listen,
+            advertise,
+            coordinators: self.coordinators.clone(),
+            dir,
+            memory_limit,
+        })
+    }
+}
+
+impl LogArgs {
+    fn partitions(&self) -> Partitions {
+        Partitions {
+            input: self.input_partitions,
+            checkpoints: self.checkpoint_partitions,
+        }
+    }
+
+    async fn open(&self, create: bool) -> Result<Arc<dyn Log>> {
+        let location = match self.kafka.clone() {
+            Some(brokers) => Location::Kafka {
+                brokers,
+                prefix: self.kafka_prefix.clone(),
+            },
+            None => Location::Embedded(self.log.clone()),
+        };
+        patiently(async || Ok(skewproof_log::open(&location, self.partitions(), create).await?))
+            .await
+    }
+}
+
+/// Tries again for as long as the log is unavailable, so that nodes can start in any order.
+async fn patiently<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut pause = Duration::from_millis(20);
+    loop {
+        match attempt().await {
+            Err(error) if matches!(error.downcast_ref(), Some(LogError::Unavailable(_))) => {
+                tracing::info!("waiting: {error}");
+            }
+            outcome => return outcome,
+        }
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_RETRY.min(2 * pause);
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    process::follow_parent()?;
+    let told_to_stop = process::told_to_stop()?;
+    let _lock = args.lock_file.as_deref().map(process::lock).transpose()?;
+    tracing::info!("starting as a {} on {}", args.role.name(), args.listen());
+    tokio::select! {
+        () = told_to_stop => Ok(()),
+        outcome = play(&args) => outcome,
+    }
+}
+
+async fn play(args: &Args) -> Result<()> {
+    let log = &args.log;
+    match args.role {
+        Role::Worker => run_worker(args.config()?).await?,
+        Role::Router => run_router(args.config()?, log.open(false).await?).await?,
+        Role::Coordinator => {
+            run_coordinator(args.config()?, log.open(true).await?, args.tuning.policy()).await?
+        }
+        Role::Gateway => {
+            let (sql, http) = (bind(args.sql_listen)?, bind(args.http_listen)?);
+            let client = run_client(args.config()?, log.open(false).await?).await?;
+            tokio::select! {
+                outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone())) => outcome??,
+                outcome = tokio::spawn(skewproof_gateway::serve(http, client)) => outcome??,
+            }
+        }
+        Role::Log => {
+            let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
+            patiently(async || {
+                Ok(skewproof_log::serve(dir, log.partitions(), bind(args.listen())?).await?)
+            })
+            .await?;
+        }
+    }
+    bail!("the {} stopped by itself", args.role.name())
+}
+
+fn bind(address: SocketAddr) -> Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().with_context(|| format!("listening on {address}"))
+}

@@ -1,0 +1,100 @@
+//! What a process needs from the operating system: threads, limits, signals and locks.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use rustix::process::{Flock, FlockType, Pid, Resource, Rlimit, fcntl_getlk, getrlimit, setrlimit};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Set by `up` to its own process id, for the nodes that it starts.
+pub const PARENT_VARIABLE: &str = "SKEWPROOF_PARENT";
+
+const MAX_BLOCKING_THREADS: usize = 64;
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Runs `work` on this thread, with a pool of `threads` for what it spawns, or with no pool.
+pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut builder = match threads {
+        None => Builder::new_current_thread(),
+        Some(threads) => {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(threads);
+            builder
+        }
+    };
+    let runtime = builder
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
+}
+
+/// The usual limit of 1,024 is too few for a link to each worker, or for many producers.
+pub fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+/// Catches SIGTERM and Ctrl-C from now on. The future ends when either comes.
+pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// If `up` started this process, has the kernel end it when `up` ends, however that happens.
+pub fn follow_parent() -> Result<()> {
+    let Ok(parent) = std::env::var(PARENT_VARIABLE) else {
+        return Ok(());
+    };
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    anyhow::ensure!(
+        parent == std::os::unix::process::parent_id().to_string(),
+        "`up` has ended"
+    );
+    Ok(())
+}
+
+/// Locks `path` until the file is closed or the process ends.
+pub fn lock(path: &Path) -> Result<File> {
+    let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
+    match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+        Ok(()) => Ok(file),
+        Err(Errno::AGAIN | Errno::ACCESS) => {
+            bail!("another process is running with {}", path.display())
+        }
+        Err(error) => Err(error).with_context(|| format!("locking {}", path.display())),
+    }
+}
+
+/// The other process that has locked `path`. The kernel answers, so unlike the contents of a pid
+/// file this never names a process that has ended. Do not call it on a lock of one's own.
+pub fn holder(path: &Path) -> Option<Pid> {
+    let file = File::open(path).ok()?;
+    fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))
+        .ok()??
+        .pid
+}

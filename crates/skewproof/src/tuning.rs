@@ -1,0 +1,57 @@
+//! The coordinator's settings, which `up` takes too and passes on.
+
+use std::time::Duration;
+
+use skewproof_cluster::Policy;
+use skewproof_hypercube::Partitioning;
+
+#[derive(Clone, Default, clap::Args)]
+#[command(next_help_heading = "Tuning (read by coordinators)")]
+pub struct Tuning {
+    /// How records are spread: skew-aware (the default), static, hash or hash:COLUMN.
+    #[arg(long, env = "SKEWPROOF_PARTITIONING")]
+    partitioning: Option<Partitioning>,
+    /// The time between versions. By default it follows the size of the cluster.
+    #[arg(long, env = "SKEWPROOF_CUT_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(1..))]
+    cut_interval_ms: Option<u64>,
+    /// The time between checkpoints.
+    #[arg(long, env = "SKEWPROOF_CHECKPOINT_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(1..))]
+    checkpoint_interval_ms: Option<u64>,
+    /// For tests: move every view to an arbitrary new plan this often.
+    #[arg(long, env = "SKEWPROOF_SHUFFLE_PLANS_MS")]
+    shuffle_plans_ms: Option<u64>,
+}
+
+impl Tuning {
+    pub fn policy(&self) -> Policy {
+        let default = Policy::default();
+        Policy {
+            partitioning: self.partitioning.clone().unwrap_or(default.partitioning),
+            cut_interval: self.cut_interval_ms.map(Duration::from_millis),
+            checkpoint_interval: self
+                .checkpoint_interval_ms
+                .map_or(default.checkpoint_interval, Duration::from_millis),
+            shuffle_plans: self.shuffle_plans_ms.map(Duration::from_millis),
+        }
+    }
+
+    /// The flags that were given, and their values.
+    pub fn flags(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let millis = |value: Option<u64>| value.map(|value| value.to_string());
+        let flags = [
+            (
+                "--partitioning",
+                self.partitioning.as_ref().map(ToString::to_string),
+            ),
+            ("--cut-interval-ms", millis(self.cut_interval_ms)),
+            (
+                "--checkpoint-interval-ms",
+                millis(self.checkpoint_interval_ms),
+            ),
+            ("--shuffle-plans-ms", millis(self.shuffle_plans_ms)),
+        ];
+        flags
+            .into_iter()
+            .filter_map(|(flag, value)| Some((flag, value?)))
+    }
+}

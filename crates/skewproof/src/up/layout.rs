@@ -1,0 +1,174 @@
+//! Which nodes a cluster has, where each listens, and the command that starts it.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::Args;
+use crate::node::Role;
+
+pub struct Layout {
+    pub gateways: Vec<Gateway>,
+    /// In the order in which they start.
+    pub nodes: Vec<Node>,
+}
+
+/// Where clients reach a gateway.
+pub struct Gateway {
+    pub sql: SocketAddr,
+    pub http: SocketAddr,
+}
+
+#[derive(Serialize)]
+pub struct Node {
+    pub id: String,
+    pub role: Role,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    pub dir: PathBuf,
+    /// The file that `up` sends its output to.
+    pub output: PathBuf,
+    #[serde(skip)]
+    pub lock: PathBuf,
+    pub command: Vec<String>,
+}
+
+impl Gateway {
+    pub fn sql_url(&self) -> String {
+        format!("postgresql://skewproof@{}/skewproof", self.sql)
+    }
+}
+
+/// Each router sends each worker a frame for each version, so routers are few.
+fn routers(args: &Args) -> u32 {
+    args.routers.unwrap_or(match args.workers {
+        0..8 => 1,
+        8..64 => 2,
+        _ => 4,
+    })
+}
+
+/// Each partition costs fsyncs, but the count is fixed for ever, so it leaves room for more routers.
+fn input_partitions(args: &Args) -> u32 {
+    let least: u32 = if args.workers < 64 { 4 } else { 8 };
+    args.input_partitions
+        .unwrap_or(least.next_multiple_of(routers(args)))
+}
+
+impl Layout {
+    pub fn new(
+        args: &Args,
+        dir: &Path,
+        kafka_prefix: Option<&str>,
+        mut port: impl FnMut() -> Result<u16>,
+    ) -> Result<Self> {
+        let ip = if args.listen.is_unspecified() {
+            IpAddr::V4(Ipv4Addr::LOCALHOST)
+        } else {
+            args.listen
+        };
+        // Clients' ports come first, so that they stay put when the number of workers changes.
+        let gateway = |_| {
+            Ok(Gateway {
+                sql: (ip, port()?).into(),
+                http: (ip, port()?).into(),
+            })
+        };
+        let gateways = (0..args.gateways)
+            .map(gateway)
+            .collect::<Result<Vec<_>>>()?;
+        let counts = [
+            (Role::Log, u32::from(args.kafka.is_none())),
+            (Role::Coordinator, args.coordinators),
+            (Role::Router, routers(args)),
+            (Role::Gateway, args.gateways),
+            (Role::Worker, args.workers),
+        ];
+        let program = std::env::current_exe()?.display().to_string();
+        let mut nodes = Vec::new();
+        for (role, index) in counts
+            .into_iter()
+            .flat_map(|(role, count)| (0..count).map(move |index| (role, index)))
+        {
+            let id = format!("{}-{index}", role.name());
+            nodes.push(Node {
+                role,
+                address: (ip, port()?).into(),
+                dir: dir.join(&id),
+                output: dir.join("output").join(format!("{id}.log")),
+                lock: dir.join("locks").join(&id),
+                command: vec![program.clone(), "node".into()],
+                id,
+            });
+        }
+        let mut layout = Self { gateways, nodes };
+        layout.add_flags(args, dir, kafka_prefix);
+        Ok(layout)
+    }
+
+    fn addresses(&self, role: Role) -> String {
+        let nodes = self.nodes.iter().filter(|node| node.role == role);
+        nodes
+            .map(|node| node.address.to_string())
+            .collect::<Vec<_>>()
+            .join(",")
+    }
+
+    fn add_flags(&mut self, args: &Args, dir: &Path, kafka_prefix: Option<&str>) {
+        let coordinators = self.addresses(Role::Coordinator);
+        let log = match args.kafka.clone().zip(kafka_prefix) {
+            Some((brokers, prefix)) => {
+                vec![("--kafka", brokers), ("--kafka-prefix", prefix.to_owned())]
+            }
+            None => vec![("--log", self.addresses(Role::Log))],
+        };
+        let partitions = ("--input-partitions", input_partitions(args).to_string());
+        let mut gateways = self.gateways.iter();
+        for node in &mut self.nodes {
+            let mut flags = vec![
+                ("--role", node.role.name().to_owned()),
+                ("--name", node.id.clone()),
+                ("--listen", node.address.to_string()),
+                ("--dir", node.dir.display().to_string()),
+                ("--lock-file", node.lock.display().to_string()),
+                ("--coordinators", coordinators.clone()),
+            ];
+            match node.role {
+                Role::Log => flags.extend([
+                    ("--log-dir", dir.join("log").display().to_string()),
+                    partitions.clone(),
+                ]),
+                Role::Coordinator => flags.extend(
+                    log.iter()
+                        .cloned()
+                        .chain([partitions.clone()])
+                        .chain(args.tuning.flags()),
+                ),
+                Role::Router => flags.extend(log.clone()),
+                Role::Gateway => {
+                    let listen = |address: SocketAddr| {
+                        SocketAddr::new(args.listen, address.port()).to_string()
+                    };
+                    let public = gateways.next().map(|at| {
+                        [
+                            ("--sql-listen", listen(at.sql)),
+                            ("--http-listen", listen(at.http)),
+                        ]
+                    });
+                    flags.extend(log.iter().cloned().chain(public.into_iter().flatten()));
+                }
+                Role::Worker => flags.extend(
+                    args.memory_limit_mib
+                        .map(|mib| ("--memory-limit-mib", mib.to_string())),
+                ),
+            }
+            node.command.extend(
+                flags
+                    .into_iter()
+                    .flat_map(|(flag, value)| [flag.to_owned(), value]),
+            );
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! `skewproof up`: a whole cluster on one host, each node its own process.
+//!
+//! ```text
+//! D/cluster.json     addresses and processes; there only while the cluster is
+//! D/up.json          what the next `up` must know: which log, and the ports to prefer
+//! D/log/             the embedded log: the only thing that must not be lost
+//! D/output/ID.log    what each node prints
+//! D/locks/ID         held by that node while it runs, whoever started it
+//! D/ID/              a node's own files
+//! ```
+
+mod layout;
+mod ports;
+mod ready;
+mod saved;
+mod supervisor;
+
+use std::fs;
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::value_parser;
+use skewproof_workload::Endpoints;
+
+use self::layout::Layout;
+use self::ports::Ports;
+use self::saved::Saved;
+use self::supervisor::Supervisor;
+use crate::process;
+use crate::tuning::Tuning;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps its files. It carries on from what is there.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Worker processes.
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=10_000))]
+    workers: u32,
+    /// Router processes [default: 1, 2 from 8 workers, 4 from 64].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
+    routers: Option<u32>,
+    /// Gateway processes.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
+    gateways: u32,
+    /// Coordinator processes. One leads, and the others stand by.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=16))]
+    coordinators: u32,
+    /// The IP address to listen on. With 0.0.0.0, only gateways listen beyond loopback.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1")]
+    listen: IpAddr,
+    /// Kafka's brokers [default: the embedded log in --dir].
+    #[arg(long, value_name = "HOST:PORT,...")]
+    kafka: Option<String>,
+    /// Starts the names of the Kafka topics [default: made up once for --dir].
+    #[arg(long, requires = "kafka")]
+    kafka_prefix: Option<String>,
+    /// Partitions of a new log's input [default: a multiple of the routers; at least 4, or 8 from 64 workers].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
+    input_partitions: Option<u32>,
+    /// The memory that each worker may use. Input is refused as one nears it.
+    #[arg(long)]
+    memory_limit_mib: Option<u32>,
+    /// Leave dead nodes dead.
+    #[arg(long)]
+    no_restart: bool,
+    #[command(flatten)]
+    tuning: Tuning,
+}
+
+impl Args {
+    /// The defaults, on the embedded log.
+    pub fn new(dir: PathBuf, workers: u32) -> Self {
+        Self {
+            dir,
+            workers,
+            routers: None,
+            gateways: 1,
+            coordinators: 1,
+            listen: [127, 0, 0, 1].into(),
+            kafka: None,
+            kafka_prefix: None,
+            input_partitions: None,
+            memory_limit_mib: None,
+            no_restart: false,
+            tuning: Tuning::default(),
+        }
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    with_cluster(&args, async |endpoints| {
+        println!(
+            "Ready with {} workers. Details are in {}.",
+            args.workers,
+            args.dir.join("cluster.json").display()
+        );
+        for (sql, http) in endpoints.sql.iter().zip(&endpoints.http) {
+            println!("  psql {sql}\n  {http}");
+        }
+        std::future::pending().await
+    })
+    .await
+}
+
+/// Runs a cluster until `once_ready` ends or a signal comes, and then stops every node.
+///
+/// Poll it on the main thread: the kernel ends the nodes when the thread that started them ends.
+pub async fn with_cluster(
+    args: &Args,
+    once_ready: impl AsyncFnOnce(&Endpoints) -> Result<()>,
+) -> Result<()> {
+    let mut told_to_stop = std::pin::pin!(process::told_to_stop()?);
+    let dir = std::path::absolute(&args.dir)?;
+    for part in ["locks", "output"] {
+        fs::create_dir_all(dir.join(part))
+            .with_context(|| format!("creating {}", dir.display()))?;
+    }
+    let _lock = process::lock(&dir.join("up.lock"))?;
+    supervisor::stop_all(&dir)?;
+
+    let mut saved = Saved::load(&dir, args)?;
+    let mut ports = Ports::new(args.listen, saved.first_port);
+    let layout = Layout::new(args, &dir, saved.kafka_prefix.as_deref(), || ports.take())?;
+    saved.first_port = ports.first();
+    saved.store(&dir)?;
+    if args.kafka.is_none() {
+        eprintln!(
+            "Using the embedded log in {}. It is fsynced, but not replicated.",
+            dir.join("log").display()
+        );
+    }
+
+    let mut supervisor = Supervisor::new(&dir, &layout, !args.no_restart)?;
+    tokio::select! {
+        biased;
+        () = &mut told_to_stop => return Ok(()),
+        outcome = supervisor.watch() => return outcome,
+        () = ready::wait(&layout) => {}
+    }
+    supervisor.publish()?;
+    let endpoints = Endpoints::read(&dir.join("cluster.json"))?;
+    tokio::select! {
+        biased;
+        () = told_to_stop => Ok(()),
+        outcome = supervisor.watch() => outcome,
+        outcome = once_ready(&endpoints) => outcome,
+    }
+}

@@ -1,0 +1,82 @@
+//! Free ports that stay free while their node is down.
+//!
+//! Two things could take such a port. One is an outgoing connection, so ports come from below the
+//! range that the kernel gives those. The other is a second `up`, so ports come in blocks, and each
+//! `up` listens on the first port of its blocks for as long as it runs.
+
+use std::net::{IpAddr, Ipv4Addr, TcpListener};
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+
+const BLOCK: u16 = 32;
+/// Linux gives outgoing connections ports from 32768, and other systems from 49152.
+const PORTS: Range<u16> = 10_240..32_768;
+
+pub struct Ports {
+    ip: IpAddr,
+    next: u16,
+    /// Ports not yet looked at.
+    left: usize,
+    claims: Vec<TcpListener>,
+    /// Whether the block of `next` is ours.
+    claimed: bool,
+}
+
+impl Ports {
+    /// Searches from `preferred`, or else from a random block.
+    pub fn new(ip: IpAddr, preferred: Option<u16>) -> Self {
+        let start = preferred
+            .filter(|port| PORTS.contains(port))
+            .unwrap_or_else(|| rand::random_range(PORTS));
+        Self {
+            ip,
+            next: start - start % BLOCK,
+            left: PORTS.len(),
+            claims: Vec::new(),
+            claimed: false,
+        }
+    }
+
+    /// The start of the first block claimed.
+    pub fn first(&self) -> Option<u16> {
+        Some(self.claims.first()?.local_addr().ok()?.port())
+    }
+
+    pub fn take(&mut self) -> Result<u16> {
+        loop {
+            ensure!(
+                self.left > 0,
+                "too few free ports on {} in {PORTS:?}: is it this host's address?",
+                self.ip
+            );
+            let port = self.next;
+            self.next = if port + 1 == PORTS.end {
+                PORTS.start
+            } else {
+                port + 1
+            };
+            self.left -= 1;
+            if port.is_multiple_of(BLOCK) {
+                let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
+                self.claimed = claim.is_some();
+                self.claims.extend(claim);
+            } else if self.claimed && TcpListener::bind((self.ip, port)).is_ok() {
+                return Ok(port);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_clusters_that_prefer_the_same_ports_share_none() {
+        let mut first = Ports::new(Ipv4Addr::LOCALHOST.into(), Some(PORTS.end - 1));
+        let taken: Vec<u16> = (0..100).map(|_| first.take().unwrap()).collect();
+        let mut second = Ports::new(Ipv4Addr::LOCALHOST.into(), first.first());
+        assert!((0..100).all(|_| !taken.contains(&second.take().unwrap())));
+    }
+}

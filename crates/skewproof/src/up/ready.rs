@@ -1,0 +1,102 @@
+//! Waits for a cluster, asking only what any client could.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::{NoTls, SimpleQueryMessage};
+
+use super::layout::Layout;
+use crate::node::Role;
+
+const PAUSE: Duration = Duration::from_millis(50);
+/// How long one check may take, and how often the reason for waiting is printed.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A cluster that stays overloaded or halted is announced after this, so that it can be looked into.
+const LONGEST_UNREADY: Duration = Duration::from_secs(60);
+
+/// Returns once every node has joined and every gateway is ready.
+pub async fn wait(layout: &Layout) {
+    until(async || all_joined(layout).await).await;
+    let all_ready = until(async || {
+        for gateway in &layout.gateways {
+            ready(gateway.http)
+                .await
+                .with_context(|| format!("the gateway at {}", gateway.http))?;
+        }
+        Ok(())
+    });
+    if tokio::time::timeout(LONGEST_UNREADY, all_ready)
+        .await
+        .is_err()
+    {
+        tracing::warn!("every node has joined, but the cluster is not healthy");
+    }
+}
+
+async fn until(check: impl AsyncFn() -> Result<()>) {
+    let mut last_word = Instant::now();
+    loop {
+        let outcome = tokio::time::timeout(PATIENCE, check()).await;
+        let Err(reason) = outcome.context("a gateway has not answered").flatten() else {
+            return;
+        };
+        if last_word.elapsed() >= PATIENCE {
+            eprintln!("Waiting: {reason:#}");
+            last_word = Instant::now();
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn all_joined(layout: &Layout) -> Result<()> {
+    let joined = joined(&layout.gateways[0].sql_url()).await?;
+    // The log is no member, but no gateway is ready without it.
+    let mut missing = layout
+        .nodes
+        .iter()
+        .filter(|node| node.role != Role::Log && !joined.contains(&node.id));
+    match missing.next() {
+        Some(node) => bail!(
+            "{} and {} other nodes have not joined",
+            node.id,
+            missing.count()
+        ),
+        None => Ok(()),
+    }
+}
+
+async fn ready(http: SocketAddr) -> Result<()> {
+    let mut connection = TcpStream::connect(http).await?;
+    connection
+        .write_all(b"GET /readyz HTTP/1.0\r\n\r\n")
+        .await?;
+    let mut answer = String::new();
+    connection.read_to_string(&mut answer).await?;
+    ensure!(
+        answer.split(' ').nth(1) == Some("200"),
+        "{}",
+        answer.lines().last().unwrap_or("no answer")
+    );
+    Ok(())
+}
+
+async fn joined(sql: &str) -> Result<BTreeSet<String>> {
+    let (client, connection) = tokio_postgres::connect(sql, NoTls).await?;
+    tokio::spawn(connection);
+    let query =
+        "SELECT node FROM skewproof.nodes WHERE state NOT IN ('joining', 'cut off', 'silent')";
+    let name = |message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+        _ => None,
+    };
+    Ok(client
+        .simple_query(query)
+        .await?
+        .into_iter()
+        .filter_map(name)
+        .collect())
+}

@@ -1,0 +1,25 @@
+"""Fixtures that every end-to-end test can ask for."""
+
+import pytest
+
+from harness import Cluster, Kafka
+
+
+@pytest.fixture(scope="session")
+def kafka(tmp_path_factory):
+    """Brokers shared by all tests. A test that harms brokers starts its own."""
+    with Kafka(tmp_path_factory.mktemp("kafka")) as brokers:
+        yield brokers
+
+
+@pytest.fixture(params=["embedded", "kafka"])
+def log(request):
+    """Runs a test on each log. Pass it on as `Cluster(..., kafka=log)`."""
+    return request.getfixturevalue("kafka") if request.param == "kafka" else None
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """A small cluster with two gateways on the embedded log, shared by a module's tests."""
+    with Cluster(tmp_path_factory.mktemp("cluster"), "--gateways", 2, "--no-restart") as running:
+        yield running
