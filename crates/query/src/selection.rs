@@ -69,7 +69,8 @@ impl Selection {
         params: &[Value],
     ) -> Result<Option<Self>, SqlError> {
         match Self::require(catalog, query, params) {
-            Err(error) if error.code == "0A000" => Ok(None),
+            // A name that is not in the catalog may be a system table's.
+            Err(error) if matches!(error.code.as_str(), "0A000" | "42P01") => Ok(None),
             result => result.map(Some),
         }
     }
@@ -90,9 +91,12 @@ impl Selection {
             [from] if from.joins.is_empty() => syntax::table(&from.relation)?,
             _ => return Err(SqlError::unsupported("reading anything but one view")),
         };
-        let view = catalog.view(&name).ok_or_else(|| {
-            SqlError::unsupported(format_args!("reading \"{name}\", which is not a view,"))
-        })?;
+        let view = catalog
+            .view(&name)
+            .ok_or_else(|| match catalog.stream(&name) {
+                Some(_) => SqlError::unsupported(format_args!("reading the stream \"{name}\"")),
+                None => SqlError::no_relation(&name),
+            })?;
         let scope = Scope::of(name, alias, Named::columns(&view.columns, 0))?;
         let mut binder = Binder::new(&scope, params);
         let items = binder.select_list(&select.projection)?;
