@@ -57,7 +57,11 @@ class Kafka:
         return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
 
     def __enter__(self):
-        self.bootstrap = json.loads(self.script("start", "--json"))["bootstrap"]
+        try:
+            self.bootstrap = json.loads(self.script("start", "--json"))["bootstrap"]
+        except BaseException:
+            self.script("kill")
+            raise
         return self
 
     def __exit__(self, *_):
