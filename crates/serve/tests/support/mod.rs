@@ -68,7 +68,7 @@ pub struct Network {
 }
 
 pub struct Grid {
-    pub program: Arc<Program>,
+    program: Arc<Program>,
     pub graph: JoinGraph,
     pub cells: Vec<Cell>,
     plan: Plan,

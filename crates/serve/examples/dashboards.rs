@@ -2,9 +2,8 @@
 //!
 //! `cargo run --release -p skewproof-serve --example dashboards -- --view task_peaks`
 
-mod second_hop;
 #[allow(dead_code, reason = "the tests use the rest")]
-#[path = "../../tests/support/mod.rs"]
+#[path = "../tests/support/mod.rs"]
 mod support;
 
 use std::ops::Range;
@@ -40,9 +39,6 @@ struct Args {
     /// Only the dashboards whose SQL has this in it.
     #[arg(long, default_value = "")]
     only: String,
-    /// Also measure sending the parts of spanning groups to one owner each.
-    #[arg(long)]
-    second_hop: bool,
     #[command(flatten)]
     feed: Settings,
 }
@@ -154,7 +150,7 @@ fn print_heading() {
     );
 }
 
-fn print(label: &str, figures: &[f64]) {
+fn print(label: &str, figures: &Figures) {
     println!(
         "{label:<18}{}",
         figures
@@ -164,13 +160,13 @@ fn print(label: &str, figures: &[f64]) {
     );
 }
 
-fn summarise<const N: usize>(samples: &[[f64; N]]) {
+fn summarise(samples: &[Figures]) {
     let column = |index: usize| samples.iter().map(move |sample| sample[index]);
     let mean = |index| column(index).sum::<f64>() / samples.len() as f64;
-    print("version, mean", &std::array::from_fn::<_, N, _>(mean));
+    print("version, mean", &std::array::from_fn(mean));
     print(
         "version, most",
-        &std::array::from_fn::<_, N, _>(|index| column(index).fold(0.0, f64::max)),
+        &std::array::from_fn(|index| column(index).fold(0.0, f64::max)),
     );
 }
 
@@ -211,19 +207,12 @@ fn main() {
     };
     print_heading();
     print("all connect", &advance(&grid));
-    let mut owners = args.second_hop.then(|| second_hop::Owners::new(&grid));
-    let mut hops = Vec::new();
     let mut samples = Vec::new();
     let mut now = args.loaded * SECOND;
     for _ in 0..args.versions {
         load(&feed, &mut grid, now..now + VERSION_MICROS);
         now += VERSION_MICROS;
         samples.push(advance(&grid));
-        hops.extend(
-            owners
-                .as_mut()
-                .map(|owners| owners.hop(&grid, Some(grid.version() - 1))),
-        );
     }
     summarise(&samples);
     grid.generation += 1;
@@ -236,15 +225,4 @@ fn main() {
             .expect("rows")
     };
     print("one poll", &measure(&grid, || drop(read(&poll))));
-    if let Some(owners) = owners {
-        println!("second hop: parts, frames, kB, sender ms, owner ms");
-        summarise(&hops);
-        owners.check(
-            read(&format!(
-                "SELECT * FROM {} ORDER BY matches DESC LIMIT 50",
-                args.view
-            )),
-            &grid,
-        );
-    }
 }
