@@ -225,4 +225,7 @@ fn main() {
             .expect("rows")
     };
     print("one poll", &measure(&grid, || drop(read(&poll))));
+    let (all, mut rows) = (format!("SELECT * FROM {}", args.view), 0);
+    print("whole view", &measure(&grid, || rows = read(&all).len()));
+    println!("the view has {rows} rows");
 }
