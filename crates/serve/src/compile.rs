@@ -5,6 +5,7 @@ use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, 
 use crate::rank::{Direction, Place, Rank};
 use crate::search::{Lead, Parts, Search};
 use crate::tally::COARSEST;
+use crate::window::has_window;
 
 /// The search for a plan under which groups span cells, and the cut that its filter implies.
 pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
@@ -57,11 +58,6 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
         Some(_) => Parts::Nominated,
     };
     (search, cut)
-}
-
-/// Whether only some of the rows that pass the filter are returned.
-pub(crate) fn has_window(selection: &Selection) -> bool {
-    selection.limit.is_some() || selection.offset > 0
 }
 
 fn direction(key: &SortKey) -> Direction {

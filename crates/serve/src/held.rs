@@ -60,7 +60,7 @@ impl Held {
     /// Starts to hold a spanning group, or notes that its parts are about to change.
     pub fn touch(&mut self, key: Key) -> &mut Source {
         let new = || HeldGroup {
-            source: Source::Parts(Vec::new()),
+            source: Source::Parts(Vec::with_capacity(1)),
             row: None,
             is_stale: false,
         };

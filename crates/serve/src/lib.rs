@@ -33,6 +33,7 @@ mod subscription;
 mod tally;
 mod tracker;
 mod watch;
+mod window;
 
 pub use cells::{Cells, ReadError, Unavailable};
 pub use protocol::{Request, Response};

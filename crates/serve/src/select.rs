@@ -4,6 +4,7 @@ use skewproof_query::{Row, Selection};
 
 use crate::links::{Broken, Links};
 use crate::tracker::{Progress, Tracker};
+use crate::window::window;
 use crate::{Cells, MAX_ROWS, ReadError, Unavailable, too_large};
 
 /// The selection's rows, in order, with a bag's duplicates repeated. Rows that ORDER BY leaves
@@ -26,7 +27,12 @@ pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row
             break;
         }
     }
-    let window = tracker.window();
+    let held = tracker
+        .held
+        .groups
+        .into_values()
+        .filter_map(|group| group.row);
+    let window = window(selection, held.collect());
     let total = window
         .iter()
         .fold(0, |total, (_, copies)| copies.saturating_add(total));
@@ -35,6 +41,6 @@ pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row
     }
     let repeated = window
         .into_iter()
-        .flat_map(|(row, copies)| (0..copies).map(|_| row.values.clone()));
+        .flat_map(|(row, copies)| std::iter::repeat_n(row.values, copies as usize));
     Ok(repeated.collect())
 }

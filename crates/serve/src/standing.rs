@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use skewproof_query::{Selection, SqlError, View};
 
-use crate::compile::has_window;
 use crate::held::narrow;
 use crate::links::{Broken, Links};
 use crate::protocol::WatchId;
 use crate::subscription::{Audience, Changes};
 use crate::tracker::{Progress, Tracker};
+use crate::window::has_window;
 use crate::{Cells, Map, Subscription, Unavailable};
 
 /// Versions for which a top-N outlives its last reader. Opening one scans the view, and
@@ -50,7 +50,7 @@ impl Shared {
             self.audience
                 .publish_changes(version, &std::mem::take(changes));
         } else {
-            let window = self.tracker.window().into_iter();
+            let window = self.tracker.rows().into_iter();
             let rows = window.map(|(row, copies)| Ok((row.values.clone(), narrow(copies)?)));
             self.audience
                 .publish_rows(version, rows.collect::<Result<_, SqlError>>()?);

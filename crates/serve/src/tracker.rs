@@ -18,6 +18,7 @@ use crate::protocol::{Key, Order, Report, WatchId};
 use crate::rank::{self, Rank, makes};
 use crate::search::{Found, Parts, Search, cells_meeting};
 use crate::tally::{FINEST, Tally};
+use crate::window::{wanted, window};
 use crate::{MAX_ROWS, Map, too_large};
 
 /// Suspects, beyond a few for each row wanted, that are worth following to keep bounds coarse.
@@ -350,34 +351,9 @@ impl Tracker {
             });
     }
 
-    /// The settled result, in order, with the copies of each row that OFFSET and LIMIT leave.
-    pub fn window(&self) -> Vec<(&Found, Count)> {
-        let mut skip = self.selection.offset as Count;
-        let mut room = self
-            .selection
-            .limit
-            .map_or(Count::MAX, |limit| limit as Count);
-        let rows = self
-            .held
-            .ranked(self.cut.as_ref().filter(|_| self.search.is_limited));
-        let clip = |row: &Found| {
-            let copies = row.copies.saturating_sub(skip).min(room);
-            skip = skip.saturating_sub(row.copies);
-            room -= copies;
-            copies
-        };
-        let copies: Vec<_> = rows.iter().copied().map(clip).collect();
-        rows.into_iter()
-            .zip(copies)
-            .filter(|(_, copies)| *copies > 0)
-            .collect()
+    /// The settled result, in order, with the copies of each row.
+    pub fn rows(&self) -> Vec<(&Found, Count)> {
+        let cut = self.cut.as_ref().filter(|_| self.search.is_limited);
+        window(&self.selection, self.held.ranked(cut))
     }
-}
-
-/// How many of the first rows a limited selection needs.
-fn wanted(selection: &Selection) -> usize {
-    selection
-        .offset
-        .saturating_add(selection.limit.unwrap_or(0))
-        .max(1)
 }
