@@ -1,0 +1,29 @@
+# Many nodes on one host
+
+Figures are from a development build on a shared 32-core host.
+
+## Ports
+
+A dead node must come back on its old port. Asking the kernel for port 0 gives one from the range
+of outgoing connections, of which a cluster opens thousands, so `up` takes ports from below that
+range. A second `up` could still take a dead node's port, so each `up` claims blocks of 32 by
+listening on the first port of each. That needs no shared file and no cleaning up.
+
+## Finding nodes
+
+A pid file can name a process that ended long ago, and killing that pid kills a stranger. Each node
+holds a POSIX lock instead, and the kernel says who holds it. This also finds a node that someone
+restarted by hand. Nodes ask Linux to kill them when `up` dies, so SIGKILL leaves no orphans.
+
+## Memory of an idle node
+
+Private memory (`RssAnon`) four seconds after Corvane's two views were created on 8 workers:
+
+| allocator | worker (2 threads) | router | gateway |
+|---|---|---|---|
+| mimalloc as it comes, with transparent huge pages | 13.2 MB | 14.8 MB | 50.4 MB |
+| `MIMALLOC_ALLOW_THP=0` | 5.9 MB | 6.2 MB | 20.7 MB |
+
+Both are well under the 50 MB that a worker may have, so we kept huge pages, expecting them to help
+the join's hash tables. That gain has not been measured. On a host that is short of memory, set
+the variable for `up`, and its nodes inherit it.
