@@ -27,3 +27,9 @@ Private memory (`RssAnon`) four seconds after Corvane's two views were created o
 Both are well under the 50 MB that a worker may have, so we kept huge pages, expecting them to help
 the join's hash tables. That gain has not been measured. On a host that is short of memory, set
 the variable for `up`, and its nodes inherit it.
+
+## Starting 1,000 workers
+
+With the host's load at about 60, `up --workers 1000` was ready in 7 s. Two earlier tries, at loads
+of 200 to 400, were given up unready after 71 s and 25 s: the gateway answered no query within 5 s.
+We take that for lack of CPU, and have not proved it.
