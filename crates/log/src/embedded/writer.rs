@@ -26,9 +26,6 @@ const SEGMENT_ENTRIES: u64 = 4096;
 const GROUP_BYTES: usize = 16 << 20;
 /// Bulk topics leave up to this much of the disk free. See [`Writer::check_room`].
 const RESERVE_BYTES: u64 = 256 << 20;
-/// The control partition writes over zeros laid down earlier. Its fsyncs then change no file
-/// size, so they do not wait for the file system's journal, which waits for the bulk topics.
-static ZEROS: [u8; 256 << 10] = [0; _];
 
 pub struct Append {
     pub entry: Vec<u8>,
@@ -39,8 +36,8 @@ pub struct Writer {
     ledger: Arc<Ledger>,
     file: File,
     summary: Summary,
-    /// Where the zeros after the last record end, or `None` if anything else may be there.
-    clean_to: Option<u64>,
+    /// Whether anything may follow the last published record in the file.
+    torn: bool,
 }
 
 impl Writer {
@@ -51,7 +48,7 @@ impl Writer {
             ledger,
             file: File::options().write(true).open(&path)?,
             summary,
-            clean_to: None,
+            torn: true,
         };
         writer.cut_back()?;
         segment::sync_parent(&path)?;
@@ -78,13 +75,13 @@ impl Writer {
     }
 
     fn commit(&mut self, group: &[Append], bytes: u64) -> Result<u64, LogError> {
-        let clean_to = self.cut_back()?;
+        self.cut_back()?;
         self.check_room(bytes)?;
         let Summary { first, end, .. } = self.summary;
-        let full = end.position >= SEGMENT_BYTES || end.offset - first.offset >= SEGMENT_ENTRIES;
-        let clean_to = if full { self.roll()? } else { clean_to };
-        self.clean_to = None;
-        self.summary.end = self.write(group, clean_to).inspect_err(|error| {
+        if end.position >= SEGMENT_BYTES || end.offset - first.offset >= SEGMENT_ENTRIES {
+            self.roll()?;
+        }
+        self.summary.end = self.write(group).inspect_err(|error| {
             tracing::warn!(partition = %self.ledger.partition, %error, "cannot append");
             let _ = self.cut_back(); // Frees the space now. The next append tries again.
         })?;
@@ -93,7 +90,8 @@ impl Writer {
         Ok(end.offset)
     }
 
-    fn write(&mut self, group: &[Append], mut clean_to: u64) -> io::Result<Cursor> {
+    fn write(&mut self, group: &[Append]) -> io::Result<Cursor> {
+        self.torn = true;
         let mut end = self.summary.end;
         for Append { entry, .. } in group {
             let header = Header::after(end.link, entry);
@@ -103,27 +101,22 @@ impl Writer {
                 .write_all_at(entry, end.position + HEADER_BYTES as u64)?;
             end = end.past(header);
         }
-        if self.ledger.partition.topic == Topic::Control && end.position > clean_to {
-            self.file.write_all_at(&ZEROS, end.position)?;
-            clean_to = end.position + ZEROS.len() as u64;
-        }
         self.file.sync_data()?;
-        self.clean_to = Some(clean_to);
+        self.torn = false;
         Ok(end)
     }
 
-    /// Makes sure that nothing but zeros follows the last published record.
-    fn cut_back(&mut self) -> io::Result<u64> {
-        if let Some(clean_to) = self.clean_to {
-            return Ok(clean_to);
+    /// Makes sure that nothing follows the last published record.
+    fn cut_back(&mut self) -> io::Result<()> {
+        if self.torn {
+            self.file.set_len(self.summary.end.position)?;
+            self.file.sync_all()?;
+            self.torn = false;
         }
-        self.file.set_len(self.summary.end.position)?;
-        self.file.sync_all()?;
-        Ok(*self.clean_to.insert(self.summary.end.position))
+        Ok(())
     }
 
-    /// Starts a new segment, and returns its length.
-    fn roll(&mut self) -> io::Result<u64> {
+    fn roll(&mut self) -> io::Result<()> {
         let end = self.summary.end;
         let (file, summary) = segment::create(&self.ledger.dir, end.offset, end.link)?;
         self.write_summary(Summary {
@@ -132,7 +125,7 @@ impl Writer {
         });
         (self.file, self.summary) = (file, summary);
         self.ledger.publish(summary);
-        Ok(summary.end.position)
+        Ok(())
     }
 
     /// An older summary is still true, so this needs no fsync and may fail.

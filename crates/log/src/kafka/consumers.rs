@@ -22,6 +22,9 @@ use tokio::sync::Notify;
 use super::{settings, unavailable};
 use crate::{Entry, LogError, Partition, Reader, Topic, lock};
 
+/// How often an idle reader empties its consumer's own queue.
+const HOUSEKEEPING: Duration = Duration::from_millis(250);
+
 pub struct Consumers {
     config: ClientConfig,
     name: String,
@@ -131,8 +134,7 @@ impl Reader for KafkaReader {
                 }
                 Ok(None) => {
                     self.discard_events();
-                    let pause = Duration::from_millis(100);
-                    let _ = tokio::time::timeout(pause, self.arrived.notified()).await;
+                    let _ = tokio::time::timeout(HOUSEKEEPING, self.arrived.notified()).await;
                 }
                 Err(failure) => self.failure = Some(failure),
             }
