@@ -32,7 +32,7 @@ mod wire;
 pub mod worker;
 
 pub use client::{Client, Snapshot};
-pub use control::Mark;
+pub use control::{Audit, Mark};
 pub use coordinator::Policy;
 pub use endpoint::Endpoint;
 pub use host::{Host, Usage};

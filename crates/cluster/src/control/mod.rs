@@ -3,11 +3,13 @@
 //! The state is a pure function of the log's prefix. Every coordinator, router and gateway computes
 //! the same one, and so agrees on which decisions count without asking anybody.
 
+mod audit;
 mod entry;
 mod follower;
 mod layout;
 mod state;
 
+pub use audit::Audit;
 pub use entry::{Change, Cut, Decision, Entry, Hold, Mark, Order, Position, Round};
 pub use follower::{Control, Follower};
 pub use layout::{

@@ -21,7 +21,7 @@ const LISTEN_FIRST: Duration = Duration::from_millis(300);
 
 pub struct Decider {
     node: Node,
-    policy: Policy,
+    pub policy: Policy,
     pub roster: Roster,
     pub views: Views,
     pub state: Arc<ControlState>,

@@ -34,7 +34,6 @@ const LONGEST_TICK: Duration = Duration::from_millis(100);
 /// A decision that has not been read back by now is made again. At most one of the two will count.
 const DECISION_PATIENCE: Duration = Duration::from_millis(500);
 const REBRIEF_AFTER: Duration = Duration::from_millis(400);
-const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 2048;
 
 /// What an operator can choose about a cluster's decisions.
 #[derive(Clone, Debug)]
@@ -47,6 +46,8 @@ pub struct Policy {
     pub checkpoint_interval: Duration,
     /// For tests: move every view to an arbitrary plan this often.
     pub shuffle_plans: Option<Duration>,
+    /// How often the control state is logged, so that the control log can be trimmed.
+    pub entries_between_snapshots: u64,
 }
 
 impl Default for Policy {
@@ -56,6 +57,7 @@ impl Default for Policy {
             cut_interval: None,
             checkpoint_interval: Duration::from_secs(10),
             shuffle_plans: None,
+            entries_between_snapshots: 2048,
         }
     }
 }
@@ -195,7 +197,8 @@ impl Coordinator {
         if leads && newest(&old) != newest(&state) {
             self.collect_checkpoints(&state);
         }
-        if leads && state.mark.offset >= self.snapshot_offset + ENTRIES_BETWEEN_SNAPSHOTS {
+        let interval = self.decider.policy.entries_between_snapshots;
+        if leads && state.mark.offset >= self.snapshot_offset + interval {
             self.snapshot(&state);
         }
     }

@@ -1,0 +1,123 @@
+//! The cluster's users. Everything that they are told goes to the oracle.
+
+pub mod producers;
+mod readers;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use skewproof_cluster::Version;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::dice::Dice;
+use crate::oracle::model::{Model, Query};
+use crate::oracle::{Oracle, Subject};
+use crate::verdict::Promise;
+use crate::world::World;
+
+/// What a subscriber follows, and the last version that it has had.
+type Subscriber = (Subject, Rc<Cell<Version>>);
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Clients {
+    pub world: World,
+    pub oracle: Rc<Oracle>,
+    dice: Dice,
+    expects_faults: bool,
+    /// The views whose CREATE has returned, and whose DROP has not begun.
+    views: Rc<RefCell<Vec<Rc<Model>>>>,
+    subscribers: Rc<RefCell<Vec<Subscriber>>>,
+}
+
+impl Clients {
+    pub fn new(world: World, oracle: Oracle, dice: Dice, expects_faults: bool) -> Self {
+        Self {
+            world,
+            oracle: Rc::new(oracle),
+            dice,
+            expects_faults,
+            views: Rc::default(),
+            subscribers: Rc::default(),
+        }
+    }
+
+    /// Runs a statement that may safely run twice, until a gateway says that it has.
+    pub async fn define(&self, sql: String) {
+        tracing::info!("{sql}");
+        loop {
+            let (gateway, statement) = (self.world.any_gateway(), sql.clone());
+            let define =
+                |client: skewproof_cluster::Client| async move { client.define(&statement).await };
+            match self.world.ask(&gateway, define).await {
+                Some(Ok(_)) => return,
+                Some(Err(error)) if !["57P03", "XX001"].contains(&error.code.as_str()) => {
+                    (self.world.verdict).broken(Promise::Answers, format!("{sql}: {error}"));
+                }
+                _ => {}
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Creates a random view, and subscribes to it.
+    pub async fn create_view(&self, name: String) -> Rc<Model> {
+        let view = Rc::new(Model::draw(name, &self.dice));
+        self.define(view.sql()).await;
+        self.views.borrow_mut().push(view.clone());
+        for _ in 0..self.dice.within(1..3) {
+            let subject = Subject::View(view.clone(), Query::draw(&self.dice));
+            spawn_local(self.clone().keep_subscribed(subject));
+        }
+        view
+    }
+
+    /// Creates a view at some time within `duration`, and perhaps drops it later.
+    pub async fn create_late_view(&self, name: String, duration: Duration) {
+        let half = duration.as_millis() as u64 / 2;
+        sleep(self.dice.millis(0..2 * half)).await;
+        let view = self.create_view(name).await;
+        self.world.verdict.count("views created late", 1);
+        if self.dice.chance(0.4) {
+            sleep(self.dice.millis(0..half / 2)).await;
+            (self.views.borrow_mut()).retain(|other| other.name != view.name);
+            let sql = format!("DROP MATERIALIZED VIEW IF EXISTS {}", view.name);
+            self.define(sql).await;
+            self.world.verdict.count("views dropped", 1);
+        }
+    }
+
+    fn is_defined(&self, subject: &Subject) -> bool {
+        match subject {
+            Subject::View(view, _) => self.views.borrow().iter().any(|v| v.name == view.name),
+            Subject::Producers => true,
+        }
+    }
+
+    /// All the rows of each view, and the producers' table.
+    pub fn everything(&self) -> Vec<Subject> {
+        let views = self.views.borrow();
+        let views = views
+            .iter()
+            .map(|view| Subject::View(view.clone(), Query::All));
+        views.chain([Subject::Producers]).collect()
+    }
+
+    fn any_subject(&self) -> Subject {
+        match self.dice.pick(&self.everything()) {
+            Subject::View(view, _) => Subject::View(view, Query::draw(&self.dice)),
+            Subject::Producers => Subject::Producers,
+        }
+    }
+
+    /// A subscriber that has not yet seen every acknowledged record, and its version.
+    pub fn laggard(&self) -> Option<String> {
+        let subscribers = self.subscribers.borrow();
+        let (subject, reached) = (subscribers.iter()).find(|(subject, reached)| {
+            self.is_defined(subject) && !self.oracle.is_complete(reached.get())
+        })?;
+        Some(format!("{} is at version {}", subject.sql(), reached.get()))
+    }
+}

@@ -1,0 +1,154 @@
+//! Judges each thing that a client is told, at the moment that it is told.
+
+pub mod model;
+pub mod truth;
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use skewproof_cluster::Version;
+use skewproof_query::Row;
+
+use self::model::{Model, Query};
+use self::truth::{Prefix, Script, Truth};
+use crate::verdict::{Promise, Verdict};
+
+/// What a read is about.
+#[derive(Clone)]
+pub enum Subject {
+    View(Rc<Model>, Query),
+    Producers,
+}
+
+/// The newest version that had been returned to anybody when a read began.
+#[derive(Clone, Copy)]
+pub struct Began(Version);
+
+pub struct Oracle {
+    pub scripts: Vec<Script>,
+    truth: RefCell<Truth>,
+    verdict: Verdict,
+    newest_returned: Cell<Version>,
+    /// The shortest prefix that holds every acknowledged record.
+    acknowledged: RefCell<Prefix>,
+    /// The rows of each view, by its name and a prefix.
+    evaluated: RefCell<BTreeMap<(String, Prefix), Vec<Row>>>,
+}
+
+impl Subject {
+    pub fn sql(&self) -> String {
+        match self {
+            Self::View(view, query) => query.sql(view),
+            Self::Producers => "SELECT * FROM skewproof.producers".into(),
+        }
+    }
+}
+
+impl Oracle {
+    pub fn new(scripts: Vec<Script>, truth: Truth, verdict: Verdict) -> Self {
+        Self {
+            scripts,
+            truth: RefCell::new(truth),
+            verdict,
+            newest_returned: Cell::new(0),
+            acknowledged: RefCell::default(),
+            evaluated: RefCell::default(),
+        }
+    }
+
+    /// The truth as of now.
+    pub fn truth(&self) -> RefMut<'_, Truth> {
+        let mut truth = self.truth.borrow_mut();
+        truth.catch_up();
+        truth
+    }
+
+    pub fn acknowledge(&self, script: &Script, sequences: Range<u64>) {
+        self.verdict.count("acknowledgements checked", 1);
+        let Some(prefix) = self.truth().covering(script, sequences.clone()) else {
+            let evidence = format!("{sequences:?} of {} is not in the log", script.name);
+            return self.verdict.broken(Promise::Saved, evidence);
+        };
+        let mut acknowledged = self.acknowledged.borrow_mut();
+        acknowledged.resize(prefix.len(), 0);
+        for (known, new) in acknowledged.iter_mut().zip(prefix) {
+            *known = new.max(*known);
+        }
+    }
+
+    /// Whether `version` holds every record that has been acknowledged.
+    pub fn is_complete(&self, version: Version) -> bool {
+        let acknowledged = self.acknowledged.borrow();
+        (self.truth().prefix(version)).is_some_and(|prefix| {
+            prefix
+                .iter()
+                .zip(&*acknowledged)
+                .all(|(has, due)| has >= due)
+        })
+    }
+
+    pub fn begin(&self) -> Began {
+        Began(self.newest_returned.get())
+    }
+
+    /// Judges the version that a read was given.
+    pub fn given(&self, Began(least): Began, version: Version) {
+        if version < least {
+            let evidence = format!("a read got version {version} after another had got {least}");
+            self.verdict.broken(Promise::Forward, evidence);
+        }
+        self.newest_returned.update(|newest| newest.max(version));
+    }
+
+    /// Judges the rows that a read got at `version`.
+    pub fn read(&self, subject: &Subject, version: Version, mut rows: Vec<Row>) {
+        self.verdict.count("reads checked", 1);
+        rows.sort();
+        if let Err(difference) = self.compare(subject, version, &rows) {
+            let promise = match subject {
+                Subject::View(..) => Promise::Exact,
+                Subject::Producers => Promise::Once,
+            };
+            let evidence = format!("{} at version {version} {difference}", subject.sql());
+            self.verdict.broken(promise, evidence);
+        }
+    }
+
+    /// Judges rows that came without a version. Some version that the read may have had must fit.
+    pub fn selected(&self, began: Began, subject: &Subject, mut rows: Vec<Row>) {
+        self.verdict.count("reads checked", 1);
+        rows.sort();
+        let allowed = began.0..=self.truth().newest();
+        let fits = |version: &Version| self.compare(subject, *version, &rows).is_ok();
+        match allowed.clone().find(fits) {
+            Some(version) => self.given(began, version),
+            None => {
+                let evidence = format!("{} fits no version in {allowed:?}", subject.sql());
+                self.verdict.broken(Promise::Exact, evidence);
+            }
+        }
+    }
+
+    fn compare(&self, subject: &Subject, version: Version, rows: &[Row]) -> Result<(), String> {
+        let (truth, mut evaluated) = (self.truth(), self.evaluated.borrow_mut());
+        let prefix = truth.prefix(version).ok_or("is of no logged prefix")?;
+        let producers;
+        let expected = match subject {
+            Subject::View(view, query) => query.answer(
+                (evaluated.entry((view.name.clone(), prefix.clone())))
+                    .or_insert_with(|| view.evaluate(&truth.records(&self.scripts, prefix))),
+            ),
+            Subject::Producers => {
+                producers = truth.producers(&self.scripts, prefix);
+                producers.iter().collect()
+            }
+        };
+        let differs = |at: &usize| rows.get(*at) != expected.get(*at).copied();
+        match (0..rows.len().max(expected.len())).find(differs) {
+            None => Ok(()),
+            Some(at) => Err(format!("has {:?} for {:?}", rows.get(at), expected.get(at))),
+        }
+    }
+}

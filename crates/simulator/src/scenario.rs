@@ -1,0 +1,309 @@
+//! The course of a run: define, work under faults, heal, and see the cluster recover.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use skewproof_cluster::{Client, Host, Role};
+use skewproof_log::Partition;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::clients::{Clients, producers};
+use crate::dice::Dice;
+use crate::nemesis::{Fault, Nemesis};
+use crate::oracle::model::{STREAMS, stream_sql};
+use crate::oracle::truth::Truth;
+use crate::oracle::{Oracle, Subject};
+use crate::setup::Setup;
+use crate::verdict::{Promise, Verdict};
+use crate::world::World;
+use crate::world::network::Weather;
+use crate::world::storage::{Health, LATEST_LANDING};
+
+/// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
+const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
+const STALENESS_LIMIT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a run puts the cluster through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Plans change, and workers join and drain, but nothing fails. No read may fail either.
+    Calm,
+    /// Grows from 8 workers to 16 and drains back to 8, under load. No read may fail.
+    Elastic,
+    /// Any fault, several at a time.
+    Faults,
+    /// Everything stops, and the log loses something that a cut names. The cluster must halt.
+    ShortenedLog,
+    /// Altered copies of real messages and control entries arrive. Nothing may panic.
+    Fuzz,
+}
+
+pub struct Run {
+    scenario: Scenario,
+    setup: Setup,
+    dice: Dice,
+    pub world: World,
+    clients: Clients,
+}
+
+type Outcome<T> = Result<T, (Promise, String)>;
+
+impl Run {
+    pub fn new(scenario: Scenario, seed: u64, verdict: &Verdict) -> Self {
+        let dice = Dice::new(seed);
+        let mut setup = Setup::draw(&dice);
+        if scenario == Scenario::Elastic {
+            setup.nodes[2] = (Role::Worker, 8);
+        }
+        tracing::info!("{setup:?}");
+        let fuzzing = scenario == Scenario::Fuzz;
+        let world = World::new(&setup, &dice, verdict.clone(), fuzzing);
+        // Forged messages may give wrong answers, so what clients see then is not held against it.
+        let judge = if fuzzing {
+            Verdict::new()
+        } else {
+            verdict.clone()
+        };
+        let truth = Truth::new(world.storage.clone(), setup.partitions.input, judge.clone());
+        let oracle = Oracle::new(producers::scripts(&setup, &dice), truth, judge);
+        let expects_faults = !matches!(scenario, Scenario::Calm | Scenario::Elastic);
+        Self {
+            clients: Clients::new(world.clone(), oracle, dice.fork(), expects_faults),
+            scenario,
+            setup,
+            dice,
+            world,
+        }
+    }
+
+    /// Returns how long the cluster took to recover.
+    pub async fn play(&self) -> Outcome<Duration> {
+        let Self { clients, dice, .. } = self;
+        timeout(RECOVERY_LIMIT, self.define())
+            .await
+            .map_err(|_| (Promise::Answers, "the schema was never defined".into()))?;
+        spawn_local(clients.clone().keep_reading());
+        spawn_local(clients.clone().keep_subscribed(Subject::Producers));
+        let work = spawn_local(work(
+            clients.clone(),
+            dice.within(0..3),
+            self.setup.duration,
+        ));
+        let nemesis = Nemesis::new(clients, dice.fork(), self.setup.duration);
+        match self.scenario {
+            Scenario::Calm => nemesis.run(Fault::HARMLESS).await,
+            Scenario::Elastic => self.grow_and_shrink().await?,
+            Scenario::Faults => nemesis.run(Fault::ALL).await,
+            Scenario::ShortenedLog => return self.shorten_log().await,
+            Scenario::Fuzz => {
+                self.fuzz(&nemesis).await;
+                return Ok(Duration::ZERO);
+            }
+        }
+        tracing::info!("all has healed");
+        let (healed, mut trouble) = (Instant::now(), "clients are still waiting".to_string());
+        let deadline = healed + RECOVERY_LIMIT;
+        let converging = async {
+            work.await.expect("the clients do not panic");
+            self.converge(&mut trouble).await;
+        };
+        if timeout_at(deadline, converging).await.is_err() {
+            return Err(self.halted().unwrap_or((Promise::Converges, trouble)));
+        }
+        let fresh = self.until_fresh(deadline).await;
+        self.tally();
+        self.halted().map_or(fresh, Err).map(|at| at - healed)
+    }
+
+    async fn define(&self) {
+        join_all(STREAMS.map(|name| self.clients.define(stream_sql(name)))).await;
+        let views = (0..self.dice.within(1..4)).map(|n| self.clients.create_view(format!("v{n}")));
+        join_all(views).await;
+    }
+
+    fn halted(&self) -> Option<(Promise, String)> {
+        let truth = self.clients.oracle.truth();
+        Some((Promise::Halts, truth.audit.halted()?.into()))
+    }
+
+    fn tally(&self) {
+        let (truth, verdict) = (self.clients.oracle.truth(), &self.world.verdict);
+        verdict.count("versions", truth.newest());
+        verdict.count("checkpoints", truth.audit.checkpoints());
+        for migration in truth.audit.migrations() {
+            let kind = match &migration.reason {
+                reason if reason.contains("given up") => "builds given up",
+                reason if reason.contains("recovering") => "recoveries",
+                _ => "migrations",
+            };
+            verdict.count(kind, 1);
+        }
+        let trimmed = self.world.storage.bounds(Partition::CONTROL).start > 0;
+        verdict.count("runs with a trimmed control log", trimmed.into());
+        verdict.count("runs with several pages to a cell", self.setup.bulky.into());
+    }
+
+    /// Waits until each gateway gives every view at a version that holds all that was acknowledged.
+    async fn converge(&self, trouble: &mut String) {
+        for gateway in self.world.machines_of(Role::Gateway) {
+            *trouble = format!("{} does not answer", gateway.name);
+            loop {
+                let clients = self.clients.clone();
+                let read = |client: Client| async move {
+                    let everything = clients.everything();
+                    clients.read_snapshot(&client, &everything, 1).await
+                };
+                match self.world.ask(&gateway, read).await {
+                    Some(Ok(version)) if self.clients.oracle.is_complete(version) => break,
+                    other => *trouble = format!("{} gives {other:?}", gateway.name),
+                }
+                sleep(4 * POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Sends one more record from every producer, until all subscribers see such a round in time.
+    /// Returns when that round began. With no faults, it must be the first.
+    async fn until_fresh(&self, deadline: Instant) -> Outcome<Instant> {
+        let Self { clients, .. } = self;
+        let mut trouble = None;
+        for round in 0..producers::PROBES {
+            let began = Instant::now();
+            if began > deadline || (round > 0 && self.scenario != Scenario::Faults) {
+                break;
+            }
+            let probes = clients.oracle.scripts.iter().map(|script| {
+                let sequence = script.records.len() as u64 - producers::PROBES + round;
+                clients.save(script, sequence..sequence + 1)
+            });
+            let refused = join_all(probes).await.contains(&false);
+            while began.elapsed() < STALENESS_LIMIT {
+                trouble = refused
+                    .then(|| "input is refused".into())
+                    .or(clients.laggard());
+                if trouble.is_none() {
+                    return Ok(began);
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Err((Promise::Fresh, trouble.unwrap_or_default()))
+    }
+
+    async fn grow_and_shrink(&self) -> Outcome<()> {
+        let Self { world, dice, .. } = self;
+        for _ in 0..8 {
+            world.start(&world.add_machine(Role::Worker));
+            sleep(dice.millis(0..100)).await;
+        }
+        sleep(self.setup.duration / 2).await;
+        let mut workers = world.machines_of(Role::Worker);
+        let leaving = (0..8).map(|_| workers.swap_remove(dice.within(0..workers.len())));
+        let leaving: Vec<_> = leaving.collect();
+        let names: Vec<_> = leaving.iter().map(|worker| worker.name.clone()).collect();
+        let drain = |client: Client| async move {
+            for name in &names {
+                client.drain(name).await.ok()?;
+            }
+            loop {
+                sleep(4 * POLL_INTERVAL).await;
+                let nodes = client.status().await.ok()?.nodes;
+                if nodes.iter().filter(|node| node.state == "drained").count() == names.len() {
+                    return Some(());
+                }
+            }
+        };
+        // A drained worker keeps its old cells for as long as a snapshot holds them.
+        let drained = timeout(2 * RECOVERY_LIMIT, world.ask(&world.any_gateway(), drain)).await;
+        let Ok(Some(Some(()))) = drained else {
+            return Err((Promise::Converges, "the workers were not drained".into()));
+        };
+        leaving.iter().for_each(|worker| world.kill(worker));
+        Ok(())
+    }
+
+    /// Leaves one node whose disk has seen what the log loses. The oracle goes on judging by the old
+    /// history, so anything published from the new one is found.
+    async fn shorten_log(&self) -> Outcome<Duration> {
+        let Self { world, dice, .. } = self;
+        sleep(self.setup.duration.mul_f64(dice.within(0.3..0.9))).await;
+        world.kill_all();
+        sleep(LATEST_LANDING).await;
+        let mut machines = world.machines();
+        machines.retain(|machine| machine.role != Role::Worker);
+        let witness = machines.swap_remove(dice.within(0..machines.len()));
+        machines.iter().for_each(|machine| machine.empty_disk());
+        {
+            let mut truth = self.clients.oracle.truth();
+            let named = truth.prefix(truth.newest()).cloned().unwrap_or_default();
+            let inputs = (0..).map(Partition::input).zip(named);
+            let inputs: Vec<_> = inputs.filter(|(_, length)| *length > 0).collect();
+            let (partition, length) = match inputs.is_empty() || dice.chance(0.5) {
+                true => (
+                    Partition::CONTROL,
+                    witness.witnessed().map_or(1, |m| m.offset),
+                ),
+                false => dice.pick(&inputs),
+            };
+            let kept = length.saturating_sub(dice.pick(&[1, 2, 5, 20, 1000]));
+            tracing::info!(
+                "{partition} goes from {length} to {kept}; {} knows",
+                witness.name
+            );
+            truth.freeze(partition);
+            world.storage.shorten(partition, kept);
+        }
+        let restarted = Instant::now();
+        world.start_all();
+        for gateway in world.machines_of(Role::Gateway) {
+            let complaint = |client: Client| async move {
+                while !client.health().is_err_and(|why| why.contains("halted")) {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            (timeout_at(restarted + RECOVERY_LIMIT, world.ask(&gateway, complaint)).await)
+                .map_err(|_| (Promise::Halts, format!("{} carries on", gateway.name)))?;
+        }
+        let took = restarted.elapsed();
+        // It must stay halted, even when every node has forgotten why.
+        world.kill_all();
+        witness.empty_disk();
+        world.start_all();
+        sleep(STALENESS_LIMIT).await;
+        let snapshot = |client: Client| async move { client.snapshot().await.map(drop) };
+        match world.ask(&world.any_gateway(), snapshot).await {
+            Some(Err(error)) if error.code == "XX001" => Ok(took),
+            other => Err((Promise::Halts, format!("after a restart: {other:?}"))),
+        }
+    }
+
+    async fn fuzz(&self, nemesis: &Nemesis<'_>) {
+        let Self { world, dice, .. } = self;
+        let mutating = async {
+            sleep(self.setup.duration.mul_f64(dice.within(0.0..0.6))).await;
+            match dice.chance(0.6) {
+                true => world.network.set_weather(Weather {
+                    mutation: dice.pick(&[0.01, 0.1, 0.5]),
+                    ..Weather::default()
+                }),
+                false => world.storage.set_health(Health {
+                    mutation: dice.pick(&[0.05, 0.3]),
+                    ..Health::default()
+                }),
+            }
+        };
+        join(mutating, nemesis.run(&[Fault::Crash, Fault::Join])).await;
+        (world.verdict).count("altered messages", world.network.mutated());
+        (world.verdict).count("altered control entries", world.storage.mutated());
+    }
+}
+
+/// Sends every script, and creates and drops a few more views.
+async fn work(clients: Clients, late_views: usize, duration: Duration) {
+    let scripts = clients.oracle.scripts.iter();
+    let producing = scripts.map(|script| clients.produce(script, duration.mul_f64(0.85)));
+    let defining = (0..late_views).map(|n| clients.create_late_view(format!("late{n}"), duration));
+    join(join_all(producing), join_all(defining)).await;
+}

@@ -1,0 +1,73 @@
+//! The machine under a node. Its clock and its disk outlive the node's processes.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use skewproof_cluster::{Host, Mark, Role, Usage};
+use tokio::time::Instant;
+
+use super::network::Network;
+use crate::dice::{Dice, lock};
+
+const FIRST_WALL_MICROS: i64 = 1_800_000_000_000_000;
+
+pub struct Machine {
+    /// The node's name, and its address too.
+    pub name: String,
+    pub role: Role,
+    network: Network,
+    started: Instant,
+    skew_micros: Mutex<i64>,
+    /// Every mark that the disk has held.
+    marks: Mutex<Vec<Mark>>,
+}
+
+impl Machine {
+    pub fn new(role: Role, number: usize, network: Network) -> Self {
+        Self {
+            name: format!("{}-{number}", role.name()),
+            role,
+            network,
+            started: Instant::now(),
+            skew_micros: Mutex::default(),
+            marks: Mutex::default(),
+        }
+    }
+
+    pub fn skew_clock(&self, micros: i64) {
+        *lock(&self.skew_micros) = micros;
+    }
+
+    pub fn empty_disk(&self) {
+        lock(&self.marks).clear();
+    }
+
+    /// Puts the disk back as it was at some earlier time.
+    pub fn age_disk(&self, dice: &Dice) {
+        let mut marks = lock(&self.marks);
+        let kept = dice.within(0..marks.len() + 1);
+        marks.truncate(kept);
+    }
+}
+
+impl Host for Machine {
+    fn send(&self, to: &str, message: Bytes) {
+        self.network.send(&self.name, to, message);
+    }
+
+    fn wall_micros(&self) -> i64 {
+        FIRST_WALL_MICROS + self.started.elapsed().as_micros() as i64 + *lock(&self.skew_micros)
+    }
+
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+
+    fn witnessed(&self) -> Option<Mark> {
+        lock(&self.marks).last().copied()
+    }
+
+    fn witness(&self, mark: Mark) {
+        lock(&self.marks).push(mark);
+    }
+}

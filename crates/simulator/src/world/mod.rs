@@ -1,0 +1,172 @@
+//! The simulated machines, network and log, with the real nodes running on them.
+
+mod machine;
+pub mod network;
+mod process;
+pub mod storage;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use skewproof_cluster::{Client, Endpoint, Node, Policy, Role, coordinator, router, worker};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+pub use self::machine::Machine;
+use self::network::Network;
+pub use self::process::Process;
+use self::storage::Storage;
+use crate::dice::Dice;
+use crate::setup::Setup;
+use crate::verdict::{Promise, Verdict};
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct World {
+    pub network: Network,
+    pub storage: Storage,
+    pub verdict: Verdict,
+    dice: Dice,
+    policy: Policy,
+    /// Whether a node that gives up is restarted, and not reported.
+    forgiving: bool,
+    machines: Rc<RefCell<Vec<Arc<Machine>>>>,
+    running: Rc<RefCell<BTreeMap<String, Running>>>,
+}
+
+#[derive(Clone)]
+struct Running {
+    process: Process,
+    client: Option<Client>,
+}
+
+impl World {
+    /// Starts the cluster that `setup` describes.
+    pub fn new(setup: &Setup, dice: &Dice, verdict: Verdict, forgiving: bool) -> Self {
+        let world = Self {
+            network: Network::new(dice.fork()),
+            storage: Storage::new(setup.partitions, dice.fork()),
+            verdict,
+            dice: dice.fork(),
+            policy: setup.policy.clone(),
+            forgiving,
+            machines: Rc::default(),
+            running: Rc::default(),
+        };
+        spawn_local(world.network.clone().run());
+        for (role, count) in setup.nodes {
+            (0..count).for_each(|_| drop(world.add_machine(role)));
+        }
+        world.start_all();
+        world
+    }
+
+    pub fn add_machine(&self, role: Role) -> Arc<Machine> {
+        let machine = Machine::new(role, self.machines_of(role).len(), self.network.clone());
+        let machine = Arc::new(machine);
+        self.machines.borrow_mut().push(machine.clone());
+        machine
+    }
+
+    pub fn machines(&self) -> Vec<Arc<Machine>> {
+        self.machines.borrow().clone()
+    }
+
+    pub fn machines_of(&self, role: Role) -> Vec<Arc<Machine>> {
+        let mut machines = self.machines();
+        machines.retain(|machine| machine.role == role);
+        machines
+    }
+
+    pub fn process(&self, machine: &Machine) -> Option<Process> {
+        Some(self.running.borrow().get(&machine.name)?.process.clone())
+    }
+
+    pub fn kill(&self, machine: &Machine) {
+        if let Some(running) = self.running.borrow_mut().remove(&machine.name) {
+            running.process.kill();
+        }
+    }
+
+    pub fn start_all(&self) {
+        for machine in self.machines() {
+            self.start(&machine);
+        }
+    }
+
+    /// Starts the machine's node, unless it is running.
+    pub fn start(&self, machine: &Arc<Machine>) {
+        let Machine { name, role, .. } = &**machine;
+        if self.process(machine).is_some() {
+            return;
+        }
+        let node = Node {
+            name: name.as_str().into(),
+            incarnation: self.dice.any(),
+            role: *role,
+            address: name.as_str().into(),
+        };
+        let coordinators = self.machines_of(Role::Coordinator);
+        let coordinators: Vec<_> = coordinators.iter().map(|c| c.name.clone()).collect();
+        let endpoint = Endpoint::new(node, &coordinators, machine.clone());
+        let (inbox, log) = (self.network.listen(name), self.storage.connect(name));
+        let (process, mut client) = (Process::new(name, self.verdict.clone()), None);
+        process.spawn(endpoint.clone().heartbeats(machine.clone()));
+        let tasks = match role {
+            Role::Coordinator => {
+                vec![coordinator::run(endpoint, inbox, log, self.policy.clone()).boxed_local()]
+            }
+            Role::Router => vec![router::run(endpoint, inbox, log).boxed_local()],
+            Role::Worker => vec![worker::run(endpoint, inbox, None).boxed_local()],
+            Role::Gateway => {
+                let (handle, tasks) = Client::new(endpoint, inbox, log);
+                client = Some(handle);
+                tasks.into_iter().map(FutureExt::boxed_local).collect()
+            }
+        };
+        for task in tasks {
+            let (world, machine) = (self.clone(), machine.clone());
+            process.spawn(task.map(move |result| world.exited(machine, &result)));
+        }
+        (self.running.borrow_mut()).insert(name.clone(), Running { process, client });
+    }
+
+    fn exited(self, machine: Arc<Machine>, result: &anyhow::Result<()>) {
+        if !self.forgiving {
+            let evidence = format!("{} stopped: {result:?}", machine.name);
+            return self.verdict.broken(Promise::Survives, evidence);
+        }
+        self.verdict.count("nodes that refused to go on", 1);
+        self.kill(&machine);
+        spawn_local(async move {
+            sleep(Duration::from_millis(200)).await;
+            self.start(&machine);
+        });
+    }
+
+    /// Runs a request inside a gateway, so that it pauses and dies with it. `None` if it dies. Like a
+    /// real request, it goes on when its caller stops waiting.
+    pub async fn ask<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        gateway: &Machine,
+        request: impl FnOnce(Client) -> F,
+    ) -> Option<T> {
+        let running = self.running.borrow().get(&gateway.name)?.clone();
+        running.process.spawn(request(running.client?)).await.ok()
+    }
+
+    pub fn any_gateway(&self) -> Arc<Machine> {
+        self.dice.pick(&self.machines_of(Role::Gateway))
+    }
+
+    /// Ends every node, which also frees the cycles between them and the world.
+    pub fn kill_all(&self) {
+        for machine in self.machines() {
+            self.kill(&machine);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A network that delays, reorders, loses and repeats messages, and that can be cut one way at a time.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout_at};
+
+use crate::dice::{Dice, lock};
+
+/// As in a real process. What arrives at a full inbox is lost.
+const INBOX_MESSAGES: usize = 2048;
+
+/// How the network treats each message. The default is a healthy network.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    /// A message takes a millisecond or two, and up to this many more.
+    pub jitter_ms: u64,
+    pub loss: f64,
+    pub repetition: f64,
+    /// The chance that a message is held for seconds.
+    pub straggling: f64,
+    /// The chance that an altered copy arrives too. No real network does this: it is for fuzzing.
+    pub mutation: f64,
+}
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Network {
+    state: Arc<Mutex<State>>,
+    earlier_message: Arc<Notify>,
+    dice: Dice,
+    started: Instant,
+}
+
+#[derive(Default)]
+struct State {
+    weather: Weather,
+    inboxes: BTreeMap<String, mpsc::Sender<Bytes>>,
+    /// Senders and receivers between which nothing passes.
+    cuts: Vec<(String, String)>,
+    /// By time of arrival, then in the order sent.
+    in_flight: BTreeMap<(Instant, u64), (mpsc::Sender<Bytes>, Bytes)>,
+    sent: u64,
+    mutated: u64,
+    trace: crc32fast::Hasher,
+}
+
+impl Network {
+    pub fn new(dice: Dice) -> Self {
+        Self {
+            state: Arc::default(),
+            earlier_message: Arc::default(),
+            dice,
+            started: Instant::now(),
+        }
+    }
+
+    /// The inbox of a new process at `address`.
+    pub fn listen(&self, address: &str) -> mpsc::Receiver<Bytes> {
+        let (sender, inbox) = mpsc::channel(INBOX_MESSAGES);
+        lock(&self.state).inboxes.insert(address.into(), sender);
+        inbox
+    }
+
+    pub fn set_weather(&self, weather: Weather) {
+        lock(&self.state).weather = weather;
+    }
+
+    /// Cuts each link, from its sender to its receiver.
+    pub fn cut(&self, links: &[(String, String)]) {
+        lock(&self.state).cuts.extend_from_slice(links);
+    }
+
+    /// Undoes one [`Self::cut`].
+    pub fn mend(&self, links: &[(String, String)]) {
+        let cuts = &mut lock(&self.state).cuts;
+        for link in links {
+            if let Some(at) = cuts.iter().position(|cut| cut == link) {
+                cuts.swap_remove(at);
+            }
+        }
+    }
+
+    pub fn trace(&self) -> u32 {
+        lock(&self.state).trace.clone().finalize()
+    }
+
+    /// How many altered messages have been sent.
+    pub fn mutated(&self) -> u64 {
+        lock(&self.state).mutated
+    }
+
+    pub fn send(&self, from: &str, to: &str, message: Bytes) {
+        let (state, dice) = (&mut *lock(&self.state), &self.dice);
+        let (weather, now) = (state.weather, Instant::now());
+        (state.trace).update(&(now - self.started).as_millis().to_le_bytes());
+        state.trace.update(&message);
+        let is_cut = state.cuts.iter().any(|cut| cut.0 == from && cut.1 == to);
+        let Some(inbox) = state.inboxes.get(to).filter(|_| !is_cut) else {
+            return;
+        };
+        let altered = (dice.chance(weather.mutation)).then(|| dice.mutate(&message).into());
+        state.mutated += u64::from(altered.is_some());
+        let repeated = dice.chance(weather.repetition).then(|| message.clone());
+        let original = (!dice.chance(weather.loss)).then_some(message);
+        for copy in [altered, original, repeated].into_iter().flatten() {
+            let arrival = now
+                + match dice.chance(weather.straggling) {
+                    true => dice.millis(200..4000),
+                    false => dice.millis(1..3 + weather.jitter_ms),
+                };
+            let first = state.in_flight.first_key_value();
+            if first.is_none_or(|((first, _), _)| arrival < *first) {
+                self.earlier_message.notify_one();
+            }
+            state.sent += 1;
+            (state.in_flight).insert((arrival, state.sent), (inbox.clone(), copy));
+        }
+    }
+
+    /// Delivers each message at its time, for ever.
+    pub async fn run(self) {
+        loop {
+            let next = self.deliver_due();
+            let next = next.unwrap_or_else(|| Instant::now() + Duration::from_secs(3600));
+            // Time running out is the usual way on.
+            let _ = timeout_at(next, self.earlier_message.notified()).await;
+        }
+    }
+
+    /// Returns when the next message is due.
+    fn deliver_due(&self) -> Option<Instant> {
+        let (in_flight, now) = (&mut lock(&self.state).in_flight, Instant::now());
+        loop {
+            let first = in_flight.first_entry()?;
+            if first.key().0 > now {
+                return Some(first.key().0);
+            }
+            let (inbox, message) = first.remove();
+            // A dead process or a full inbox loses the message.
+            let _ = inbox.try_send(message);
+        }
+    }
+}

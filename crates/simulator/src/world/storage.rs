@@ -1,0 +1,298 @@
+//! A log that does everything that the [`Log`] trait allows, and remembers all that it ever held.
+//!
+//! An append is on its way once it has been called: it lands even if its caller dies.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use skewproof_cluster::Audit;
+use skewproof_log::{Entry, Log, LogError, MemoryLog, Partition, Partitions, Reader, Topic};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::dice::{Dice, lock};
+
+/// No append lands later than this after it was called.
+pub const LATEST_LANDING: Duration = Duration::from_secs(4);
+
+/// How the log treats each request. The default is a healthy log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    /// Each step takes a millisecond or two, and up to this many more.
+    pub slowness_ms: u64,
+    /// The chance that an append fails, and then lands never, late or twice.
+    pub failure: f64,
+    /// The chance that an append succeeds without saying where.
+    pub vagueness: f64,
+    pub full: bool,
+    /// The chance that an altered but decodable control entry lands first. It is for fuzzing.
+    pub mutation: f64,
+}
+
+/// The log itself. Clones share everything.
+#[derive(Clone)]
+pub struct Storage {
+    state: Arc<Mutex<State>>,
+    partitions: Partitions,
+    dice: Dice,
+}
+
+struct State {
+    log: MemoryLog,
+    health: Health,
+    /// Every entry, trimmed or not.
+    landed: BTreeMap<Partition, Vec<Landed>>,
+    /// Nodes that cannot reach the log, once for each reason.
+    cut_off: Vec<String>,
+    damaged: BTreeSet<(Partition, u64)>,
+    mutated: u64,
+}
+
+struct Landed {
+    bytes: Bytes,
+    at: Instant,
+    /// The first offset that its partition held at that time.
+    start: u64,
+}
+
+fn at_once<T>(request: impl Future<Output = Result<T, LogError>>) -> Result<T, LogError> {
+    let answer = request.now_or_never();
+    answer.expect("only the readers of a log in memory wait")
+}
+
+impl Storage {
+    pub fn new(partitions: Partitions, dice: Dice) -> Self {
+        let state = State {
+            log: MemoryLog::new(partitions),
+            health: Health::default(),
+            landed: BTreeMap::new(),
+            cut_off: Vec::new(),
+            damaged: BTreeSet::new(),
+            mutated: 0,
+        };
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            partitions,
+            dice,
+        }
+    }
+
+    /// The log as `node` sees it.
+    pub fn connect(&self, node: &str) -> Arc<dyn Log> {
+        Arc::new(Connection {
+            storage: self.clone(),
+            node: node.into(),
+        })
+    }
+
+    pub fn set_health(&self, health: Health) {
+        lock(&self.state).health = health;
+    }
+
+    pub fn cut_off(&self, nodes: &[String]) {
+        lock(&self.state).cut_off.extend_from_slice(nodes);
+    }
+
+    /// Undoes one [`Self::cut_off`].
+    pub fn reconnect(&self, nodes: &[String]) {
+        let cut_off = &mut lock(&self.state).cut_off;
+        for node in nodes {
+            if let Some(at) = cut_off.iter().position(|other| other == node) {
+                cut_off.swap_remove(at);
+            }
+        }
+    }
+
+    /// An entry, even if it has been trimmed.
+    pub fn entry(&self, partition: Partition, offset: usize) -> Option<Bytes> {
+        let state = lock(&self.state);
+        Some(state.landed.get(&partition)?.get(offset)?.bytes.clone())
+    }
+
+    pub fn bounds(&self, partition: Partition) -> Range<u64> {
+        at_once(lock(&self.state).log.bounds(partition)).unwrap_or_default()
+    }
+
+    /// How many altered control entries have landed.
+    pub fn mutated(&self) -> u64 {
+        lock(&self.state).mutated
+    }
+
+    /// Damages some of a checkpoint partition's entries, or loses its older ones.
+    pub fn harm_checkpoints(&self) {
+        let partition = Partition::checkpoints(self.dice.within(0..self.partitions.checkpoints));
+        let (held, state) = (self.bounds(partition), &mut *lock(&self.state));
+        if self.dice.chance(0.3) {
+            let before = self.dice.within(held.start..held.end + 1);
+            at_once(state.log.trim(partition, before)).expect("the partition exists");
+        } else {
+            let unlucky = held.filter(|_| self.dice.chance(0.3));
+            (state.damaged).extend(unlucky.map(|offset| (partition, offset)));
+        }
+    }
+
+    /// Puts a partition back as it was when it had `length` entries. No reader may be open.
+    pub fn shorten(&self, shortened: Partition, length: u64) {
+        let log = MemoryLog::new(self.partitions);
+        let state = &mut *lock(&self.state);
+        for (&partition, entries) in &mut state.landed {
+            if partition == shortened {
+                entries.truncate(length as usize);
+            }
+            for entry in entries {
+                at_once(log.append(partition, entry.bytes.clone())).expect("it was taken before");
+                at_once(log.trim(partition, entry.start)).expect("the partition exists");
+            }
+        }
+        state.log = log;
+    }
+
+    fn latency(&self) -> Duration {
+        let slowness = lock(&self.state).health.slowness_ms;
+        self.dice.millis(1..3 + slowness)
+    }
+
+    fn land(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        let (start, state) = (self.bounds(partition).start, &mut *lock(&self.state));
+        let offset = at_once(state.log.append(partition, bytes.clone()))?;
+        let at = Instant::now();
+        (state.landed.entry(partition).or_default()).push(Landed { bytes, at, start });
+        Ok(offset)
+    }
+
+    /// An entry that no node can decode stops them all, which would end the fuzzing.
+    fn land_mutant(&self, bytes: &[u8]) {
+        let mut mutants = (0..8).map(|_| self.dice.mutate(bytes));
+        if let Some(mutant) = mutants.find(|mutant| Audit::default().take(mutant).is_ok()) {
+            let landed = self.land(Partition::CONTROL, mutant.into());
+            lock(&self.state).mutated += u64::from(landed.is_ok());
+        }
+    }
+
+    fn land_after(
+        &self,
+        delay: Duration,
+        partition: Partition,
+        bytes: Bytes,
+    ) -> tokio::task::JoinHandle<Result<Option<u64>, LogError>> {
+        let storage = self.clone();
+        tokio::spawn(async move {
+            sleep(delay).await;
+            storage.land(partition, bytes)
+        })
+    }
+}
+
+#[derive(Clone)]
+struct Connection {
+    storage: Storage,
+    node: String,
+}
+
+impl Connection {
+    fn is_cut_off(&self) -> bool {
+        lock(&self.storage.state).cut_off.contains(&self.node)
+    }
+
+    async fn reach(&self) -> Result<MemoryLog, LogError> {
+        sleep(self.storage.latency()).await;
+        if self.is_cut_off() {
+            sleep(self.storage.dice.millis(10..2000)).await;
+            return Err(LogError::Unavailable("it cannot be reached".into()));
+        }
+        Ok(lock(&self.storage.state).log.clone())
+    }
+}
+
+#[async_trait]
+impl Log for Connection {
+    fn partitions(&self, topic: Topic) -> u32 {
+        self.storage.partitions.of(topic)
+    }
+
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        let Self { storage, .. } = self;
+        let (dice, health) = (&storage.dice, lock(&storage.state).health);
+        if self.is_cut_off() {
+            self.reach().await?;
+        }
+        if health.full {
+            sleep(storage.latency()).await;
+            return Err(LogError::Full("the disk has no room".into()));
+        }
+        if dice.chance(health.failure) {
+            for _ in 0..dice.within(0..3) {
+                let most = dice.pick(&[20, 300, LATEST_LANDING.as_millis() as u64]);
+                storage.land_after(dice.millis(0..most), partition, bytes.clone());
+            }
+            sleep(dice.millis(1..400)).await;
+            return Err(LogError::Unavailable("the append timed out".into()));
+        }
+        if partition == Partition::CONTROL && dice.chance(health.mutation) {
+            storage.land_mutant(&bytes);
+        }
+        let landing = storage.land_after(storage.latency(), partition, bytes);
+        let offset = landing.await.expect("a landing is never cancelled")?;
+        sleep(storage.latency()).await;
+        Ok(offset.filter(|_| !dice.chance(health.vagueness)))
+    }
+
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
+        Ok(Box::new(LaggingReader {
+            entries: self.reach().await?.read(partition, from).await?,
+            connection: self.clone(),
+            partition,
+            coming: None,
+        }))
+    }
+
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
+        self.reach().await?.bounds(partition).await
+    }
+
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
+        self.reach().await?.trim(partition, before).await
+    }
+}
+
+struct LaggingReader {
+    entries: Box<dyn Reader>,
+    connection: Connection,
+    partition: Partition,
+    /// The next entry and when it arrives.
+    coming: Option<(Entry, Instant)>,
+}
+
+#[async_trait]
+impl Reader for LaggingReader {
+    async fn next(&mut self) -> Result<Entry, LogError> {
+        let Self { partition, .. } = *self;
+        let storage = &self.connection.storage;
+        let (mut entry, arrival) = match &self.coming {
+            Some(coming) => coming.clone(),
+            None => {
+                let entry = self.entries.next().await?;
+                let landed = lock(&storage.state).landed[&partition][entry.offset as usize].at;
+                (self.coming.insert((entry, landed + storage.latency()))).clone()
+            }
+        };
+        if arrival > Instant::now() {
+            sleep_until(arrival).await;
+        }
+        while self.connection.is_cut_off() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        self.coming = None;
+        if (lock(&storage.state).damaged).contains(&(partition, entry.offset)) {
+            if entry.offset % 2 == 0 {
+                return Err(LogError::Corrupt("an entry fails its checksum".into()));
+            }
+            entry.bytes = storage.dice.mutate(&entry.bytes).into();
+        }
+        Ok(entry)
+    }
+}

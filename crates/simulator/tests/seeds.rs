@@ -1,0 +1,69 @@
+//! A fixed set of seeds for each scenario, and some that have never been run.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use skewproof_simulator::{Scenario, simulate};
+
+/// Fails with the way to replay the first seed that breaks a promise. Returns what they all covered.
+fn run(scenario: Scenario, seeds: Range<u64>) -> BTreeMap<&'static str, u64> {
+    let mut counts = BTreeMap::new();
+    for seed in seeds {
+        let summary = simulate(scenario, seed).unwrap_or_else(|violation| {
+            panic!("{scenario:?}: {violation:?}\nreplay it with `simulate --replay {seed}`")
+        });
+        for (event, times) in summary.counts {
+            *counts.entry(event).or_default() += times;
+        }
+    }
+    counts
+}
+
+fn assert_covers(counts: &BTreeMap<&str, u64>, events: &[&str]) {
+    for event in events {
+        assert!(counts.get(event) > Some(&0), "no {event} in {counts:?}");
+    }
+}
+
+#[test]
+fn every_version_is_exact_while_random_views_move_to_arbitrary_plans() {
+    let counts = run(Scenario::Calm, 0..100);
+    assert_covers(&counts, &["migrations", "views dropped", "checkpoints"]);
+}
+
+#[test]
+fn every_version_is_exact_while_eight_workers_grow_to_sixteen_and_drain_back() {
+    assert_covers(&run(Scenario::Elastic, 0..20), &["migrations"]);
+}
+
+#[test]
+fn promises_hold_under_faults() {
+    let events = [
+        "builds given up",
+        "crashes of everything",
+        "harmed checkpoints",
+        "one-way partitions",
+        "pauses",
+        "recoveries",
+        "runs with a trimmed control log",
+        "runs with several pages to a cell",
+        "spells of bad log",
+    ];
+    assert_covers(&run(Scenario::Faults, 0..300), &events);
+}
+
+#[test]
+fn promises_hold_under_fresh_seeds() {
+    let first = u64::from(rand::random::<u32>()) << 8;
+    println!("the fresh seeds start at {first}");
+    run(Scenario::Faults, first..first + 100);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..40 {
+        let again = std::thread::spawn(move || simulate(Scenario::Faults, seed));
+        let first = simulate(Scenario::Faults, seed);
+        assert_eq!(again.join().ok(), Some(first), "seed {seed}");
+    }
+}
