@@ -11,9 +11,10 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use skewproof_log::{Log, LogError, Partition, Reader};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::latest::Latest;
 use super::state::Answer;
 use super::{ControlState, Entry, Mark, Order};
 use crate::endpoint::lock;
@@ -28,13 +29,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Control {
     log: Arc<dyn Log>,
     endpoint: Endpoint,
-    state: watch::Receiver<Arc<ControlState>>,
+    latest: Arc<Latest>,
+    /// The last state that this handle waited for.
+    seen: Arc<ControlState>,
     orders: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
 }
 
 pub struct Follower {
     control: Control,
-    published: watch::Sender<Arc<ControlState>>,
     state: ControlState,
     /// A prefix that the log must be seen to hold.
     unconfirmed: Option<Mark>,
@@ -44,18 +46,18 @@ pub struct Follower {
 
 impl Control {
     pub fn new(log: Arc<dyn Log>, endpoint: Endpoint) -> (Self, Follower) {
-        let (published, state) = watch::channel(Arc::default());
+        let latest = Arc::new(Latest::default());
         let control = Self {
             log,
             endpoint,
-            state,
+            seen: latest.get(),
+            latest,
             orders: Arc::default(),
         };
         let follower = Follower {
             unconfirmed: control.endpoint.host().witnessed(),
             catching_up: None,
             control: control.clone(),
-            published,
             state: ControlState::default(),
         };
         (control, follower)
@@ -63,25 +65,21 @@ impl Control {
 
     /// The latest state; the empty one until the node has caught up.
     pub fn state(&self) -> Arc<ControlState> {
-        self.state.borrow().clone()
+        self.latest.get()
     }
 
     /// Waits for a state that this handle has not yet waited for. Cancel-safe.
     pub async fn changed(&mut self) -> Arc<ControlState> {
-        if self.state.changed().await.is_err() {
-            std::future::pending::<()>().await;
-        }
-        self.state.borrow_and_update().clone()
+        self.seen = self
+            .latest
+            .until(|state| !Arc::ptr_eq(state, &self.seen))
+            .await;
+        self.seen.clone()
     }
 
     /// Waits for a state in which `holds` is true.
     pub async fn until(&self, holds: impl Fn(&ControlState) -> bool) -> Arc<ControlState> {
-        let mut control = self.clone();
-        let mut state = control.state();
-        while !holds(&state) {
-            state = control.changed().await;
-        }
-        state
+        self.latest.until(|state| holds(state)).await
     }
 
     pub async fn append(&self, entry: &Entry) -> Result<(), LogError> {
@@ -156,7 +154,7 @@ impl Follower {
         tracing::error!("halting the cluster: {why}");
         let mut halted = ControlState::default();
         halted.halted = Some(why.clone());
-        self.published.send_replace(Arc::new(halted));
+        self.control.latest.set(halted);
         let halt = Entry::Order {
             id: self.control.endpoint.unique(),
             order: Order::Halt(why),
@@ -241,7 +239,7 @@ impl Follower {
         }
         if self.catching_up.is_none() {
             self.control.endpoint.host().witness(mark);
-            self.published.send_replace(Arc::new(self.state.clone()));
+            self.control.latest.set(self.state.clone());
         }
         if let Some((id, answer)) = answer
             && (self.catching_up.is_none() || answer.as_ref().is_ok_and(Option::is_some))

@@ -6,6 +6,7 @@
 mod audit;
 mod entry;
 mod follower;
+mod latest;
 mod layout;
 mod state;
 
