@@ -67,3 +67,8 @@ fn a_seed_replays_exactly() {
         assert_eq!(again.join().ok(), Some(first), "seed {seed}");
     }
 }
+
+#[test]
+fn a_shortened_log_halts_the_cluster_and_nothing_is_published_from_it() {
+    run(Scenario::ShortenedLog, 0..200);
+}

@@ -54,7 +54,9 @@ impl Clients {
             match self.world.ask(&gateway, define).await {
                 Some(Ok(_)) => return,
                 Some(Err(error)) if !["57P03", "XX001"].contains(&error.code.as_str()) => {
-                    (self.world.verdict).broken(Promise::Answers, format!("{sql}: {error}"));
+                    self.oracle
+                        .verdict
+                        .broken(Promise::Answers, format!("{sql}: {error}"));
                 }
                 _ => {}
             }

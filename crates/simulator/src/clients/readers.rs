@@ -13,6 +13,9 @@ use super::Clients;
 use crate::oracle::Subject;
 use crate::verdict::Promise;
 
+/// More than any view here can have of one row.
+const MOST_COPIES: i64 = 100_000;
+
 /// `None` for the producers' table.
 fn bind(catalog: &Catalog, subject: &Subject) -> Result<Option<Selection>, SqlError> {
     let Subject::View(view, _) = subject else {
@@ -118,16 +121,20 @@ impl Clients {
             let Update { version, changes } = subscription.next().await?;
             if version <= std::mem::replace(&mut last, version) {
                 let evidence = format!("{} did not rise at version {version}", subject.sql());
-                self.world.verdict.broken(Promise::Forward, evidence);
+                self.oracle.verdict.broken(Promise::Forward, evidence);
             }
             self.oracle.given(began, version);
             for (row, change) in changes {
-                *copies.entry(row).or_default() += change;
+                let copies = copies.entry(row).or_default();
+                *copies = copies.saturating_add(change);
             }
             copies.retain(|_, copies| *copies != 0);
-            if copies.values().any(|copies| *copies < 0) {
-                let evidence = format!("{} withdrew a row that it never sent", subject.sql());
-                self.world.verdict.broken(Promise::Exact, evidence);
+            if copies
+                .values()
+                .any(|copies| !(0..MOST_COPIES).contains(copies))
+            {
+                let evidence = format!("{} miscounts the copies of a row", subject.sql());
+                self.oracle.verdict.broken(Promise::Exact, evidence);
                 break;
             }
             let rows = copies.iter();
@@ -151,7 +158,9 @@ impl Clients {
             _ => false,
         };
         if !is_excused {
-            (self.world.verdict).broken(Promise::Answers, error.to_string());
+            self.oracle
+                .verdict
+                .broken(Promise::Answers, error.to_string());
         }
     }
 }

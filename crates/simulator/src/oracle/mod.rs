@@ -29,7 +29,7 @@ pub struct Began(Version);
 pub struct Oracle {
     pub scripts: Vec<Script>,
     truth: RefCell<Truth>,
-    verdict: Verdict,
+    pub verdict: Verdict,
     newest_returned: Cell<Version>,
     /// The shortest prefix that holds every acknowledged record.
     acknowledged: RefCell<Prefix>,
@@ -68,8 +68,12 @@ impl Oracle {
     pub fn acknowledge(&self, script: &Script, sequences: Range<u64>) {
         self.verdict.count("acknowledgements checked", 1);
         let Some(prefix) = self.truth().covering(script, sequences.clone()) else {
-            let evidence = format!("{sequences:?} of {} is not in the log", script.name);
-            return self.verdict.broken(Promise::Saved, evidence);
+            // What lands in a shortened partition is not followed.
+            if !self.truth().is_frozen() {
+                let evidence = format!("{sequences:?} of {} is not in the log", script.name);
+                self.verdict.broken(Promise::Saved, evidence);
+            }
+            return;
         };
         let mut acknowledged = self.acknowledged.borrow_mut();
         acknowledged.resize(prefix.len(), 0);

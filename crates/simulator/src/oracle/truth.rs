@@ -106,6 +106,10 @@ impl Truth {
         self.shortened = Some(partition);
     }
 
+    pub fn is_frozen(&self) -> bool {
+        self.shortened.is_some()
+    }
+
     pub fn newest(&self) -> Version {
         self.prefixes.len() as Version
     }
