@@ -65,7 +65,17 @@ pub enum Part {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LaneState {
     pub position: Position,
+    /// The CRC-32 of the prefix's last entry, by which a reader that starts here knows the prefix.
+    pub last_entry: u32,
     pub seen: Seen,
+}
+
+impl LaneState {
+    /// Moves the position past `entry`. The filter is left to the caller.
+    pub fn pass(&mut self, entry: &[u8]) {
+        self.position = self.position.after(entry);
+        self.last_entry = crc32fast::hash(entry);
+    }
 }
 
 /// A page's alias and its number in the cell.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use skewproof_log::{Entry, Log, LogError, Partition, Reader};
 
+use crate::checkpoint::LaneState;
+
 const BOUNDS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A log that has just changed leader may report an old end for a moment.
 const SHORT_SIGHTINGS_BELIEVED: u32 = 3;
@@ -58,15 +60,21 @@ pub struct InputReader {
     log: Arc<dyn Log>,
     partition: Partition,
     next_offset: u64,
+    /// The checksum that the next entry must have, if it is the last of the starting prefix.
+    overlap: Option<u32>,
     reader: Option<Box<dyn Reader>>,
 }
 
 impl InputReader {
-    pub fn new(log: Arc<dyn Log>, partition: u32, from: u64) -> Self {
+    /// Reads the entries after `start`. A partition that lost its tail may have grown past `start`
+    /// again, which no later checksum would show, so the entry before is read too and compared.
+    pub fn new(log: Arc<dyn Log>, partition: u32, start: &LaneState) -> Self {
+        let last = start.position.offset.checked_sub(1);
         Self {
             log,
             partition: Partition::input(partition),
-            next_offset: from,
+            next_offset: last.unwrap_or(0),
+            overlap: last.map(|_| start.last_entry),
             reader: None,
         }
     }
@@ -76,7 +84,19 @@ impl InputReader {
         loop {
             match self.try_next(&known_end).await {
                 Err(LogError::Unavailable(_)) => pause_for_log().await,
-                result => return result,
+                Err(error) => return Err(error),
+                Ok(entry) => match self.overlap.take() {
+                    None => return Ok(entry),
+                    Some(checksum) if checksum == crc32fast::hash(&entry) => {}
+                    Some(_) => {
+                        return Err(LogError::Missing {
+                            partition: self.partition,
+                            offset: self.next_offset - 1,
+                            reason: "the log has been shortened, and holds another entry there"
+                                .into(),
+                        });
+                    }
+                },
             }
         }
     }

@@ -122,14 +122,14 @@ impl History {
             Some((version, blob)) => (BlobReader::new(&*self.log).read(blob).await)
                 .map_err(|why| Fault::Checkpoint(version, why.to_string()))?,
         };
-        let mut reader = InputReader::new(self.log.clone(), partition, state.position.offset);
+        let mut reader = InputReader::new(self.log.clone(), partition, &state);
         let program = self.program.clone();
         while state.position.offset < to.offset {
             let (mut batches, mut records) = (Batches::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(|why| Fault::Lost(why.to_string()))?;
-                state.position = state.position.after(&entry);
+                state.pass(&entry);
                 let fresh = state.seen.admit(&entry);
                 let fresh = fresh.map_err(|why| Fault::Unreadable(why.to_string()))?;
                 records += fresh

@@ -79,7 +79,7 @@ fn feed(
 ) -> LocalBoxStream<'static, Arrival> {
     let opening = async move {
         let (version, start) = starting_point(partition, &*log, &state).await;
-        let reader = InputReader::new(log, partition, start.position.offset);
+        let reader = InputReader::new(log, partition, &start);
         let entries = stream::unfold(Some((reader, control)), move |reading| async move {
             let (mut reader, control) = reading?;
             let known_end = || {

@@ -98,7 +98,7 @@ impl Lane {
     /// Takes the partition's next entry.
     pub fn read(&mut self, entry: &[u8], control: &ControlState) -> Result<(), Malformed> {
         let mut after = self.newest().clone();
-        after.position = after.position.after(entry);
+        after.pass(entry);
         let batches = if after.position.offset <= control.applied_offset(self.partition) {
             // Every worker has these records already; only the filter needs them.
             after.seen.skip(entry)?;
