@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tokio::time::Instant;
 
 use crate::Endpoint;
 use crate::control::{Build, CellId, Layout};
@@ -18,7 +19,7 @@ use crate::routing::Split;
 const PIECE_BYTES: usize = 192 << 10;
 const BUFFER_BYTES: usize = 16 << 20;
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
-const MOST_PATIENCE: Duration = Duration::from_secs(8);
+const MOST_PATIENCE: Duration = Duration::from_secs(4);
 /// A worker refuses a piece until it has heard of the cell, which takes about this long.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
@@ -117,14 +118,15 @@ impl Parcel {
         };
         let mut patience = FIRST_PATIENCE;
         loop {
+            let sent = Instant::now();
             match endpoint
                 .call(&self.address, Call::Load(load.clone()), patience)
                 .await
             {
                 Reply::Loaded => break,
-                _ => tokio::time::sleep(RETRY_PAUSE).await,
+                _ if sent.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
+                _ => patience = MOST_PATIENCE.min(patience * 2),
             }
-            patience = MOST_PATIENCE.min(patience * 2);
         }
         self.next_number += 1;
         let bytes = std::mem::take(&mut self.bytes);

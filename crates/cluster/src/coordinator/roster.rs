@@ -54,12 +54,17 @@ impl Roster {
                 report,
             },
         ) = (self.now, heartbeat);
+        let is_router = node.role == Role::Router;
         let heard = self.heard.entry(node).or_insert_with(|| Heard {
             kept_up_at: now,
             ..Heard::default()
         });
         if beat < heard.beat {
             return None;
+        }
+        // A router is exiled for losing the control log, and shows by itself that it has it again.
+        if is_router && report.version > heard.report.version {
+            heard.exiled_until = now;
         }
         if report.busy || report.version > heard.report.version {
             heard.kept_up_at = now;
