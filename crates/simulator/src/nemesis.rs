@@ -96,6 +96,38 @@ impl<'a> Nemesis<'a> {
         self.world.start_all();
     }
 
+    /// Waits until its time is up, and then fails one node for good.
+    pub async fn lose_a_node(&self) {
+        let Self { world, dice, .. } = self;
+        sleep_until(self.end).await;
+        let role = dice.pick(&[Role::Coordinator, Role::Router, Role::Worker]);
+        let victim = dice.pick(&world.machines_of(role));
+        let others = world.machines().into_iter().map(|other| other.name.clone());
+        let others = others.filter(|other| *other != victim.name);
+        let outward: Vec<_> = others.map(|other| (victim.name.clone(), other)).collect();
+        let inward: Vec<_> = outward.iter().cloned().map(|(a, b)| (b, a)).collect();
+        let how = match dice.within(0..4) {
+            0 => {
+                world.network.cut(&outward);
+                "nodes never heard again"
+            }
+            1 => {
+                world.network.cut(&inward);
+                "nodes that never hear again"
+            }
+            2 if role != Role::Worker => {
+                world.storage.cut_off(std::slice::from_ref(&victim.name));
+                "nodes that never reach the log again"
+            }
+            _ => {
+                world.kill(&victim);
+                "nodes that never restart"
+            }
+        };
+        tracing::info!("{how}: {}", victim.name);
+        world.verdict.count(how, 1);
+    }
+
     async fn until_migration(&self) {
         while !self.clients.oracle.truth().audit.is_building() {
             sleep(Duration::from_millis(10)).await;

@@ -34,6 +34,8 @@ pub enum Scenario {
     Elastic,
     /// Any fault, several at a time.
     Faults,
+    /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
+    Loss,
     /// Everything stops, and the log loses something that a cut names. The cluster must halt.
     ShortenedLog,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
@@ -54,8 +56,12 @@ impl Run {
     pub fn new(scenario: Scenario, seed: u64, verdict: &Verdict) -> Self {
         let dice = Dice::new(seed);
         let mut setup = Setup::draw(&dice);
-        if scenario == Scenario::Elastic {
-            setup.nodes[2] = (Role::Worker, 8);
+        for (role, count) in &mut setup.nodes {
+            match scenario {
+                Scenario::Elastic if *role == Role::Worker => *count = 8,
+                Scenario::Loss => *count = 2.max(*count),
+                _ => {}
+            }
         }
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
@@ -96,13 +102,14 @@ impl Run {
             Scenario::Calm => nemesis.run(Fault::HARMLESS).await,
             Scenario::Elastic => self.grow_and_shrink().await?,
             Scenario::Faults => nemesis.run(Fault::ALL).await,
+            Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::ShortenedLog => return self.shorten_log().await,
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);
             }
         }
-        tracing::info!("all has healed");
+        tracing::info!("no more faults");
         let (healed, mut trouble) = (Instant::now(), "clients are still waiting".to_string());
         let deadline = healed + RECOVERY_LIMIT;
         let converging = async {
@@ -171,7 +178,7 @@ impl Run {
         let mut trouble = None;
         for round in 0..producers::PROBES {
             let began = Instant::now();
-            if began > deadline || (round > 0 && self.scenario != Scenario::Faults) {
+            if began > deadline || (round > 0 && !clients.expects_faults) {
                 break;
             }
             let probes = clients.oracle.scripts.iter().map(|script| {

@@ -26,7 +26,7 @@ pub struct Clients {
     pub world: World,
     pub oracle: Rc<Oracle>,
     dice: Dice,
-    expects_faults: bool,
+    pub expects_faults: bool,
     /// The views whose CREATE has returned, and whose DROP has not begun.
     views: Rc<RefCell<Vec<Rc<Model>>>>,
     subscribers: Rc<RefCell<Vec<Subscriber>>>,

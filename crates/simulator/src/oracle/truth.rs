@@ -37,7 +37,6 @@ pub struct Truth {
     landings: BTreeMap<String, BTreeMap<u64, (usize, u64)>>,
     /// A partition that has lost its tail. What it holds from then on is not the truth.
     shortened: Option<Partition>,
-    described: String,
 }
 
 impl Truth {
@@ -51,7 +50,6 @@ impl Truth {
             input_entries: vec![0; input_partitions as usize],
             landings: BTreeMap::new(),
             shortened: None,
-            described: String::new(),
         }
     }
 
@@ -63,10 +61,6 @@ impl Truth {
                 Ok(Some((version, prefix))) => self.cut(version, prefix),
                 Ok(None) => {}
                 Err(error) => self.verdict.broken(Promise::Survives, error.to_string()),
-            }
-            if tracing::enabled!(tracing::Level::INFO) && self.described != self.audit.describe() {
-                self.described = self.audit.describe();
-                tracing::info!("after version {}: {}", self.newest(), self.described);
             }
         }
         for index in 0..self.input_entries.len() {

@@ -50,6 +50,8 @@ struct State {
     cut_off: Vec<String>,
     damaged: BTreeSet<(Partition, u64)>,
     mutated: u64,
+    /// For the commentary on a replay.
+    audit: Audit,
 }
 
 struct Landed {
@@ -64,6 +66,16 @@ fn at_once<T>(request: impl Future<Output = Result<T, LogError>>) -> Result<T, L
     answer.expect("only the readers of a log in memory wait")
 }
 
+fn comment_on(audit: &mut Audit, entry: &[u8]) {
+    let before = audit.describe();
+    if let Ok(Some((version, prefix))) = audit.take(entry) {
+        tracing::debug!("version {version} is {prefix:?}");
+    }
+    if audit.describe() != before {
+        tracing::info!("{}", audit.describe());
+    }
+}
+
 impl Storage {
     pub fn new(partitions: Partitions, dice: Dice) -> Self {
         let state = State {
@@ -73,6 +85,7 @@ impl Storage {
             cut_off: Vec::new(),
             damaged: BTreeSet::new(),
             mutated: 0,
+            audit: Audit::default(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -159,6 +172,9 @@ impl Storage {
     fn land(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         let (start, state) = (self.bounds(partition).start, &mut *lock(&self.state));
         let offset = at_once(state.log.append(partition, bytes.clone()))?;
+        if partition == Partition::CONTROL && tracing::enabled!(tracing::Level::INFO) {
+            comment_on(&mut state.audit, &bytes);
+        }
         let at = Instant::now();
         (state.landed.entry(partition).or_default()).push(Landed { bytes, at, start });
         Ok(offset)
