@@ -23,3 +23,11 @@ def cluster(tmp_path_factory):
     """A small cluster with two gateways on the embedded log, shared by a module's tests."""
     with Cluster(tmp_path_factory.mktemp("cluster"), "--gateways", 2, "--no-restart") as running:
         yield running
+
+
+@pytest.fixture(scope="module")
+def shuffling_cluster(tmp_path_factory):
+    """A cluster that never stops moving every view to some arbitrary plan."""
+    flags = ["--gateways", 2, "--routers", 2, "--no-restart", "--shuffle-plans-ms", 300]
+    with Cluster(tmp_path_factory.mktemp("shuffling"), *flags, workers=8) as running:
+        yield running

@@ -43,6 +43,7 @@ fn main() -> ExitCode {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
+    process::abort_on_panic();
     process::raise_open_file_limit();
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,

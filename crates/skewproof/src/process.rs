@@ -19,6 +19,18 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Ends the process at a panic, since a node with a dead task may be wrong and a restart is safe.
+/// Only an ad hoc query may unwind: DataFusion holds no state of ours, and clients choose its input.
+pub fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        if std::thread::current().name() != Some(skewproof_sql::QUERY_THREAD) {
+            std::process::abort();
+        }
+    }));
+}
+
 /// Runs `work` on this thread, with a pool of `threads` for what it spawns, or with no pool.
 pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = match threads {

@@ -102,7 +102,7 @@ impl Views {
         let (steward, grid) = (self.0.get(&deployment.view.id)?, deployment.serving()?);
         let mut explanation = grid.plan.explain(&steward.graph);
         let copies = steward.planner.expected_copies(&grid.plan);
-        explanation.push(format!("Expected copies: {copies:.2}"));
+        explanation.push(format!("expected copies: {copies:.2}"));
         let heavy_hitters = steward.planner.heavy_hitters(&grid.plan);
         Some(PlanStatus {
             view: deployment.view.name.clone(),
