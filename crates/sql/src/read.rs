@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use skewproof_cluster::{Client, Snapshot};
 use skewproof_query::{Column, Selection, SqlError, ast};
@@ -72,7 +73,18 @@ impl Reading {
         let Some(selection) = self.bind(&query).await? else {
             return engine.run(query, self, settings.statement_timeout()).await;
         };
-        let rows = if self.held || self.snapshot.initialized() {
+        if selection.filter.is_some() || selection.limit.is_some() {
+            return self.fetch(selection).await;
+        }
+        // Merging a whole view takes seconds of CPU, which subscriptions must not wait behind.
+        let reading = self.clone();
+        engine
+            .apart(Duration::MAX, async move { reading.fetch(selection).await })
+            .await
+    }
+
+    async fn fetch(&self, selection: Selection) -> Result<Table, SqlError> {
+        let rows = if self.is_fixed() {
             self.snapshot().await?.select(&selection).await?
         } else {
             self.client.select(&selection).await?
@@ -81,6 +93,11 @@ impl Reading {
             columns: selection.columns,
             rows,
         })
+    }
+
+    /// Whether a read must keep to this version. If not, it may retry at a newer one after a fault.
+    fn is_fixed(&self) -> bool {
+        self.held || self.snapshot.initialized()
     }
 
     /// The columns that [`select`](Self::select) would give.
@@ -109,7 +126,7 @@ impl Reading {
         if bind(&self.client.catalog()) == Ok(None) {
             return Ok(None);
         }
-        if self.held || self.snapshot.initialized() {
+        if self.is_fixed() {
             bind(&self.snapshot().await?.catalog())
         } else {
             bind(&*self.client.fresh_catalog().await?)

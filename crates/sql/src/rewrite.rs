@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use skewproof_query::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 use skewproof_query::{SqlError, Statement, Type, Value};
 
-use crate::names;
 use crate::parameter::{self, Parameter};
 use crate::settings::Settings;
+use crate::{names, system};
 
 /// Parses one query.
 pub(crate) fn query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
@@ -31,11 +31,21 @@ pub(crate) fn arguments(call: &ast::Function) -> Vec<&Expr> {
     plain.collect()
 }
 
-fn called(expr: &Expr) -> Option<(String, &ast::Function)> {
-    let Expr::Function(call) = expr else {
-        return None;
-    };
-    Some((names::folded(call.name.0.last()?.as_ident()?), call))
+/// The name and arguments of the function that `expr` calls.
+fn called(expr: &Expr) -> Option<(String, Vec<&Expr>)> {
+    match expr {
+        Expr::Function(call) => Some((
+            names::folded(call.name.0.last()?.as_ident()?),
+            arguments(call),
+        )),
+        // These are reserved words, which the parser does not know to be calls.
+        Expr::Identifier(word) if word.quote_style.is_none() => {
+            let name = names::folded(word);
+            matches!(name.as_str(), "current_catalog" | "current_schema")
+                .then_some((name, Vec::new()))
+        }
+        _ => None,
+    }
 }
 
 /// Whether `tree` calls one of `functions`.
@@ -47,14 +57,45 @@ pub(crate) fn calls(tree: &impl ast::Visit, functions: &[&str]) -> bool {
     found.is_break()
 }
 
-/// Turns `pg_catalog.f()` into `f()`.
-pub(crate) fn unqualify_functions(query: &mut ast::Query) {
+/// Turns `pg_catalog.f()` into `f()`, and `OPERATOR(pg_catalog.=)` into `=`.
+pub(crate) fn unqualify(query: &mut ast::Query) {
+    use ast::BinaryOperator::*;
     let _ = ast::visit_expressions_mut(query, |expr| {
-        if let Expr::Function(call) = expr
-            && call.name.0.len() == 2
-            && names::dotted(&call.name).starts_with("pg_catalog.")
-        {
-            call.name.0.remove(0);
+        match expr {
+            Expr::Function(call)
+                if names::dotted(&call.name).starts_with("pg_catalog.")
+                    && call.name.0.len() == 2 =>
+            {
+                call.name.0.remove(0);
+            }
+            Expr::BinaryOp { op, .. } | Expr::AnyOp { compare_op: op, .. } => {
+                let known = [
+                    Eq,
+                    NotEq,
+                    Lt,
+                    LtEq,
+                    Gt,
+                    GtEq,
+                    Plus,
+                    Minus,
+                    Multiply,
+                    Divide,
+                    BitwiseAnd,
+                    StringConcat,
+                    PGRegexMatch,
+                    PGRegexNotMatch,
+                    PGLikeMatch,
+                    PGNotLikeMatch,
+                ];
+                if let PGCustomBinaryOperator(name) = op
+                    && let Some(plain) = known
+                        .into_iter()
+                        .find(|op| name.last() == Some(&op.to_string()))
+                {
+                    *op = plain;
+                }
+            }
+            _ => {}
         }
         ControlFlow::<()>::Continue(())
     });
@@ -91,14 +132,16 @@ pub(crate) fn resolve_session_functions(
     moment: Moment,
 ) -> Result<(), SqlError> {
     let resolve = |expr: &Expr| -> Result<Option<Parameter>, SqlError> {
-        let Some((name, call)) = called(expr) else {
+        let Some((name, arguments)) = called(expr) else {
             return Ok(None);
         };
         let setting = |name: &str| Ok::<_, SqlError>((Type::Text, settings.get(name)?.into()));
-        let (ty, value): (Type, Value) = match (name.as_str(), arguments(call).as_slice()) {
+        let (ty, value): (Type, Value) = match (name.as_str(), arguments.as_slice()) {
             ("current_version", []) => (Type::BigInt, Value::Int(moment.version.cast_signed())),
             ("current_version_time", []) => (Type::Timestamp, Value::Timestamp(moment.time_micros)),
             ("current_user" | "session_user" | "user", []) => setting("session_authorization")?,
+            ("current_catalog", []) => (Type::Text, system::DATABASE.into()),
+            ("current_schema", []) => (Type::Text, system::PUBLIC.into()),
             ("version", []) => {
                 let version = format!("PostgreSQL {}", settings.get("server_version")?);
                 (Type::Text, version.as_str().into())

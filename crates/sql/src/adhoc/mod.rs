@@ -158,7 +158,7 @@ impl Engine {
     }
 
     /// Runs `work` on the engine's threads. Dropping the future stops it.
-    async fn apart<T: Send + 'static>(
+    pub async fn apart<T: Send + 'static>(
         &self,
         limit: Duration,
         work: impl Future<Output = Result<T, SqlError>> + Send + 'static,
@@ -216,7 +216,7 @@ async fn plan(
 ) -> Result<(LogicalPlan, Vec<Column>), SqlError> {
     rewrite::limit_nesting(&query, NESTING_LIMIT)?;
     let renamed = name_outputs(&mut query);
-    rewrite::unqualify_functions(&mut query);
+    rewrite::unqualify(&mut query);
     let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));
     let plan = state
         .statement_to_plan(statement)
