@@ -1,65 +1,79 @@
 # The SQL front end
 
-The engine needs a view as aliases that bind shared variables, not as a tree of binary joins, and it
-needs PostgreSQL's answers. We parse with `sqlparser` and bind and evaluate ourselves. DataFusion's
-planner was not tried: the reference run uses it, and must share nothing with the cluster.
+Dashboards need PostgreSQL's protocol, cheap subscriptions, and the odd ad hoc question. Figures are
+from a development build (optimised, with assertions) on a 32-core host that other builds kept at a
+load of over 100. Read them as upper bounds.
 
-## PostgreSQL as the oracle
+## Our own connection loop
 
-Expected results are never written by hand. `record.py` asks PostgreSQL 15 for the type, value or
-SQLSTATE of 281 expressions and 71 queries. The tests compare a brute-force reading of the compiled
-view with them, and `serve` runs the queries through real cells under 20 arbitrary plans each.
+| option | verdict |
+|---|---|
+| `datafusion-postgres` | Not tried. Its hooks run after its parser, which does not know our statements. |
+| pgwire's server and handlers | Read, not built. Its decoders trust the counts inside Parse, Bind, Close and Describe, and panic when a message is shorter. A stranger could stop a gateway with a few bytes. |
+| Our own decoder and loop, with pgwire's encoders | Chosen. The decoder is about 200 lines, and is fuzzed both alone and over a socket. |
 
-We expected the mistakes to be in decimals and dates. The first run had six, all in the parser:
+The cost is that SCRAM and TLS will have to be wired in by hand, in `wire/startup.rs`.
 
-- `sqlparser` 0.62 reads `a IS DISTINCT FROM b AND c` as `a IS DISTINCT FROM (b AND c)` (five cases).
-  With booleans this is a silently wrong answer. Adding brackets to the tokens cannot fix it without
-  finding where `a` starts, so `dialect.rs` overrides the rule.
-- It reads `-i ^ 2` as `-(i ^ 2)`.
+A subscription sends a version with one write, from the connection's own task, and rows are formatted
+straight into the output buffer. With 400 subscribers to one top-5 at 42 versions a second, the
+gateway used 0.27 of a core, against 0.04 with none: 13 µs for each version and subscriber. A client
+that never reads blocks only its own write, while its subscription merges versions.
 
-Then 10,000 random typed expressions, up to three deep, from a throwaway generator: 42 differed, and
-never by two different values. 26 cast NaN to a decimal, which ours cannot hold. In 11 PostgreSQL
-failed on a constant in a branch that no row took. In 3 it folded a NULL away and so skipped a failure,
-and in 2 both failed but with different errors. We kept these. The generator avoided the places where
-our decimals have a fixed scale, which `docs/sql.md` lists.
+## Two paths for a SELECT
 
-## What a record carries
+A plain read of one view is bound by our own compiler and sent to the workers. Anything else goes to
+DataFusion, on two threads of its own. The median of 200 one-row reads of a tiny view was 4.3 ms by
+the first path and 6.3 ms by the second; `SELECT 1` took 0.95 ms. So we were wrong to expect planning
+to dominate. The plain path earns its place because only it gives ORDER BY with LIMIT to the workers,
+and only it can be subscribed to.
 
-Records that agree on their variables are combined before they are sent, so a variable should have as
-few values as it can. It is the largest part of an expression that one stream can compute:
-`date_trunc('minute', at)`, not `at`; `type LIKE 'PROMO%'`, not `type`. Failures complicate this twice.
+Parameters are put into the syntax tree as typed literals, so one mechanism serves both planners and
+a filter on `$1` is pushed down like any other. `current_version()` is handled the same way.
 
-- In `CASE WHEN j.ok THEN t.a / t.b END`, computing `t.a / t.b` early fails on rows that the `CASE`
-  guards. So a part that can fail is not pushed below an expression that spans streams.
-- We first computed a failing GROUP BY key early too, and a record that joined nothing spoiled the
-  whole view, where PostgreSQL answers. Carrying the raw columns instead would be exact, but would
-  stop `date_trunc` from combining anything. Now the key is NULL where it fails, and a hidden
-  `COUNT(key)` carries the failure through the join. That evaluates the key twice; its cost is not measured.
+DataFusion's defaults would have given wrong answers without a word:
 
-## Batches
+- Its sums and integer arithmetic wrap, and its average of integers is a float. Ad hoc SUM, AVG and
+  arithmetic now call the code that views use.
+- Replacing AVG by name was not enough. The old one stayed registered as `mean`, and each copy of
+  the session state registered both again in hash order, so the result's type changed from query to
+  query. The session test and the random test each caught it.
+- `datafusion-pg-catalog` gets catalog queries through by replacing some subqueries with NULL. We
+  apply it only to queries that read nothing but catalogs. Its stand-in for Grafana's search path
+  matches no schema, which would list no columns, so we answer that subquery ourselves.
 
-One evaluator, by row, defines the meaning. A batch is first tried eagerly with kernels, and redone by
-row if anything fails. A property test holds the two together on extreme values. Nanoseconds a row,
-best of 200 batches of 8,192, on a shared 32-core host at a load near 90
-(`cargo run --release -p skewproof-query --example evaluate`):
+Planning cannot be interrupted. A chain of 140 additions took 1 s to plan, and one of 290 more than
+1.5 s, so ad hoc expressions may nest only 50 deep. That is a guard against accidents. A query built
+to be slow to plan, or to grow one string without end, is still not bounded by the time and memory
+limits, and a gateway should not be open to hostile SQL.
 
-| expression | by row | by batch, f31c913 | by batch, 4dc1ca5 |
-|---|---|---|---|
-| `id` | 29 | 0.01 | 0.01 |
-| `kind = 1 AND cpu > 0.5` | 93 | 2.2 | 2.3 |
-| `CASE WHEN kind = 1 THEN cpu ELSE 0 END` | 86 | 5.4 | 5.4 |
-| `price * (1 - price)` | 143 | 78 | 13 |
-| `owner LIKE 'user1%'` | 94 | 97 | 3.4 |
-| `CASE WHEN kind <> 0 THEN id / kind END` | 121 | 212 | 211 |
+## What BEGIN means
 
-Doing every decimal in 256 bits was the slow part; when the type has room for any result, Arrow's
-128-bit kernels give the same digits. The last row is the price of the design: a guarded failure pays
-for both attempts.
+psycopg sends BEGIN before its first statement unless told not to. There were three choices:
 
-## Hostile statements
+1. Every transaction holds a version. A default psycopg client that polls a view would then see the
+   same rows for ever, and would pin that version on every worker.
+2. Writes wait for COMMIT. Creating, inserting and reading in one implicit transaction would then
+   show nothing, because views change only through the log.
+3. Plain BEGIN is READ COMMITTED, as in PostgreSQL; READ ONLY and REPEATABLE READ hold a version;
+   writes take effect at once, and ROLLBACK warns that it did not undo them.
 
-The parser limits its recursion, but builds `1 + 1 + ...` in a loop and then clones and drops it
-recursively, so the tokens are measured before parsing. We guessed that one limit would do for all
-nodes; cloning 290 UNIONs overflowed a 1 MiB stack where 590 additions did not, so they count five
-times. From reading the parser, an error inside n nested `CAST`s is parsed 2^n times, so it gets a
-budget. `tests/hostile.rs` runs 17 shapes of nesting on half a normal stack, and 30,000 mutated queries.
+We chose the third. The version is taken at the first read, not at BEGIN, so that read is never older
+than one that finished before it.
+
+## The random test
+
+`tests/test_random_queries.py` draws 1,000 views of one to eight aliases, and runs them on eight
+workers whose plans are replaced by arbitrary ones every 300 ms. It compares plain reads, ad hoc
+aggregates and subscriptions with DuckDB, at versions taken while records still flow.
+
+A draw is thrown away if its join has 10,000 combinations or more, and usually if its result is
+empty; so it tests meaning, and not size. Doubles are multiples of a quarter, so that DuckDB's sums
+are exact. Only DuckDB's averages are compared with a tolerance.
+
+We expected it to find faults in migration. Its only find so far is the AVG above.
+
+## Known gaps
+
+JDBC's `getTables`, `getColumns` and `getSchemas` work (tried by hand with driver 42.7.15).
+`getPrimaryKeys` and `getTypeInfo` fail. `pg_attribute` lacks a decimal's precision. Arrays cannot be
+parameters.
