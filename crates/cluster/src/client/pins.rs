@@ -65,6 +65,17 @@ impl Pin {
     pub fn version(&self) -> Version {
         self.state.head()
     }
+
+    /// The version's logged time.
+    pub fn time_micros(&self) -> i64 {
+        self.state.cuts.back().map_or(0, |cut| cut.time_micros)
+    }
+
+    /// How long ago the version was cut, as far as two machines' clocks can tell.
+    pub fn age_ms(&self) -> i64 {
+        let now = self.pins.endpoint.host().wall_micros();
+        now.saturating_sub(self.time_micros()) / 1000
+    }
 }
 
 impl Drop for Pin {

@@ -61,7 +61,7 @@ impl Snapshot {
 
     /// The version's logged time, in microseconds since the Unix epoch. It never falls.
     pub fn time_micros(&self) -> i64 {
-        self.pin.state.cuts.back().map_or(0, |cut| cut.time_micros)
+        self.pin.time_micros()
     }
 
     /// The streams and views as they were when the snapshot was taken.

@@ -78,6 +78,7 @@ impl Subject {
         // The last version published. Cells keep it, so that they can say what has changed since.
         let mut published: Option<Pin> = None;
         let mut patience = Patience::FIRST;
+        let view_name = self.view().map(|view| view.name.clone());
         loop {
             let idle = self.is_idle();
             published = published.filter(|_| !idle);
@@ -101,8 +102,13 @@ impl Subject {
             }
             let (pin, mut attempt) = (client.0.pins.pin_newest(), Patience::new());
             attempt.each = patience;
+            let asked_ms = pin.age_ms();
             match self.advance(&client, &pin, patience).await {
-                Ok(()) => (published, patience) = (Some(pin), Patience::FIRST),
+                Ok(()) => {
+                    let (version, published_ms) = (pin.version(), pin.age_ms());
+                    tracing::debug!(version, ?view_name, asked_ms, published_ms, "a round");
+                    (published, patience) = (Some(pin), Patience::FIRST);
+                }
                 Err(Unavailable(why)) => {
                     tracing::debug!("subscriptions pass over version {}: {why}", pin.version());
                     attempt.after_failure().await;
