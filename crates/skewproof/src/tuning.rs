@@ -32,6 +32,7 @@ impl Tuning {
                 .checkpoint_interval_ms
                 .map_or(default.checkpoint_interval, Duration::from_millis),
             shuffle_plans: self.shuffle_plans_ms.map(Duration::from_millis),
+            ..default
         }
     }
 
