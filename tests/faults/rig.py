@@ -1,0 +1,158 @@
+"""A cluster whose every node and broker has its own network namespace, and ways to harm each.
+
+It must itself run in private network, mount and process namespaces (see `ISOLATE`). So nothing here
+can be seen from outside, and every process, link and rule ends with it.
+"""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+
+from harness import BINARY, ROOT
+
+ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+ISOLATE += ["--map-root-user"] if os.geteuid() else []
+# Clients run here, on the bridge, and are never cut off: they must be able to ask a stale gateway.
+CLIENTS = "192.0.2.1"
+NODE_PORT, SQL_PORT, HTTP_PORT, KAFKA_PORT = 6870, 6875, 6876, 9092
+# Servers listen below this, and the system picks clients' ports above it.
+_SERVER = "tcp dport < 32768"
+CUTS = {
+    "both ways": {"input": "", "output": ""},
+    "from packets in": {"input": ""},
+    "from packets out": {"output": ""},
+    "from connections in": {"input": _SERVER},
+    "from connections out": {"output": _SERVER},
+}
+
+
+def run(*command, **options):
+    return subprocess.run(list(map(str, command)), check=True, text=True, **options)
+
+
+class Host:
+    """One process and its disk."""
+
+    def __init__(self, directory, role, number, address):
+        self.role, self.number, self.name, self.address = role, number, f"{role}-{number}", address
+        self.home, self.output = directory / self.name, directory / f"{self.name}.log"
+        self.disk = self.home / self.name / "data" if role == "broker" else self.home / "cache"
+        self.inside = ["ip", "netns", "exec", self.name]
+        self.command, self.process = [], None
+        (self.home if role == "broker" else self.disk).mkdir(parents=True)
+        run("ip", "netns", "add", self.name)
+        run("ip", "link", "add", self.name, "up", "master", "bridge0", "type", "veth", "peer", "eth0", "netns", self.name)
+        run("ip", "-n", self.name, "-batch", "-", input=f"addr add {address}/24 dev eth0\nlink set eth0 up\nlink set lo up")
+
+    def kafka(self, action, *arguments):
+        return [ROOT / "scripts/kafka", action, self.home, *arguments]
+
+    def start(self, *flags):
+        if self.role == "broker" and not (self.disk / "meta.properties").exists():
+            run(*self.kafka("format"))
+        with open(self.output, "a") as output:
+            command = map(str, [*self.inside, *self.command, *flags])
+            self.process = subprocess.Popen(list(command), stdout=output, stderr=output)
+
+    def has_died(self):
+        """By itself, and not by `kill`."""
+        return self.process is not None and self.process.poll() is not None
+
+    def kill(self):
+        assert not self.has_died(), f"{self.name} ended by itself: see {self.output}"
+        self.process.kill()
+        self.process.wait()
+        self.process = None
+
+    @contextlib.contextmanager
+    def killed(self):
+        self.kill()
+        yield
+        self.start()
+
+    @contextlib.contextmanager
+    def paused(self):
+        self.process.send_signal(signal.SIGSTOP)
+        yield
+        self.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def cut_off(self, how="both ways", only=None):
+        """Silently drops its traffic with every other node, or with `only` those."""
+        others = f"{{ {', '.join(host.address for host in only)} }}" if only else f"!= {{ {CLIENTS}, {self.address} }}"
+        chains = (
+            f"chain {hook} {{ type filter hook {hook} priority 0; ip {'s' if hook == 'input' else 'd'}addr {others}"
+            f" {condition} drop; }};"
+            for hook, condition in CUTS[how].items()
+        )
+        run(*self.inside, "nft", f"table ip cut {{ {' '.join(chains)} }}")
+        yield
+        run(*self.inside, "nft", "delete table ip cut")
+
+    def copy_disk(self):
+        """Keeps the disk as a crash would leave it now."""
+        shutil.rmtree(self.home / "old", ignore_errors=True)
+        with self.paused():
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+            run("cp", "-a", "--sparse=always", self.disk, self.home / "old")
+
+    def empty_disk(self):
+        shutil.rmtree(self.disk, ignore_errors=True)
+
+    def restore_disk(self):
+        self.empty_disk()
+        run("cp", "-a", "--sparse=always", self.home / "old", self.disk)
+
+    def memory_mib(self):
+        with open(f"/proc/{self.process.pid}/statm") as pages:
+            return int(pages.read().split()[1]) * os.sysconf("SC_PAGE_SIZE") >> 20
+
+
+class Rig:
+    """Four workers, two each of routers, gateways and coordinators, and three brokers or the embedded log."""
+
+    def __init__(self, directory, kafka=True, tuning=()):
+        run("mount", "-t", "tmpfs", "tmpfs", "/run")
+        setup = f"link set lo up\nlink add bridge0 up type bridge\naddr add {CLIENTS}/24 dev bridge0"
+        run("ip", "-batch", "-", input=setup)
+        counts = {"broker": 3} if kafka else {"log": 1}
+        counts |= {"coordinator": 2, "router": 2, "gateway": 2, "worker": 4}
+        places = [(role, number) for role, count in counts.items() for number in range(1, count + 1)]
+        self.hosts = [Host(directory, *place, f"192.0.2.{n}") for n, place in enumerate(places, 10)]
+        self.nodes = [host for host in self.hosts if host.role != "broker"]
+        self.sql = [f"postgresql://skewproof@{host.address}:{SQL_PORT}/skewproof" for host in self.all("gateway")]
+        self.http = [f"http://{host.address}:{HTTP_PORT}" for host in self.all("gateway")]
+        log = ["--kafka", self.addresses("broker", KAFKA_PORT)] if kafka else ["--log", self.addresses("log", NODE_PORT)]
+        for host in self.nodes:
+            host.command = [
+                *(BINARY, "node", "--role", host.role, "--name", host.name, "--dir", host.disk, "--threads", 2),
+                *("--listen", f"{host.address}:{NODE_PORT}", "--coordinators", self.addresses("coordinator", NODE_PORT)),
+                *("--sql-listen", f"{host.address}:{SQL_PORT}", "--http-listen", f"{host.address}:{HTTP_PORT}"),
+                *("--input-partitions", 4, "--checkpoint-partitions", 2, "--checkpoint-interval-ms", 4000, *tuning),
+                *("--log-dir", host.home / "log", *log),
+            ]
+        self.create_brokers()
+
+    def create_brokers(self):
+        brokers = self.all("broker")
+        hosts = ",".join(host.address for host in brokers)
+        creating = [subprocess.Popen(b.kafka("create", "--hosts", hosts, "--node", str(b.number))) for b in brokers]
+        assert not any([process.wait() for process in creating])
+        for broker in brokers:
+            broker.command = broker.kafka("run")
+
+    def all(self, role):
+        return [host for host in self.hosts if host.role == role]
+
+    def named(self, name):
+        return next(host for host in self.hosts if host.name == name)
+
+    def addresses(self, role, port):
+        return ",".join(f"{host.address}:{port}" for host in self.all(role))
+
+    def await_brokers(self):
+        """Until every replica has caught up."""
+        for broker in self.all("broker")[:1]:
+            run(*broker.kafka("wait", "--timeout", 180))

@@ -1,0 +1,129 @@
+"""What befalls the cluster in each fault test. A scenario takes an empty directory, and raises if it fails."""
+
+import contextlib
+import functools
+import itertools
+import random
+import time
+
+from history.recorder import wait_until
+
+from .overload import overload
+from .rig import CUTS
+from .shortened import shortened
+from .trial import Trial, describe, fault
+
+ROLES = ("broker", "coordinator", "router", "gateway", "worker")
+CRASHES = ("killed", "paused", "empty disk", "old disk")
+SHUFFLE = ("--shuffle-plans-ms", 300)
+
+
+def no_faults(directory, tuning):
+    """Moving hot keys cause real migrations, no read fails, and a transaction lasts a minute."""
+    trial = Trial(directory, tuning=tuning)
+    with trial.clients.calm():
+        time.sleep(68)
+    migrations = trial.migrations()
+    print(*sorted({reason for *_, reason in migrations}), f"{len(migrations)} migrations", sep="\n")
+    assert wait_until(lambda: all(reader.commits for reader in trial.clients.holders))
+    assert trial.finish()["longest transaction, s"] >= 60
+    assert sum(finished is not None for _, finished, _ in migrations) > 3
+
+
+def single(directory, role, faults):
+    trial = Trial(directory, kafka=role != "log")
+    trial.each_fault(role, faults)
+    trial.finish()
+
+
+def pairs(directory, part):
+    """Every pair of roles, in three parts. Only one of two faults is a lost disk."""
+    trial, draw = Trial(directory), random.Random(part)
+    for host in trial.rig.hosts:
+        host.copy_disk()
+    for roles in list(itertools.combinations_with_replacement(ROLES, 2))[part::3]:
+        first = trial.victim(roles[0])
+        second = trial.victim(roles[1]) if roles[0] != roles[1] else draw.choice(_others(trial, first))
+        faults = [(first, draw.choice([*CRASHES, *CUTS])), (second, draw.choice(["killed", "paused", *CUTS]))]
+        what = " and ".join(f"{host.name} {describe(name)}" for host, name in faults)
+        trial.suffer(what, *itertools.starmap(fault, faults))
+    trial.finish()
+
+
+def _others(trial, host):
+    return [other for other in trial.rig.all(host.role) if other is not host]
+
+
+def broken_links(directory):
+    """Two roles lose each other while both still reach the rest, so no one is plainly dead."""
+    trial = Trial(directory)
+    links = [("router", "worker"), ("gateway", "worker"), ("coordinator", "worker"), ("coordinator", "router")]
+    for role, other in [*links, ("coordinator", "broker"), ("router", "broker"), ("gateway", "broker")]:
+        host = trial.victim(role)
+        trial.suffer(f"{host.name} cut off from each {other}", host.cut_off(only=trial.rig.all(other)))
+    trial.finish()
+
+
+def during_migration(directory, name):
+    """Three views change plan without a rest, and each fault waits until a move is seen under way."""
+    trial = Trial(directory, tuning=SHUFFLE)
+    for role in (*ROLES, "worker"):
+        host = trial.victim(role)
+        assert wait_until(lambda: any(finished is None for _, finished, _ in trial.migrations()))
+        trial.suffer(f"{host.name} {describe(name)} during a migration", fault(host, name))
+    trial.finish()
+
+
+@contextlib.contextmanager
+def _blackout(hosts, meanwhile):
+    for host in hosts:
+        host.process.kill()
+    for host in hosts:
+        host.process.wait()
+    meanwhile()
+    yield
+    for host in hosts:
+        host.start()
+
+
+def everything_killed(directory, kafka):
+    trial = Trial(directory, kafka=kafka, tuning=SHUFFLE)
+    rig = trial.rig
+
+    def blackout(what, meanwhile=lambda: None):
+        trial.suffer(f"everything killed{what}", _blackout(rig.hosts, meanwhile), seconds=1)
+
+    for host in rig.hosts:
+        host.copy_disk()
+    blackout("")
+    blackout(", and every node's disk emptied", lambda: [node.empty_disk() for node in rig.nodes])
+    blackout(", and every node's disk old", lambda: [node.restore_disk() for node in rig.nodes])
+    if kafka:
+        blackout(", and the active controller's disk old", trial.victim("broker").restore_disk)
+        blackout(", and the active controller's disk empty", trial.victim("broker").empty_disk)
+    trial.finish()
+
+
+def _with(scenario, **arguments):
+    return functools.partial(scenario, **arguments)
+
+
+# The longest come first, so that they do not hold up the end of a parallel run.
+SCENARIOS = {
+    "overload": overload,
+    "everything-killed": _with(everything_killed, kafka=True),
+    **{f"{role}-crashes": _with(single, role=role, faults=CRASHES) for role in ROLES},
+    **{f"{role}-partitions": _with(single, role=role, faults=CUTS) for role in ROLES},
+    **{f"two-at-once-{part + 1}": _with(pairs, part=part) for part in range(3)},
+    "moving-hot-keys": _with(no_faults, tuning=()),
+    "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
+    "broken-links": broken_links,
+    "migration-killed": _with(during_migration, name="killed"),
+    "migration-paused": _with(during_migration, name="paused"),
+    "migration-cut-off": _with(during_migration, name="both ways"),
+    "embedded-log": _with(single, role="log", faults=(*CRASHES, *CUTS)),
+    "embedded-everything-killed": _with(everything_killed, kafka=False),
+    **{f"shortened-log-{role}": _with(shortened, witness=role) for role in ("coordinator", "router", "gateway")},
+    "shortened-log-running": _with(shortened, witness="gateway", restart=False),
+    "shortened-input": _with(shortened, witness=None, topic="input"),
+}

@@ -1,0 +1,55 @@
+"""From tests/:
+
+  python -m history record FILE --cluster cluster.json --rate 100000 --seconds 1920 --calm 60
+  python -m history check FILE
+
+`record` needs a cluster that it has not fed before. Inject faults meanwhile by any means, except in
+the first and last `--calm` seconds, where freshness is measured. SIGTERM starts the last early.
+"""
+
+import argparse
+import json
+import signal
+import sys
+import threading
+import time
+from pathlib import Path
+
+from . import journal
+from .check import Check
+from .recorder import Recorder
+
+
+def record(options):
+    cluster, told = json.loads(options.cluster.read_text()), threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: told.set())
+    recorder = Recorder(options.file, cluster["sql"], cluster["http"], options.rate).start()
+    with recorder.calm():
+        time.sleep(options.calm)
+    recorder.fault("faults may begin")
+    told.wait(options.seconds - 2 * options.calm)
+    recorder.progresses()
+    with recorder.calm():
+        time.sleep(options.calm)
+    recorder.settle()
+
+
+def check(options):
+    result = Check(journal.load(options.file))
+    print(result.report())
+    sys.exit(bool(result.violations))
+
+
+parser = argparse.ArgumentParser("history", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+commands = parser.add_subparsers(required=True)
+for action in (record, check):
+    command = commands.add_parser(action.__name__)
+    command.set_defaults(action=action)
+    command.add_argument("file", type=Path)
+    if action is record:
+        command.add_argument("--cluster", type=Path, required=True)
+        command.add_argument("--rate", type=int, default=100_000, help="records a second")
+        command.add_argument("--seconds", type=int, default=180)
+        command.add_argument("--calm", type=int, default=30, metavar="SECONDS")
+arguments = parser.parse_args()
+arguments.action(arguments)

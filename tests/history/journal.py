@@ -1,0 +1,43 @@
+"""The history file: one JSON event a line. Times are seconds on the recorder's monotonic clock.
+
+  start    shift, unix_time
+  post     stream, producer, first, end, status (null: no answer), retry_after, valid, in_order,
+           due (when the records were first to be sent, on their first request only)
+  read     client, question, rows, version and version_time (null: not asked), transaction
+  update   client, subscription, question, version, changes, opening (true for the snapshot)
+  error    client, sqlstate (null: the connection failed), message, transaction
+  fault    text. Until the first, no read may fail.
+  calm     from `began` to `ended` the cluster was healthy
+  settled  input has stopped and faults have healed. `version` must hold all that was acknowledged.
+
+Every event has `ended`, and every request has `began`.
+"""
+
+import json
+import threading
+import time
+
+
+class Journal:
+    def __init__(self, path):
+        self.file = open(path, "w", buffering=1)
+        self.lock = threading.Lock()
+        self.zero = time.monotonic()
+
+    def now(self):
+        return time.monotonic() - self.zero
+
+    def write(self, kind, **fields):
+        line = json.dumps({"kind": kind, "ended": self.now(), **fields}, separators=(",", ":"))
+        with self.lock:
+            if not self.file.closed:
+                self.file.write(line + "\n")
+
+    def close(self):
+        with self.lock:
+            self.file.close()
+
+
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]

@@ -1,0 +1,127 @@
+"""Runs every kind of client against a cluster, each on its own thread, into one history file."""
+
+import contextlib
+import threading
+import time
+
+import psycopg
+
+from . import model
+from .journal import Journal
+from .producers import Poster, Producer, spoil
+from .readers import Reader, connect
+
+# Every wait ends as soon as it can. This bounds it, generously enough for two busy cores.
+PATIENCE = 180
+SHIFT_SECONDS = 6
+# Samples come from six producers: (requests in flight, whether it gives up on 429).
+SAMPLERS = [(1, False), (1, False), (4, False), (4, False), (4, True), (1, True)]
+SAMPLES_SHARE = 0.97
+
+
+def wait_until(holds, seconds=PATIENCE):
+    """Whether `holds()` came true in time."""
+    deadline = time.monotonic() + seconds
+    while not holds():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.05)
+    return True
+
+
+def _spawn(target, *arguments):
+    thread = threading.Thread(target=target, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class Recorder:
+    """`rate`, in records a second, may be changed while it runs."""
+
+    def __init__(self, path, sql_urls, http_urls, rate, all_give_up=False):
+        self.journal, self.sql_urls, self.http_urls, self.rate = Journal(path), sql_urls, http_urls, rate
+        self.input_over, self.over = threading.Event(), threading.Event()
+        shift = int(rate * SHIFT_SECONDS / len(SAMPLERS))
+        self.journal.write("start", shift=shift, unix_time=time.time())
+        self.poster = Poster(self.journal, http_urls)
+        self.producers = [
+            Producer(self.poster, shift, "samples", f"sampler-{n}", self._sampler_rate, *manner)
+            for n, manner in enumerate([(4, True)] * len(SAMPLERS) if all_give_up else SAMPLERS)
+        ]
+        self.producers += [
+            Producer(self.poster, shift, "tasks", "scheduler", lambda: self.rate * (1 - SAMPLES_SHARE), 3, all_give_up),
+            Producer(self.poster, shift, "jobs", "scheduler", lambda: 40),
+            Producer(self.poster, shift, "machines", "fleet", lambda: 10, 2),
+        ]
+        self.sending, self.probes, self.holders, self.subscribers = [], [], [], []
+
+    def _sampler_rate(self):
+        return self.rate * SAMPLES_SHARE / len(SAMPLERS)
+
+    def sql(self, statement):
+        """The rows of a statement that is safe to repeat, from whichever gateway will answer."""
+        deadline = time.monotonic() + PATIENCE
+        while True:
+            for url in self.sql_urls:
+                try:
+                    with connect(url) as connection:
+                        cursor = connection.execute(statement)
+                        return cursor.fetchall() if cursor.description else None
+                except psycopg.OperationalError:
+                    if time.monotonic() > deadline:
+                        raise
+            time.sleep(0.2)
+
+    def start(self):
+        for statement in model.SCHEMA:
+            self.sql(statement)
+        self.sending = [_spawn(producer.run, self.input_over) for producer in self.producers]
+        self.sending.append(_spawn(spoil, self.poster, self.input_over))
+        for n, (sql, http) in enumerate(zip(self.sql_urls, self.http_urls)):
+            self._read(f"poller-{n}", sql, Reader.poll)
+            self.holders.append(self._read(f"holder-{n}", sql, Reader.transact, *((5, 20) if n else (62, 63))))
+            self.probes.append(self._read(f"transaction-{n}", sql, Reader.transact, 0, 0.6))
+            for question in (model.PRODUCERS, "highest_jobs", "busiest_machines" if n else "by_machine"):
+                self.subscribers.append(self._read(f"{question}-{n}", sql, Reader.subscribe, question))
+            self.subscribers.append(self._read(f"events-{n}", http, Reader.listen, "one_task" if n else "few_jobs"))
+        return self
+
+    def _read(self, name, url, *way):
+        reader = Reader(self.journal, name, url, self.over)
+        _spawn(reader.keep, *way)
+        return reader
+
+    def fault(self, text):
+        print(f"{self.journal.now():7.1f} {text}", flush=True)
+        self.journal.write("fault", text=text)
+
+    @contextlib.contextmanager
+    def calm(self):
+        began = self.journal.now()
+        yield
+        self.journal.write("calm", began=began)
+
+    def progresses(self, gateways=all, seconds=PATIENCE):
+        """Whether, from now, new records of every producer come to be read through `all` or `any` gateways."""
+        sent = {(producer.stream, producer.name): producer.next for producer in self.producers}
+
+        def sees_more(probe):
+            ends = {(s, p): int(beyond.split("-")[-1]) if beyond else end for s, p, end, beyond in probe.producers}
+            return all(ends.get(producer, 0) > count for producer, count in sent.items())
+
+        return wait_until(lambda: gateways(map(sees_more, self.probes)), seconds)
+
+    def settle(self):
+        """Ends the input, gives the cluster time to show all of it to every client, and ends the history."""
+        self.input_over.set()
+        if wait_until(lambda: not any(thread.is_alive() for thread in self.sending)):
+            wait_until(lambda: any(self.poster.is_within(probe.producers) for probe in self.probes))
+            version = max(probe.version for probe in self.probes)
+            wait_until(lambda: all(reader.version >= version for reader in self.probes + self.subscribers))
+            self.journal.write("settled", version=version, clients=[r.name for r in self.probes + self.subscribers])
+        self.stop()
+
+    def stop(self):
+        self.input_over.set()
+        self.journal.close()
+        self.over.set()
