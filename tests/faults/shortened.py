@@ -67,7 +67,7 @@ def shortened(directory, witness, restart=True, topic=None):
     reported_at = trial.clients.journal.now()
     time.sleep(OUTAGE)
     trial.clients.stop()
-    trial.verdict(must_settle=False)
+    trial.verdict(may_halt=True)
     assert reported, "the shortened log was not reported"
     events = journal.load(trial.path)
     newest = max(event["version"] for event in events if event.get("version") and event["began"] < lost_at)

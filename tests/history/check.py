@@ -16,6 +16,7 @@ from .freshness import staleness
 REFUSALS = (400, 404, 413, 415)
 # SQLSTATE classes that blame a fault. Any other says that a good query was wrong, or is a bug.
 FAULT_CLASSES = ("08", "40", "53", "57", "58", "72")
+HALTED = "XX001"
 
 
 class Sight(NamedTuple):
@@ -34,7 +35,7 @@ class Sight(NamedTuple):
 class Check:
     """After construction, `violations` lists (promise, what happened), and `figures` what was covered."""
 
-    def __init__(self, events, fresh_within=2.0, must_settle=True):
+    def __init__(self, events, fresh_within=2.0, may_halt=False):
         self.violations, self.figures = [], Counter()
         self.events = defaultdict(list)
         for event in events:
@@ -42,11 +43,11 @@ class Check:
         self.sights = [*self.reads(), *self.subscriptions()]
         self.prefixes = self.one_prefix_for_each_version()
         self.versions = sorted(self.prefixes)
-        self.statuses_and_errors()
+        self.statuses_and_errors((*FAULT_CLASSES, HALTED) if may_halt else FAULT_CLASSES)
         self.only_what_was_sent()
         self.exact(self.forward())
         self.times_never_fall()
-        if must_settle:
+        if not may_halt:
             self.converges()
         self.fresh(fresh_within)
 
@@ -101,7 +102,7 @@ class Check:
         self.figures["versions"] = len(prefixes)
         return prefixes
 
-    def statuses_and_errors(self):
+    def statuses_and_errors(self, excuses):
         for post in self.events["post"]:
             status = post["status"]
             self.figures[f"status {status}"] += 1
@@ -112,7 +113,7 @@ class Check:
         first_fault = min((fault["ended"] for fault in self.events["fault"]), default=math.inf)
         for error in self.events["error"]:
             self.figures["failed reads"] += 1
-            if error["sqlstate"] and not error["sqlstate"].startswith(FAULT_CLASSES):
+            if error["sqlstate"] and not error["sqlstate"].startswith(excuses):
                 self.broke("errors", f"a good query failed as if it were wrong: {error}")
             elif error["ended"] < first_fault:
                 self.broke("one version", f"a read failed before any fault: {error}")
