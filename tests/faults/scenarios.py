@@ -5,6 +5,7 @@ import functools
 import itertools
 import random
 import time
+from collections import Counter
 
 from history.recorder import wait_until
 
@@ -23,11 +24,10 @@ def no_faults(directory, tuning):
     trial = Trial(directory, tuning=tuning)
     with trial.clients.calm():
         time.sleep(68)
-    migrations = trial.migrations()
-    print(*sorted({reason for *_, reason in migrations}), f"{len(migrations)} migrations", sep="\n")
+    assert wait_until(lambda: sum(finished is not None for _, finished, _ in trial.migrations()) > 3)
+    print(*Counter(reason for *_, reason in trial.migrations()).items(), sep="\n")
     assert wait_until(lambda: all(reader.commits for reader in trial.clients.holders))
     assert trial.finish()["longest transaction, s"] >= 60
-    assert sum(finished is not None for _, finished, _ in migrations) > 3
 
 
 def single(directory, role, faults):
