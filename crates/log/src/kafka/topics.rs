@@ -126,7 +126,9 @@ impl Topics {
         let (start, end) = retry(|| {
             let name = self.name(partition.topic);
             self.blocking(move |client| {
-                client.fetch_watermarks(&name, partition.index as i32, ATTEMPT)
+                // The client believes for a minute that a partition has no leader, unless told to ask.
+                client.fetch_metadata(Some(&name), ATTEMPT / 2)?;
+                client.fetch_watermarks(&name, partition.index as i32, ATTEMPT / 2)
             })
         })
         .await?;
