@@ -55,12 +55,17 @@ def shortened(directory, witness, restart=True, topic=None):
         _restore_topic(broker, topic) if topic else broker.restore_disk()
         broker.start("--unguarded")
     lost_at = trial.clients.journal.now()
-    for node in forgetful:
+    # The others cannot know that anything is amiss until a witness has reached the log.
+    for node in kept:
+        if restart:
+            node.start()
+        assert wait_until(lambda: "halting" in node.output.read_text()), f"{node.name} did not notice"
+    for node in set(forgetful) - set(kept):
         node.start()
 
     def says_so(url):
         status, reason = readiness(url)
-        return status == 503 and "log" in reason and ("shortened" in reason or "lacks" in reason)
+        return status == 503 and "halted" in reason
 
     reported = wait_until(lambda: all(map(says_so, rig.http)))
     print(*map(readiness, rig.http), sep="\n")
