@@ -1,6 +1,7 @@
 """Three times what the cluster can hold, for two minutes, from producers that give up when refused."""
 
 import os
+import statistics
 import time
 
 from history.recorder import SAMPLES_SHARE
@@ -15,7 +16,7 @@ BALLAST = [
     "CREATE MATERIALIZED VIEW ballast AS SELECT COUNT(*) AS n FROM weights w,"
     " samples s WHERE (s.job * 128 + s.task + s.units * 32768 + w.n) % 7 = 0",
 ]
-SECONDS = 120
+SECONDS, STEP = 120, 15
 
 
 def _counted(trial):
@@ -33,7 +34,7 @@ def _capacity(trial):
     """Doubles the load until the views fall well short of it."""
     while (shown := _rate_shown(trial, 4)) > 0.6 * trial.clients.rate:
         trial.clients.rate *= 2
-    return _rate_shown(trial, 15) or shown
+    return _rate_shown(trial, STEP) or shown
 
 
 def overload(directory):
@@ -46,19 +47,18 @@ def overload(directory):
     for worker in trial.rig.all("worker"):
         for thread in os.listdir(f"/proc/{worker.process.pid}/task"):
             os.sched_setaffinity(int(thread), {core})
-    capacity = _capacity(trial)
+    shown, memory = [_capacity(trial)], []
 
-    clients.fault(f"three times {capacity:.0f} records a second")
-    clients.rate, memory = 3 * capacity, []
-    before, began = _counted(trial)
-    for _ in range(SECONDS):
-        time.sleep(1)
+    # On a shared machine the capacity wanders, so the load follows the most that has got through.
+    clients.fault(f"three times {shown[0]:.0f} records a second")
+    for _ in range(SECONDS // STEP):
+        clients.rate = 3 * max(shown)
+        shown.append(_rate_shown(trial, STEP))
         memory.append([node.memory_mib() for node in nodes])
-    after, ended = _counted(trial)
-    print(f"{float(after - before) / (ended - began):.0f} samples a second got through")
+    print(f"offered up to {clients.rate:.0f} a second; got through:", *map(round, shown))
 
-    clients.fault("half of that capacity")
-    clients.rate = capacity / 2
+    clients.fault("half of the capacity")
+    clients.rate = statistics.median(shown) / 2
     time.sleep(30)
     with clients.calm():
         time.sleep(10)
@@ -66,6 +66,6 @@ def overload(directory):
 
     assert figures["status 429"] > 100
     for node, mib in zip(nodes, zip(*memory)):
-        early, late = max(mib[: SECONDS // 2]), max(mib[SECONDS // 2 :])
+        early, late = max(mib[: len(mib) // 2]), max(mib[len(mib) // 2 :])
         print(f"{node.name}: at most {early} MiB in the first minute, {late} in the second")
         assert late < 1.3 * early + 64
