@@ -36,6 +36,8 @@ use crate::message::{Call, Reply};
 use crate::{Endpoint, Status};
 
 const LOG_DEADLINE: Duration = Duration::from_secs(15);
+/// If the log was shortened while the cluster was down, a node that saw more needs a moment to say so.
+const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(300);
 const READ_DEADLINE: Duration = Duration::from_secs(60);
 /// Each version held costs the workers up to another copy of a view's rows.
 const MOST_PINNED_VERSIONS: usize = 256;
@@ -134,6 +136,8 @@ impl Client {
     }
 
     async fn log_markers(self, mut requests: mpsc::Receiver<oneshot::Sender<()>>) {
+        self.0.control.until(|state| state.mark.offset > 0).await;
+        sleep(WAIT_FOR_WITNESSES).await;
         let mut waiting = Vec::new();
         while requests.recv_many(&mut waiting, MOST_WAITING).await > 0 {
             // A marker is never refused, and a reader that has given up needs no answer.
