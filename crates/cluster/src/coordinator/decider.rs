@@ -126,6 +126,9 @@ impl Decider {
                 follows,
             });
         };
+        if self.roster.is_deaf() {
+            return None;
+        }
         let mut changes = if review { self.review() } else { Vec::new() };
         if now >= self.next_cut_at()
             && self.hears_a_router()
@@ -178,7 +181,7 @@ impl Decider {
             .lanes
             .iter()
             .flatten()
-            .any(|router| self.roster.is_fit(router))
+            .any(|router| self.roster.is_in_touch(router) && self.roster.is_fit(router))
     }
 
     fn should_claim(&self) -> bool {

@@ -19,8 +19,15 @@ pub fn changes(layout: &Layout, roster: &Roster, partitions: usize) -> Vec<Chang
         .values()
         .map(|member| &member.node.address)
         .collect();
+    // A member that hears nothing holds every version back, so a newcomer must first show that it has
+    // had a layout which leaves it out.
+    let listens = |node: &&Node| {
+        let report = roster.report(node);
+        report.is_some_and(|r| r.member.is_none() && (r.epoch > 0 || layout.epoch == 0))
+    };
     let newcomers = roster
         .available(Role::Worker)
+        .filter(listens)
         .filter(|node| taken.insert(&node.address));
     changes.extend(newcomers.cloned().map(Change::Admit));
     let lanes = assign_lanes(&layout.lanes, roster, partitions);

@@ -3,7 +3,7 @@
 //! Times here are on the coordinator's waking clock, which stands still while the coordinator is
 //! paused, so that it does not wake to find everybody silent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::control::{ControlState, Member, WorkerId};
@@ -17,6 +17,8 @@ const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
 const REPLACED_AFTER: Duration = Duration::from_millis(300);
 /// A node that sends heartbeats but gets no versions for this long is cut off from its peers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+/// A coordinator that has heard no node of a role for this long may be the one that is cut off.
+const IN_TOUCH_WITHIN: Duration = Duration::from_secs(1);
 const FIRST_EXILE: Duration = Duration::from_secs(5);
 const LONGEST_EXILE: Duration = Duration::from_secs(40);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
@@ -63,7 +65,7 @@ impl Roster {
             return None;
         }
         // A router is exiled for losing the control log, and shows by itself that it has it again.
-        if is_router && report.version > heard.report.version {
+        if is_router && !report.deaf && report.version > heard.report.version {
             heard.exiled_until = now;
         }
         if report.busy || report.version > heard.report.version {
@@ -87,13 +89,16 @@ impl Roster {
         let mut applied: Vec<_> = members.iter().map(|(id, m)| self.applied(*id, m)).collect();
         applied.sort_unstable();
         let usual = applied.get(applied.len() / 2).copied().unwrap_or_default();
+        let admitted: BTreeSet<_> = members.values().map(|member| &member.node).collect();
+        let hears = |router| self.report(router).is_some_and(|report| !report.deaf);
+        let some_router_hears = self.available(Role::Router).any(hears);
         for (node, heard) in &mut self.heard {
+            // A deaf router still sends frames, so it is better than none.
+            if heard.report.deaf && some_router_hears {
+                heard.exiled_until = heard.exiled_until.max(now + REPLACED_AFTER);
+            }
             let expected = match node.role {
-                Role::Worker => heard
-                    .report
-                    .member
-                    .filter(|id| members.contains_key(id))
-                    .map(|_| usual),
+                Role::Worker => admitted.contains(node).then_some(usual),
                 Role::Router => Some(state.head()),
                 Role::Coordinator | Role::Gateway => None,
             };
@@ -113,6 +118,17 @@ impl Roster {
                 .heard
                 .get(node)
                 .map_or(Duration::ZERO, |heard| heard.at)
+    }
+
+    /// Whether `node` has been heard lately.
+    pub fn is_in_touch(&self, node: &Node) -> bool {
+        self.heard.contains_key(node) && self.silence(node) < IN_TOUCH_WITHIN
+    }
+
+    /// Whether this coordinator hears no router and no worker, and so can judge none of them.
+    pub fn is_deaf(&self) -> bool {
+        let judged = |node: &&Node| matches!(node.role, Role::Router | Role::Worker);
+        !(self.heard.keys().filter(judged)).any(|node| self.is_in_touch(node))
     }
 
     pub fn is_exiled(&self, node: &Node) -> bool {

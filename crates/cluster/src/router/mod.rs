@@ -35,6 +35,8 @@ const POSITION_DELAY: Duration = Duration::from_millis(1);
 const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
 /// With this much sent and not yet applied, a router stops reading ahead and versions stop growing.
 const MOST_RETAINED_BYTES: usize = 128 << 20;
+/// Counted in ticks and not in time, so that a router does not wake from a pause to think itself deaf.
+const QUIET_TICKS_WHEN_DEAF: u32 = 6;
 const MOST_PARKED_CALLS: usize = 1024;
 
 /// Runs a router until it meets something that it cannot read.
@@ -56,6 +58,7 @@ pub async fn run(
         retained_bytes: 0,
         parked: VecDeque::new(),
         report_at: None,
+        quiet_ticks: 0,
     };
     tokio::select! {
         biased;
@@ -79,6 +82,8 @@ struct Router {
     parked: VecDeque<(Caller, Version, u32)>,
     /// When to report positions that have moved.
     report_at: Option<Instant>,
+    /// Ticks of the traffic timer since the last message.
+    quiet_ticks: u32,
 }
 
 impl Router {
@@ -95,6 +100,8 @@ impl Router {
                 () = self.errands.run() => {}
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
+                    self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+                    self.endpoint.report().deaf = self.quiet_ticks > QUIET_TICKS_WHEN_DEAF;
                     self.report_positions();
                     self.endpoint.tell_coordinators(Notice::Traffic(self.framer.take_traffic()));
                 }
@@ -217,6 +224,7 @@ impl Router {
     }
 
     fn handle(&mut self, incoming: Incoming) {
+        self.quiet_ticks = 0;
         match incoming {
             Incoming::Notice(from, Notice::Resend { worker, after }) => {
                 let missed = self.retained.iter().filter(|(version, _)| *version > after);

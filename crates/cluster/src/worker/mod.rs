@@ -154,6 +154,9 @@ impl Worker {
     fn adopt(&mut self, layout: Arc<Layout>) {
         let member = layout.member(self.endpoint.node());
         self.member = member.map(|(id, _)| id);
+        if self.member.is_none() {
+            self.endpoint.hurry_report();
+        }
         if let Some((id, member)) = member {
             self.assembly.join(id, member.joined);
         }
