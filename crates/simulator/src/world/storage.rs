@@ -49,6 +49,8 @@ struct State {
     /// Nodes that cannot reach the log, once for each reason.
     cut_off: Vec<String>,
     damaged: BTreeSet<(Partition, u64)>,
+    /// The first entry of a lost tail, and where it was. A retry that put it back would undo the loss.
+    lost: Option<(Partition, u64, Bytes)>,
     mutated: u64,
     /// For the commentary on a replay.
     audit: Audit,
@@ -84,6 +86,7 @@ impl Storage {
             landed: BTreeMap::new(),
             cut_off: Vec::new(),
             damaged: BTreeSet::new(),
+            lost: None,
             mutated: 0,
             audit: Audit::default(),
         };
@@ -154,6 +157,8 @@ impl Storage {
         let state = &mut *lock(&self.state);
         for (&partition, entries) in &mut state.landed {
             if partition == shortened {
+                let first = entries.get(length as usize);
+                state.lost = first.map(|entry| (partition, length, entry.bytes.clone()));
                 entries.truncate(length as usize);
             }
             for entry in entries {
@@ -170,7 +175,10 @@ impl Storage {
     }
 
     fn land(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        let (start, state) = (self.bounds(partition).start, &mut *lock(&self.state));
+        let (Range { start, end }, state) = (self.bounds(partition), &mut *lock(&self.state));
+        if state.lost == Some((partition, end, bytes.clone())) {
+            return Err(LogError::Unavailable("the append timed out".into()));
+        }
         let offset = at_once(state.log.append(partition, bytes.clone()))?;
         if partition == Partition::CONTROL && tracing::enabled!(tracing::Level::INFO) {
             comment_on(&mut state.audit, &bytes);
