@@ -34,6 +34,16 @@ pub struct Defined {
     pub dropped: Vec<u64>,
 }
 
+impl View {
+    /// Whether this is what its own SQL compiles to. Ask it of one that was decoded: the engine
+    /// indexes by a view's numbers without checking them.
+    pub fn is_genuine(&self) -> bool {
+        let streams = self.aliases.iter().map(|alias| &alias.stream);
+        let defined = Catalog::before(self.id, streams).apply(&self.sql);
+        defined.is_ok_and(|defined| defined.view.as_deref() == Some(self))
+    }
+}
+
 impl Catalog {
     /// The stream with this name.
     pub fn stream(&self, name: &str) -> Option<&Arc<Stream>> {
@@ -94,6 +104,36 @@ impl Catalog {
                     ..compile(self, query)?
                 }))
             }
+        }
+    }
+
+    /// Whether statements could have led to this catalog. Ask it of one that was decoded.
+    pub fn is_genuine(&self) -> bool {
+        let streams = self.streams.iter().all(|(name, stream)| {
+            let defined = Self::before(stream.id, []).apply(&stream.sql);
+            *name == stream.name && defined.is_ok_and(|new| new.stream.as_ref() == Some(stream))
+        });
+        let views = self.views.iter().all(|(name, view)| {
+            let is_here = |stream: &Arc<Stream>| self.stream(&stream.name) == Some(stream);
+            *name == view.name
+                && view.aliases.iter().all(|alias| is_here(&alias.stream))
+                && view.is_genuine()
+        });
+        let stream_ids = self.streams().map(|stream| stream.id);
+        let ids: BTreeSet<_> = stream_ids.chain(self.views().map(|view| view.id)).collect();
+        streams
+            && views
+            && ids.len() == self.streams.len() + self.views.len()
+            && (ids.last().copied().unwrap_or(0)..u64::MAX / 2).contains(&self.last_id)
+    }
+
+    /// A catalog of `streams`, whose next definition gets `id`.
+    fn before<'a>(id: u64, streams: impl IntoIterator<Item = &'a Arc<Stream>>) -> Self {
+        let named = |stream: &Arc<Stream>| (stream.name.clone(), stream.clone());
+        Self {
+            streams: streams.into_iter().map(named).collect(),
+            views: BTreeMap::new(),
+            last_id: id.saturating_sub(1),
         }
     }
 

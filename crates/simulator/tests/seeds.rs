@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use clap::ValueEnum;
 use skewproof_simulator::{Scenario, simulate};
 
 /// Fails with the way to replay the first seed that breaks a promise. Returns what they all covered.
@@ -10,7 +11,9 @@ fn run(scenario: Scenario, seeds: Range<u64>) -> BTreeMap<&'static str, u64> {
     let mut counts = BTreeMap::new();
     for seed in seeds {
         let summary = simulate(scenario, seed).unwrap_or_else(|violation| {
-            panic!("{scenario:?}: {violation:?}\nreplay it with `simulate --replay {seed}`")
+            let name = scenario.to_possible_value().expect("it has a name");
+            let replay = format!("simulate --scenario {} --replay {seed}", name.get_name());
+            panic!("{violation:?}\nreplay it with `{replay}`")
         });
         for (event, times) in summary.counts {
             *counts.entry(event).or_default() += times;
@@ -71,4 +74,16 @@ fn a_seed_replays_exactly() {
 #[test]
 fn a_shortened_log_halts_the_cluster_and_nothing_is_published_from_it() {
     run(Scenario::ShortenedLog, 0..200);
+}
+
+#[test]
+fn the_cluster_is_fresh_again_without_a_node_that_never_comes_back() {
+    let counts = run(Scenario::Loss, 0..100);
+    assert_covers(&counts, &["nodes that never hear again", "recoveries"]);
+}
+
+#[test]
+fn altered_messages_and_control_entries_cause_no_panic() {
+    let counts = run(Scenario::Fuzz, 0..200);
+    assert_covers(&counts, &["altered messages", "altered control entries"]);
 }

@@ -212,7 +212,10 @@ impl Follower {
                 .map_err(|_| {
                     LogError::Unavailable("the control log is trimmed but holds no snapshot".into())
                 })??;
-            if let Ok(Entry::Snapshot(state)) = wire::decode(&entry.bytes) {
+            if let Ok(Entry::Snapshot(state)) = wire::decode(&entry.bytes)
+                && state.mark.offset <= entry.offset
+                && state.is_sound(&ControlState::default())
+            {
                 self.state = *state;
             }
             read.push(entry.bytes);

@@ -8,6 +8,7 @@ mod entry;
 mod follower;
 mod latest;
 mod layout;
+mod soundness;
 mod state;
 
 pub use audit::Audit;

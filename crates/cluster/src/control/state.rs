@@ -22,8 +22,8 @@ use crate::{Migration, Node, Version};
 /// The newest checkpoint, and one to fall back on.
 const CHECKPOINTS_KEPT: usize = 2;
 const MIGRATIONS_KEPT: usize = 256;
-/// A definition that the log repeats is known for a repeat while it is among this many.
-const DEFINITIONS_KEPT: usize = 4096;
+/// An order that the log repeats is known for a repeat while it is among this many.
+const ORDERS_KEPT: usize = 4096;
 
 /// The result of an [`Order`]; only a definition has anything to say.
 pub type Answer = Result<Option<Defined>, SqlError>;
@@ -48,9 +48,9 @@ pub struct ControlState {
     /// Oldest first.
     pub checkpoints: Vec<Arc<Checkpoint>>,
     pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
-    definitions: Arc<VecDeque<u64>>,
+    obeyed: Arc<VecDeque<u64>>,
     time_micros: i64,
-    last_id: u64,
+    pub(super) last_id: u64,
 }
 
 impl ControlState {
@@ -86,15 +86,31 @@ impl ControlState {
                 self.leader = Some((node, offset));
             }
             Entry::Decision(decision) if self.counts(&decision) => {
-                self.time_micros = self.time_micros.max(decision.time_micros);
-                for change in decision.changes {
-                    self.change(change);
-                }
+                let Some(decided) = self.after(decision) else {
+                    tracing::error!("control entry {offset} is inconsistent, and does not count");
+                    return None;
+                };
+                *self = decided;
             }
             Entry::Claim { .. } | Entry::Decision(_) | Entry::Snapshot(_) => return None,
         }
         self.chain = extend_checksum(self.chain, bytes);
         None
+    }
+
+    /// The state that `decision` leads to, if that is sound.
+    fn after(&self, decision: Decision) -> Option<Self> {
+        let mut next = self.clone();
+        next.time_micros = self.time_micros.max(decision.time_micros);
+        for change in decision.changes {
+            if let Change::Cut(cut) = &change
+                && !(next.cuts.back()).map_or(cut.version == 1, |last| cut.follows(last))
+            {
+                return None;
+            }
+            next.change(change);
+        }
+        next.is_sound(self).then_some(next)
     }
 
     fn counts(&self, decision: &Decision) -> bool {
@@ -106,16 +122,19 @@ impl ControlState {
                 .is_some_and(|(_, term)| *term == decision.term)
     }
 
-    /// `None` for a repeated definition, which was answered the first time.
+    /// `None` for a repeated definition or drain, which was answered the first time.
     fn obey(&mut self, id: u64, order: Order) -> Option<Answer> {
         Some(match order {
             Order::Marker => Ok(None),
-            Order::Define(_) if self.definitions.contains(&id) => return None,
+            Order::Define(_) | Order::Drain(_) if self.obeyed.contains(&id) => return None,
             Order::Define(sql) => {
-                push_bounded(&mut self.definitions, id, DEFINITIONS_KEPT);
+                push_bounded(&mut self.obeyed, id, ORDERS_KEPT);
                 self.define(&sql).map(Some)
             }
-            Order::Drain(name) => self.drain(&name).map(|()| None),
+            Order::Drain(name) => {
+                push_bounded(&mut self.obeyed, id, ORDERS_KEPT);
+                self.drain(&name).map(|()| None)
+            }
             Order::Halt(why) => {
                 self.halted.get_or_insert(why);
                 Ok(None)
@@ -365,7 +384,7 @@ impl ControlState {
 
 fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, bound: usize) {
     let queue = Arc::make_mut(queue);
-    if queue.len() == bound {
+    if queue.len() >= bound {
         queue.pop_front();
     }
     queue.push_back(item);

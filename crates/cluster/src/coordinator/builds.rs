@@ -38,7 +38,9 @@ pub fn conclude(
         let mut reports = reports.flat_map(|report| &report.sources);
         let report = reports.find(|report| (report.grid, report.source) == (build.grid.id, index));
         match report.map(|report| &report.outcome) {
-            Some(Outcome::Delivered { bytes }) => total = total.map(|total| total + bytes),
+            Some(Outcome::Delivered { bytes }) => {
+                total = total.map(|total| bytes.saturating_add(total))
+            }
             Some(Outcome::Damaged { checkpoint, why }) => {
                 return vec![Change::DiscardCheckpoint(*checkpoint), abort(why)];
             }

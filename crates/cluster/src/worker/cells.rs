@@ -78,7 +78,8 @@ impl Cells {
                     // Grids come oldest first: the first that has the cell sets `from`, the last `until`.
                     let hosted = self.cells.entry(placement.id).or_insert_with(|| Hosted {
                         from: grid.from,
-                        ..before.remove(&placement.id).unwrap_or_else(new)
+                        ..(before.remove(&placement.id).filter(|old| old.view == view))
+                            .unwrap_or_else(new)
                     });
                     hosted.until = grid.until;
                 }

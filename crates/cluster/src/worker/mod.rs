@@ -123,7 +123,9 @@ impl Worker {
     fn handle(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
-            Incoming::Notice(_, Notice::Layout(layout)) if layout.epoch > self.layout.epoch => {
+            Incoming::Notice(_, Notice::Layout(layout))
+                if layout.epoch > self.layout.epoch && layout.is_sound(&self.layout) =>
+            {
                 self.adopt(layout)
             }
             Incoming::Call(
