@@ -4,7 +4,6 @@
 //! flight is reached, and even then every record keeps its scheduled time and its number.
 
 mod options;
-mod post;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,9 +11,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
+use arrow::ipc::MetadataVersion;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use skewproof_feed::Feed;
+use skewproof_producer::{Answer, Batch, Gateways};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -22,7 +26,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use crate::Endpoints;
 use crate::prefix::Prefix;
 pub use options::Sending;
-use post::{Answer, Gateways};
 
 const MOST_ROWS: u64 = 8192;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -66,7 +69,7 @@ impl Producers {
         Ok(Self {
             feed,
             totals: Totals::default(),
-            gateways: Gateways::new(cluster.http.clone()),
+            gateways: Gateways::new(cluster.http.clone(), None)?,
             in_flight: Arc::new(Semaphore::new(sending.in_flight as usize)),
             acknowledged: Mutex::default(),
             sending,
@@ -179,18 +182,21 @@ impl Producers {
         sequences: Range<u64>,
         part: Part,
     ) -> Result<()> {
-        let body = post::encode(&self.feed.batch(stream, producer, sequences.clone()))?;
+        let body = encode(&self.feed.batch(stream, producer, sequences.clone()))?;
         let stream = self.feed.streams()[stream].name;
         let producer = self.sending.producer_name(producer);
+        let batch = Batch {
+            stream,
+            producer: &producer,
+            sequence: sequences.start,
+            media_type: "application/vnd.apache.arrow.stream",
+            body,
+        };
         let totals = &self.totals;
         while !part.is_over() {
             totals.requests.fetch_add(1, Relaxed);
-            totals.bytes.fetch_add(body.len() as u64, Relaxed);
-            match self
-                .gateways
-                .post(stream, &producer, sequences.start, body.clone())
-                .await?
-            {
+            totals.bytes.fetch_add(batch.body.len() as u64, Relaxed);
+            match self.gateways.post(&batch).await? {
                 Answer::Saved => {
                     self.acknowledged()
                         .insert(stream, &producer, sequences, |new| {
@@ -205,7 +211,7 @@ impl Producers {
                     }
                     sleep(pause).await;
                 }
-                Answer::Unknown => {
+                Answer::Unknown(_) => {
                     totals.unanswered.fetch_add(1, Relaxed);
                     sleep(RETRY_PAUSE).await;
                 }
@@ -224,4 +230,12 @@ impl Part {
             }
         }
     }
+}
+
+fn encode(batch: &RecordBatch) -> Result<Bytes> {
+    let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
+    let body = Vec::with_capacity(1024 + batch.get_array_memory_size());
+    let mut writer = StreamWriter::try_new_with_options(body, batch.schema_ref(), options)?;
+    writer.write(batch)?;
+    Ok(writer.into_inner()?.into())
 }

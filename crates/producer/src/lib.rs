@@ -1,0 +1,41 @@
+//! Sends records to a Skewproof cluster, each exactly once.
+//!
+//! A [`Producer`] batches records, numbers them, and sends each batch again with the same numbers
+//! until some gateway has saved it. For Arrow bodies or overlapping requests, use [`Gateways`].
+//!
+//! ```no_run
+//! # use skewproof_producer::{Error, Gateways, Producer};
+//! # async fn example() -> Result<(), Error> {
+//! let gateways = Gateways::new(vec!["http://g1:6876".into(), "http://g2:6876".into()], None)?;
+//! let mut clicks = Producer::new(gateways, "clicks");
+//! clicks.send(&serde_json::json!({"page": "/", "visitor": 7})).await?;
+//! clicks.flush().await?;
+//! # Ok(()) }
+//! ```
+
+mod gateways;
+mod producer;
+
+pub use gateways::{Answer, Batch, Gateways};
+pub use producer::Producer;
+
+/// A failure that no retry can mend.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// An address, a token or a record cannot be put in a request. Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+    /// The cluster will not take a batch: a record is wrong, or the stream, or the token.
+    #[error("stream {stream} rejected the batch that starts at record {sequence}: {reason}")]
+    Rejected {
+        /// The stream's name.
+        stream: String,
+        /// The batch's first number. A [`Producer`] has saved every record before it.
+        sequence: u64,
+        /// The status and the gateway's explanation, whose rows count from 1 within the batch.
+        reason: String,
+    },
+    /// The runtime that a [`Producer`] was made on has shut down.
+    #[error("the producer has stopped")]
+    Stopped,
+}

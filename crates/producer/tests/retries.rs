@@ -1,0 +1,89 @@
+//! A producer against a gateway that answers from a script. `tests/test_producers.py`, at the top
+//! of the repository, runs one against a real cluster.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use serde_json::json;
+use skewproof_producer::{Error, Gateways, Producer};
+
+#[derive(Clone, Debug, PartialEq)]
+struct Heard {
+    uri: String,
+    authorization: String,
+    body: String,
+}
+
+/// Answers with each of `statuses` in turn, and then with 200.
+async fn gateway(statuses: &[u16]) -> Result<(Gateways, impl Fn() -> Vec<Heard> + use<>)> {
+    let state = Arc::new(Mutex::new((VecDeque::from(statuses.to_vec()), Vec::new())));
+    let shared = state.clone();
+    let answer = async move |uri: Uri, headers: HeaderMap, body: String| {
+        let (statuses, heard) = &mut *shared.lock().expect("no test panics with the lock");
+        heard.push(Heard {
+            uri: uri.to_string(),
+            authorization: String::from_utf8_lossy(headers["authorization"].as_bytes()).into(),
+            body,
+        });
+        let status = StatusCode::from_u16(statuses.pop_front().unwrap_or(200));
+        (status.expect("a status"), [("retry-after", "1")], "because")
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}/", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let heard = move || state.lock().expect("as above").1.clone();
+    Ok((Gateways::new(vec![url], Some("secret".into()))?, heard))
+}
+
+#[tokio::test]
+async fn a_batch_is_repeated_unchanged_and_no_sooner_than_asked() -> Result<()> {
+    let (gateways, heard) = gateway(&[503, 429, 502]).await?;
+    let mut producer = Producer::resume(gateways, "s", "a&b", 5);
+    let started = Instant::now();
+    producer.send(&json!({"n": 5})).await?;
+    assert!(producer.send(&6).await.is_err(), "6 is no object");
+    producer.send(&json!({"n": 6})).await?;
+    assert_eq!(producer.flush().await?, 7);
+    assert!(started.elapsed() >= Duration::from_secs(1));
+    let expected = Heard {
+        uri: "/v1/streams/s/records?producer=a%26b&sequence=5".into(),
+        authorization: "Bearer secret".into(),
+        body: "{\"n\":5}\n{\"n\":6}\n".into(),
+    };
+    assert_eq!(heard(), vec![expected; 4]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rejection_stops_the_producer_and_says_what_was_saved() -> Result<()> {
+    let (gateways, heard) = gateway(&[200, 400]).await?;
+    let mut producer = Producer::new(gateways, "s");
+    producer.send(&json!({})).await?;
+    producer.flush().await?;
+    producer.send(&json!({})).await?;
+    let failure = producer.flush().await;
+    assert!(matches!(failure, Err(Error::Rejected { sequence: 1, .. })));
+    assert_eq!(producer.send(&json!({})).await.err(), failure.err());
+    assert_eq!(heard().len(), 2);
+    Ok(())
+}
+
+#[tokio::test]
+async fn sending_waits_while_the_cluster_refuses() -> Result<()> {
+    let (gateways, _) = gateway(&[429; 1000]).await?;
+    let mut producer = Producer::new(gateways, "s");
+    let record = json!({"text": "x".repeat(1 << 19)});
+    let flood = async {
+        for _ in 0..32 {
+            producer.send(&record).await?;
+        }
+        anyhow::Ok(())
+    };
+    let outcome = tokio::time::timeout(Duration::from_secs(2), flood).await;
+    assert!(outcome.is_err(), "16 MiB were queued");
+    assert_eq!(producer.saved(), Ok(0));
+    Ok(())
+}

@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""Sends each line of JSON on standard input to a stream, once. It needs only the standard library.
+
+    send_lines.py STREAM PRODUCER http://g1:6876 http://g2:6876 < records.ndjson
+
+A line's number is its sequence number, so after a crash just run it again on the same input.
+$SKEWPROOF_TOKEN is the bearer token, if the cluster wants one.
+"""
+
+import http.client
+import itertools
+import json
+import os
+import random
+import sys
+import time
+import urllib.error
+import urllib.request
+import uuid
+from urllib.parse import quote
+
+FULL_BATCH_BYTES, FULL_BATCH_RECORDS = 1 << 20, 8192
+FIRST_BACKOFF_SECONDS, LONGEST_BACKOFF_SECONDS = 0.02, 2
+ANSWER_TIMEOUT_SECONDS = 15
+
+
+class Rejected(Exception):
+    """The cluster will not take a batch, and no retry can mend that."""
+
+
+class Producer:
+    """Sends records to one stream, in order. A batch leaves when it is full, or at `flush`.
+
+    The cluster discards a number that it has seen. So reuse a `name` only for a source that can be
+    read again, where a number means the same record every time.
+    """
+
+    def __init__(self, gateways, stream, name=None, sequence=0, token=None):
+        self.gateways = itertools.cycle(gateways)
+        name = name or f"producer-{uuid.uuid4().hex}"
+        self.path = f"/v1/streams/{quote(stream, safe='')}/records?producer={quote(name, safe='')}"
+        self.headers = {"Content-Type": "application/x-ndjson"}
+        if token:
+            self.headers["Authorization"] = f"Bearer {token}"
+        self.saved = sequence  # Every record below this number is saved.
+        self.body, self.records = bytearray(), 0
+
+    def send(self, record):
+        self.body += json.dumps(record).encode() + b"\n"
+        self.records += 1
+        if len(self.body) >= FULL_BATCH_BYTES or self.records >= FULL_BATCH_RECORDS:
+            self.flush()
+
+    def flush(self):
+        """Sends the batch, with the same numbers, to each gateway in turn until one has saved it."""
+        backoff = FIRST_BACKOFF_SECONDS
+        while self.records and (pause := self._attempt()) is not None:
+            # The random part keeps producers that failed together from returning together.
+            time.sleep(pause + backoff * random.uniform(0.5, 1))
+            backoff = min(2 * backoff, LONGEST_BACKOFF_SECONDS)
+        self.saved += self.records
+        self.body, self.records = bytearray(), 0
+
+    def _attempt(self):
+        """None once the batch is saved, and otherwise the seconds that the cluster asks us to wait."""
+        url = f"{next(self.gateways).rstrip('/')}{self.path}&sequence={self.saved}"
+        request = urllib.request.Request(url, bytes(self.body), self.headers)
+        try:
+            urllib.request.urlopen(request, timeout=ANSWER_TIMEOUT_SECONDS).close()
+            return None
+        except urllib.error.HTTPError as answer:
+            if answer.code == 429:
+                asked = answer.headers.get("Retry-After", "")
+                return int(asked) if asked.isdigit() else 1
+            if answer.code < 500 and answer.code != 408:
+                reason = answer.read().decode(errors="replace")
+                raise Rejected(f"the batch that starts at record {self.saved}: {answer.code}: {reason}") from None
+            problem = answer
+        except (OSError, http.client.HTTPException) as error:
+            problem = error
+        print(f"{url}: {problem}; trying again", file=sys.stderr)
+        return 0
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 4:
+        sys.exit("usage: send_lines.py STREAM PRODUCER GATEWAY...")
+    _, stream, name, *gateways = sys.argv
+    producer = Producer(gateways, stream, name, token=os.environ.get("SKEWPROOF_TOKEN"))
+    for line in sys.stdin:
+        producer.send(json.loads(line))
+    producer.flush()
+    print(f"saved {producer.saved} records")
