@@ -1,17 +1,20 @@
 //! A node's end of the network: notices, calls with replies, and heartbeats.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::message::{Body, Call, Envelope, Heartbeat, Notice, Reply, Report};
 use crate::node::{Address, Node};
 use crate::{Host, wire};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
+/// How often a caller asks whether its call is still in hand.
+pub(crate) const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Sends for one node, and matches replies to its calls. Clones share everything.
 #[derive(Clone)]
@@ -22,6 +25,8 @@ struct Shared {
     coordinators: Vec<Address>,
     host: Arc<dyn Host>,
     calls: Mutex<Calls>,
+    /// Other nodes' calls that the role has yet to answer.
+    in_hand: Mutex<BTreeSet<(Address, u64)>>,
     report: Mutex<Report>,
     news: Notify,
 }
@@ -38,10 +43,17 @@ pub(crate) enum Incoming {
     Call(Caller, Call),
 }
 
-/// Where a reply goes.
+/// Where a reply goes. The call is in hand for as long as this lives.
 pub(crate) struct Caller {
     pub address: Address,
     id: u64,
+    callee: Endpoint,
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        lock(&self.callee.0.in_hand).remove(&(self.address.clone(), self.id));
+    }
 }
 
 /// Locks state that no panic can leave half changed.
@@ -63,6 +75,7 @@ impl Endpoint {
                 .map(|address| address.as_str().into())
                 .collect(),
             host,
+            in_hand: Mutex::default(),
             report: Mutex::default(),
             news: Notify::new(),
         }))
@@ -83,7 +96,7 @@ impl Endpoint {
                 host.send(coordinator, bytes.clone());
             }
             // Time running out is the usual way on.
-            let _ = tokio::time::timeout(HEARTBEAT_INTERVAL, self.0.news.notified()).await;
+            let _ = timeout(HEARTBEAT_INTERVAL, self.0.news.notified()).await;
         }
     }
 
@@ -130,8 +143,10 @@ impl Endpoint {
     }
 
     /// Sends a call once and waits for its reply. Silence becomes [`Reply::Refused`].
+    ///
+    /// Inquiries tell a lost message from a slow answer, so a long `patience` does not delay recovery.
     pub(crate) async fn call(&self, to: &str, call: Call, patience: Duration) -> Reply {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, mut receiver) = oneshot::channel();
         let waiting = Waiting {
             endpoint: self,
             id: self.unique(),
@@ -139,9 +154,17 @@ impl Endpoint {
         lock(&self.0.calls).waiting.insert(waiting.id, sender);
         self.host()
             .send(to, self.encode(Body::Call(waiting.id, call)));
-        match tokio::time::timeout(patience, receiver).await {
-            Ok(Ok(reply)) => reply,
-            _ => Reply::Refused(format!("{to} did not answer in {patience:?}")),
+        let mut left = patience;
+        loop {
+            let wait = left.min(INQUIRY_INTERVAL);
+            left -= wait;
+            match timeout(wait, &mut receiver).await {
+                Ok(Ok(reply)) => return reply,
+                Err(_) if !left.is_zero() => {
+                    self.host().send(to, self.encode(Body::Inquiry(waiting.id)));
+                }
+                _ => return Reply::Refused(format!("{to} did not answer in {patience:?}")),
+            }
         }
     }
 
@@ -167,7 +190,26 @@ impl Endpoint {
             .ok()?;
         match body {
             Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
-            Body::Call(id, call) => Some(Incoming::Call(Caller { address: from, id }, call)),
+            Body::Call(id, call) => {
+                lock(&self.0.in_hand).insert((from.clone(), id));
+                let caller = Caller {
+                    address: from,
+                    id,
+                    callee: self.clone(),
+                };
+                Some(Incoming::Call(caller, call))
+            }
+            Body::Inquiry(id) => {
+                // A reply that is on its way arrives first, and then this one is ignored.
+                if !lock(&self.0.in_hand).contains(&(from.clone(), id)) {
+                    let lost = Reply::Refused(format!(
+                        "a message to or from {} was lost",
+                        self.node().name
+                    ));
+                    self.host().send(&from, self.encode(Body::Reply(id, lost)));
+                }
+                None
+            }
             Body::Reply(id, reply) => {
                 // A caller that has given up needs no answer.
                 let _ = lock(&self.0.calls).waiting.remove(&id)?.send(reply);

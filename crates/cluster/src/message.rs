@@ -27,6 +27,8 @@ pub enum Body {
     Notice(Notice),
     Call(u64, Call),
     Reply(u64, Reply),
+    /// The caller is still waiting. If this call is not in hand, it or its reply was lost.
+    Inquiry(u64),
 }
 
 /// A message that needs no answer.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::pins::Pin;
 use super::{Client, READ_DEADLINE, readable};
 use crate::Version;
+use crate::endpoint::INQUIRY_INTERVAL;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A failure that comes this many times without any waiting is not going to pass.
@@ -23,7 +24,7 @@ pub struct Snapshot {
     pub(super) pin: Arc<Pin>,
 }
 
-/// How long to wait for a round trip. Silence may mean a lost message or a long answer, so the wait
+/// How long to wait for a round trip. Silence may mean a dead node or a long answer, so the wait
 /// starts short and doubles each time that it runs out.
 pub(super) struct Patience {
     pub each: Duration,
@@ -41,15 +42,15 @@ impl Patience {
         }
     }
 
-    /// Pauses after a failed attempt. Returns whether that attempt ran out of time.
+    /// Pauses after a failed attempt. Returns whether that attempt had to wait.
     pub async fn after_failure(&mut self) -> bool {
-        let ran_out = self.attempt_started.elapsed() >= self.each;
-        if ran_out {
+        let waited = self.attempt_started.elapsed();
+        if waited >= self.each {
             self.each = Self::MOST.min(self.each * 2);
         }
         sleep(RETRY_PAUSE).await;
         self.attempt_started = Instant::now();
-        ran_out
+        waited >= INQUIRY_INTERVAL
     }
 }
 
