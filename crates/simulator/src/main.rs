@@ -33,7 +33,7 @@ struct Args {
     /// Stop after this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: usize,
-    /// Run only this seed, and tell what happens. RUST_LOG=debug tells more.
+    /// Run only this seed, and tell what happens. RUST_LOG=skewproof=debug tells more.
     #[arg(long)]
     replay: Option<u64>,
 }

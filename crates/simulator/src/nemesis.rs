@@ -59,6 +59,7 @@ pub struct Nemesis<'a> {
     clients: &'a Clients,
     world: &'a World,
     dice: Dice,
+    duration_ms: u64,
     end: Instant,
 }
 
@@ -68,19 +69,19 @@ impl<'a> Nemesis<'a> {
             clients,
             world: &clients.world,
             dice,
+            duration_ms: duration.as_millis() as u64,
             end: Instant::now() + duration,
         }
     }
 
     /// Strikes with some of `faults`. Returns when its time is up and all has healed.
     pub async fn run(&self, faults: &[Fault]) {
-        let span = (self.end - Instant::now()).as_millis() as u64;
         // A run with only a few kinds of fault gets further into each.
         let kinds: Vec<_> = (0..self.dice.pick(&[2, 4, 16]))
             .map(|_| self.dice.pick(faults))
             .collect();
         let strikes = (0..self.dice.within(1..10)).map(|_| async {
-            sleep(self.dice.millis(0..span)).await;
+            sleep(self.dice.millis(0..self.duration_ms)).await;
             if self.dice.chance(0.3) {
                 // If no migration starts in time, it strikes anyway.
                 let patience = self.end.min(Instant::now() + Duration::from_secs(2));
@@ -137,7 +138,9 @@ impl<'a> Nemesis<'a> {
 
     /// Announces a fault, and waits for as long as it lasts.
     async fn endure(&self, fault: &'static str, detail: impl std::fmt::Debug) {
-        let longest_ms = self.dice.pick(&[100, 1000, 3000, 3000, 8000]);
+        let longest_ms = self
+            .dice
+            .pick(&[100, 1000, 3000, 3000, 8000, self.duration_ms]);
         let until = (Instant::now() + self.dice.millis(1..longest_ms)).min(self.end);
         let lasting = until.saturating_duration_since(Instant::now());
         tracing::info!("{fault} for {lasting:?}: {detail:?}");

@@ -43,7 +43,8 @@ impl Setup {
                 shuffle_plans: dice.chance(0.7).then(|| dice.millis(100..1500)),
                 entries_between_snapshots: dice.pick(&[8, 32, 128, 2048]),
             },
-            duration: dice.millis(6000..14_000),
+            // A few runs outlast the cluster's longest timeouts.
+            duration: dice.millis(6000..14_000) * if dice.chance(0.05) { 8 } else { 1 },
             bulky: dice.chance(0.02),
         }
     }
