@@ -76,14 +76,14 @@ impl Clients {
         view
     }
 
-    /// Creates a view at some time within `duration`, and perhaps drops it later.
+    /// Creates a view at some time within `duration`, and perhaps drops it before that is over.
     pub async fn create_late_view(&self, name: String, duration: Duration) {
-        let half = duration.as_millis() as u64 / 2;
-        sleep(self.dice.millis(0..2 * half)).await;
+        let quarter = duration.as_millis() as u64 / 4;
+        sleep(self.dice.millis(0..3 * quarter)).await;
         let view = self.create_view(name).await;
         self.world.verdict.count("views created late", 1);
         if self.dice.chance(0.4) {
-            sleep(self.dice.millis(0..half / 2)).await;
+            sleep(self.dice.millis(0..quarter)).await;
             (self.views.borrow_mut()).retain(|other| other.name != view.name);
             let sql = format!("DROP MATERIALIZED VIEW IF EXISTS {}", view.name);
             self.define(sql).await;
