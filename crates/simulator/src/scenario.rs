@@ -36,7 +36,7 @@ pub enum Scenario {
     Faults,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
-    /// Everything stops, and the log loses something that a cut names. The cluster must halt.
+    /// The log loses something that a cut names, with the nodes running or all stopped. The cluster must halt.
     ShortenedLog,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
     Fuzz,
@@ -236,8 +236,10 @@ impl Run {
     async fn shorten_log(&self) -> Outcome<Duration> {
         let Self { world, dice, .. } = self;
         sleep(self.setup.duration.mul_f64(dice.within(0.3..0.9))).await;
-        world.kill_all();
-        sleep(LATEST_LANDING).await;
+        if dice.chance(0.6) {
+            world.kill_all();
+            sleep(LATEST_LANDING).await;
+        }
         let mut machines = world.machines();
         machines.retain(|machine| machine.role != Role::Worker);
         let witness = machines.swap_remove(dice.within(0..machines.len()));

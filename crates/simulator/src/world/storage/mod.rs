@@ -2,18 +2,21 @@
 //!
 //! An append is on its way once it has been called: it lands even if its caller dies.
 
+mod connection;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use skewproof_cluster::Audit;
-use skewproof_log::{Entry, Log, LogError, MemoryLog, Partition, Partitions, Reader, Topic};
-use tokio::time::{Instant, sleep, sleep_until};
+use skewproof_log::{Log, LogError, MemoryLog, Partition, Partitions};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
 
+use self::connection::Connection;
 use crate::dice::{Dice, lock};
 
 /// No append lands later than this after it was called.
@@ -37,6 +40,7 @@ pub struct Health {
 #[derive(Clone)]
 pub struct Storage {
     state: Arc<Mutex<State>>,
+    shortened: Arc<Notify>,
     partitions: Partitions,
     dice: Dice,
 }
@@ -92,6 +96,7 @@ impl Storage {
         };
         Self {
             state: Arc::new(Mutex::new(state)),
+            shortened: Arc::default(),
             partitions,
             dice,
         }
@@ -151,7 +156,7 @@ impl Storage {
         }
     }
 
-    /// Puts a partition back as it was when it had `length` entries. No reader may be open.
+    /// Puts a partition back as it was when it had `length` entries. A run does this at most once.
     pub fn shorten(&self, shortened: Partition, length: u64) {
         let log = MemoryLog::new(self.partitions);
         let state = &mut *lock(&self.state);
@@ -167,6 +172,7 @@ impl Storage {
             }
         }
         state.log = log;
+        self.shortened.notify_waiters();
     }
 
     fn latency(&self) -> Duration {
@@ -208,115 +214,5 @@ impl Storage {
             sleep(delay).await;
             storage.land(partition, bytes)
         })
-    }
-}
-
-#[derive(Clone)]
-struct Connection {
-    storage: Storage,
-    node: String,
-}
-
-impl Connection {
-    fn is_cut_off(&self) -> bool {
-        lock(&self.storage.state).cut_off.contains(&self.node)
-    }
-
-    async fn reach(&self) -> Result<MemoryLog, LogError> {
-        sleep(self.storage.latency()).await;
-        if self.is_cut_off() {
-            sleep(self.storage.dice.millis(10..2000)).await;
-            return Err(LogError::Unavailable("it cannot be reached".into()));
-        }
-        Ok(lock(&self.storage.state).log.clone())
-    }
-}
-
-#[async_trait]
-impl Log for Connection {
-    fn partitions(&self, topic: Topic) -> u32 {
-        self.storage.partitions.of(topic)
-    }
-
-    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        let Self { storage, .. } = self;
-        let (dice, health) = (&storage.dice, lock(&storage.state).health);
-        if self.is_cut_off() {
-            self.reach().await?;
-        }
-        if health.full {
-            sleep(storage.latency()).await;
-            return Err(LogError::Full("the disk has no room".into()));
-        }
-        if dice.chance(health.failure) {
-            for _ in 0..dice.within(0..3) {
-                let most = dice.pick(&[20, 300, LATEST_LANDING.as_millis() as u64]);
-                storage.land_after(dice.millis(0..most), partition, bytes.clone());
-            }
-            sleep(dice.millis(1..400)).await;
-            return Err(LogError::Unavailable("the append timed out".into()));
-        }
-        if partition == Partition::CONTROL && dice.chance(health.mutation) {
-            storage.land_mutant(&bytes);
-        }
-        let landing = storage.land_after(storage.latency(), partition, bytes);
-        let offset = landing.await.expect("a landing is never cancelled")?;
-        sleep(storage.latency()).await;
-        Ok(offset.filter(|_| !dice.chance(health.vagueness)))
-    }
-
-    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
-        Ok(Box::new(LaggingReader {
-            entries: self.reach().await?.read(partition, from).await?,
-            connection: self.clone(),
-            partition,
-            coming: None,
-        }))
-    }
-
-    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
-        self.reach().await?.bounds(partition).await
-    }
-
-    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
-        self.reach().await?.trim(partition, before).await
-    }
-}
-
-struct LaggingReader {
-    entries: Box<dyn Reader>,
-    connection: Connection,
-    partition: Partition,
-    /// The next entry and when it arrives.
-    coming: Option<(Entry, Instant)>,
-}
-
-#[async_trait]
-impl Reader for LaggingReader {
-    async fn next(&mut self) -> Result<Entry, LogError> {
-        let Self { partition, .. } = *self;
-        let storage = &self.connection.storage;
-        let (mut entry, arrival) = match &self.coming {
-            Some(coming) => coming.clone(),
-            None => {
-                let entry = self.entries.next().await?;
-                let landed = lock(&storage.state).landed[&partition][entry.offset as usize].at;
-                (self.coming.insert((entry, landed + storage.latency()))).clone()
-            }
-        };
-        if arrival > Instant::now() {
-            sleep_until(arrival).await;
-        }
-        while self.connection.is_cut_off() {
-            sleep(Duration::from_millis(100)).await;
-        }
-        self.coming = None;
-        if (lock(&storage.state).damaged).contains(&(partition, entry.offset)) {
-            if entry.offset % 2 == 0 {
-                return Err(LogError::Corrupt("an entry fails its checksum".into()));
-            }
-            entry.bytes = storage.dice.mutate(&entry.bytes).into();
-        }
-        Ok(entry)
     }
 }

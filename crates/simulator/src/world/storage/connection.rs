@@ -1,0 +1,158 @@
+//! One node's way to the log, with its delays and failures.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use skewproof_log::{Entry, Log, LogError, MemoryLog, Partition, Reader, Topic};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{LATEST_LANDING, Storage, at_once};
+use crate::dice::lock;
+
+#[derive(Clone)]
+pub struct Connection {
+    pub storage: Storage,
+    pub node: String,
+}
+
+impl Connection {
+    fn is_cut_off(&self) -> bool {
+        lock(&self.storage.state).cut_off.contains(&self.node)
+    }
+
+    async fn reach(&self) -> Result<MemoryLog, LogError> {
+        sleep(self.storage.latency()).await;
+        if self.is_cut_off() {
+            sleep(self.storage.dice.millis(10..2000)).await;
+            return Err(LogError::Unavailable("it cannot be reached".into()));
+        }
+        Ok(lock(&self.storage.state).log.clone())
+    }
+}
+
+#[async_trait]
+impl Log for Connection {
+    fn partitions(&self, topic: Topic) -> u32 {
+        self.storage.partitions.of(topic)
+    }
+
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        let Self { storage, .. } = self;
+        let (dice, health) = (&storage.dice, lock(&storage.state).health);
+        if self.is_cut_off() {
+            self.reach().await?;
+        }
+        if health.full {
+            sleep(storage.latency()).await;
+            return Err(LogError::Full("the disk has no room".into()));
+        }
+        if dice.chance(health.failure) {
+            for _ in 0..dice.within(0..3) {
+                let most = dice.pick(&[20, 300, LATEST_LANDING.as_millis() as u64]);
+                storage.land_after(dice.millis(0..most), partition, bytes.clone());
+            }
+            sleep(dice.millis(1..400)).await;
+            return Err(LogError::Unavailable("the append timed out".into()));
+        }
+        if partition == Partition::CONTROL && dice.chance(health.mutation) {
+            storage.land_mutant(&bytes);
+        }
+        let landing = storage.land_after(storage.latency(), partition, bytes);
+        let offset = landing.await.expect("a landing is never cancelled")?;
+        sleep(storage.latency()).await;
+        Ok(offset.filter(|_| !dice.chance(health.vagueness)))
+    }
+
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
+        Ok(Box::new(LaggingReader {
+            entries: self.reach().await?.read(partition, from).await?,
+            connection: self.clone(),
+            partition,
+            next_offset: from,
+            knows_of_loss: lock(&self.storage.state).lost.is_some(),
+            coming: None,
+        }))
+    }
+
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
+        self.reach().await?.bounds(partition).await
+    }
+
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
+        self.reach().await?.trim(partition, before).await
+    }
+}
+
+struct LaggingReader {
+    entries: Box<dyn Reader>,
+    connection: Connection,
+    partition: Partition,
+    next_offset: u64,
+    /// Whether `entries` was opened after the log was shortened.
+    knows_of_loss: bool,
+    /// The next entry and when it arrives.
+    coming: Option<(Entry, Instant)>,
+}
+
+impl LaggingReader {
+    /// As in a real log, a reader fails if entries that it has read are lost, and otherwise goes on.
+    async fn fetch(&mut self) -> Result<Entry, LogError> {
+        let (partition, offset) = (self.partition, self.next_offset);
+        loop {
+            let storage = &self.connection.storage;
+            let lost = lock(&storage.state).lost.clone();
+            if let Some((shortened, kept, _)) = lost.filter(|_| !self.knows_of_loss) {
+                if shortened == partition && offset > kept {
+                    let reason = "the log has been shortened".into();
+                    return Err(LogError::Missing {
+                        partition,
+                        offset,
+                        reason,
+                    });
+                }
+                self.entries = at_once(lock(&storage.state).log.read(partition, offset))?;
+                self.knows_of_loss = true;
+            }
+            tokio::select! {
+                biased;
+                () = storage.shortened.notified() => {}
+                entry = self.entries.next() => {
+                    self.next_offset += 1;
+                    return entry;
+                }
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Reader for LaggingReader {
+    async fn next(&mut self) -> Result<Entry, LogError> {
+        let Self { partition, .. } = *self;
+        let storage = &self.connection.storage.clone();
+        let (mut entry, arrival) = match &self.coming {
+            Some(coming) => coming.clone(),
+            None => {
+                let entry = self.fetch().await?;
+                let landed = lock(&storage.state).landed[&partition][entry.offset as usize].at;
+                (self.coming.insert((entry, landed + storage.latency()))).clone()
+            }
+        };
+        if arrival > Instant::now() {
+            sleep_until(arrival).await;
+        }
+        while self.connection.is_cut_off() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        self.coming = None;
+        if (lock(&storage.state).damaged).contains(&(partition, entry.offset)) {
+            if entry.offset % 2 == 0 {
+                return Err(LogError::Corrupt("an entry fails its checksum".into()));
+            }
+            entry.bytes = storage.dice.mutate(&entry.bytes).into();
+        }
+        Ok(entry)
+    }
+}
