@@ -215,6 +215,8 @@ impl Client {
 
     /// Starts moving all cells off a worker. `skewproof.nodes` shows it as `drained` when that is done.
     pub async fn drain(&self, worker: &str) -> Result<(), SqlError> {
+        // An order that is read while catching up gets no answer.
+        self.fresh_state().await?;
         self.order(Order::Drain(worker.into())).await.map(drop)
     }
 

@@ -12,12 +12,13 @@ use anyhow::Context;
 use bytes::Bytes;
 use skewproof_log::{Log, LogError, Partition, Reader};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::latest::Latest;
 use super::state::Answer;
 use super::{ControlState, Entry, Mark, Order};
 use crate::endpoint::lock;
+use crate::reading::next_entry;
 use crate::{Endpoint, wire};
 
 /// How long to wait for an appended order to be read back before appending it again.
@@ -131,6 +132,14 @@ impl Follower {
         loop {
             let error = match self.follow().await? {
                 Interruption::Log(error) => error,
+                Interruption::NoSnapshot => {
+                    // No node could read a halt in this log, so each says so for itself.
+                    self.stop_reads(
+                        "the control log has been shortened: it is trimmed, and holds no snapshot",
+                    );
+                    sleep(READ_BACK_PATIENCE).await;
+                    continue;
+                }
                 Interruption::Shortened(mark) => {
                     self.halt_on(mark).await;
                     continue;
@@ -145,16 +154,21 @@ impl Follower {
         }
     }
 
+    /// Makes this node act as halted until it has next caught up.
+    fn stop_reads(&self, why: &str) {
+        tracing::error!("halting the cluster: {why}");
+        let mut halted = ControlState::clone(&self.control.state());
+        halted.halted = Some(why.into());
+        self.control.latest.set(halted);
+    }
+
     async fn halt_on(&mut self, mark: Mark) {
         let why = format!(
             "the control log has been shortened: {} saw its first {} entries, and they are no longer there",
             self.control.endpoint.node().name,
             mark.offset,
         );
-        tracing::error!("halting the cluster: {why}");
-        let mut halted = ControlState::default();
-        halted.halted = Some(why.clone());
-        self.control.latest.set(halted);
+        self.stop_reads(&why);
         let halt = Entry::Order {
             id: self.control.endpoint.unique(),
             order: Order::Halt(why),
@@ -171,7 +185,8 @@ impl Follower {
         self.catching_up = Some(id);
         let control = self.control.clone();
         let (mut reader, backlog) = match self.open().await {
-            Ok(opened) => opened,
+            Ok(Some(opened)) => opened,
+            Ok(None) => return Ok(Interruption::NoSnapshot),
             Err(error) => return Ok(Interruption::Log(error)),
         };
         for bytes in backlog {
@@ -200,18 +215,20 @@ impl Follower {
     }
 
     /// Sets the state to the oldest that the log can give. Returns a reader, and the entries between
-    /// that state and the reader.
-    async fn open(&mut self) -> Result<(Box<dyn Reader>, Vec<Bytes>), LogError> {
-        let start = self.control.log.bounds(Partition::CONTROL).await?.start;
-        let mut reader = self.control.log.read(Partition::CONTROL, start).await?;
+    /// that state and the reader; or `None` if it can give no state.
+    async fn open(&mut self) -> Result<Option<(Box<dyn Reader>, Vec<Bytes>)>, LogError> {
+        let log = self.control.log.clone();
+        let start = log.bounds(Partition::CONTROL).await?.start;
+        let mut reader = log.read(Partition::CONTROL, start).await?;
+        // A snapshot is saved before the log is trimmed, so it lies before any end seen afterwards.
+        let end = log.bounds(Partition::CONTROL).await?.end;
         let mut read = Vec::new();
         self.state = ControlState::default();
         while self.state.mark.offset < start {
-            let entry = timeout(Duration::from_secs(10), reader.next())
-                .await
-                .map_err(|_| {
-                    LogError::Unavailable("the control log is trimmed but holds no snapshot".into())
-                })??;
+            if start + read.len() as u64 >= end {
+                return Ok(None);
+            }
+            let entry = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
             if let Ok(Entry::Snapshot(state)) = wire::decode(&entry.bytes)
                 && state.mark.offset <= entry.offset
                 && state.is_sound(&ControlState::default())
@@ -221,7 +238,7 @@ impl Follower {
             read.push(entry.bytes);
         }
         read.drain(..read.len().min((self.state.mark.offset - start) as usize));
-        Ok((reader, read))
+        Ok(Some((reader, read)))
     }
 
     fn take(&mut self, bytes: &[u8]) -> anyhow::Result<Option<Interruption>> {
@@ -258,4 +275,5 @@ impl Follower {
 enum Interruption {
     Log(LogError),
     Shortened(Mark),
+    NoSnapshot,
 }
