@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use skewproof_cluster::Version;
 use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::dice::Dice;
 use crate::oracle::model::{Model, Query};
@@ -78,12 +78,13 @@ impl Clients {
 
     /// Creates a view at some time within `duration`, and perhaps drops it before that is over.
     pub async fn create_late_view(&self, name: String, duration: Duration) {
+        let end = Instant::now() + duration;
         let quarter = duration.as_millis() as u64 / 4;
         sleep(self.dice.millis(0..3 * quarter)).await;
         let view = self.create_view(name).await;
         self.world.verdict.count("views created late", 1);
         if self.dice.chance(0.4) {
-            sleep(self.dice.millis(0..quarter)).await;
+            sleep_until(end.min(Instant::now() + self.dice.millis(0..quarter))).await;
             (self.views.borrow_mut()).retain(|other| other.name != view.name);
             let sql = format!("DROP MATERIALIZED VIEW IF EXISTS {}", view.name);
             self.define(sql).await;
