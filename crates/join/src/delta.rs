@@ -7,8 +7,8 @@
 
 use skewproof_query::{Expr, SqlError, Value, View};
 
-use crate::payload::{add_to_sum, argument, failure_value, keep_least, multiply};
-use crate::plan::{Choice, Expressions, Node, Program, Step};
+use crate::payload::{Product, add_to_sum, argument, failure_value, keep_least};
+use crate::plan::{Choice, Expressions, Node, Program, Relation, Step};
 use crate::storage::{Batch, Block, Chain, NO_ROW, RowMut, STRIDE, Table, Width};
 use crate::word::{Boxes, Dictionary, NULL, Word};
 
@@ -66,14 +66,14 @@ impl<'a> DeltaJoin<'a> {
 
     /// Finishes, and so empties, tuples that have just been given a row of `taken`.
     fn advance(&mut self, taken: usize, step: &Step, tuples: &mut Vec<Word>) {
-        let (rows, slots) = (&self.table(taken).rows, &self.node.sources[taken].slots);
+        let (rows, source) = (&self.table(taken).rows, &self.node.sources[taken]);
         let (width, at) = (self.width(), self.node.slots + taken);
         keep(tuples, width, |_, tuple| {
             let words = rows.words(tuple[at] as u32);
-            for (&slot, &word) in slots.iter().zip(words) {
+            for (&slot, &word) in source.slots.iter().zip(words) {
                 tuple[slot] = word;
             }
-            self.is_full(taken, words)
+            source.is_full(words)
         });
         for &source in &step.probes {
             self.probe(source, tuples);
@@ -84,15 +84,6 @@ impl<'a> DeltaJoin<'a> {
             choices => self.extend(choices, tuples),
         }
         tuples.clear();
-    }
-
-    /// Whether every relation that shares a row has something in it.
-    #[inline]
-    fn is_full(&self, source: usize, words: &[Word]) -> bool {
-        self.node.sources[source].relations.iter().all(|&relation| {
-            let relation = &self.program.relations[relation];
-            relation.layout.count(&words[relation.place.words..], 0) > 0
-        })
     }
 
     fn probe(&mut self, source: usize, tuples: &mut Vec<Word>) {
@@ -106,7 +97,8 @@ impl<'a> DeltaJoin<'a> {
         table.find_all(&self.buffers.keys, found);
         keep(tuples, width, |index, tuple| {
             tuple[self.node.slots + source] = found[index].into();
-            found[index] != NO_ROW && self.is_full(source, table.rows.words(found[index]))
+            found[index] != NO_ROW
+                && self.node.sources[source].is_full(table.rows.words(found[index]))
         });
     }
 
@@ -193,31 +185,34 @@ impl<'a> DeltaJoin<'a> {
         let layout = &self.program.relations[node.output].layout;
         let key = Width::of_words(node.output_slots.len());
         self.buffers.output.reset(tuples.len() / width);
-        let mut operands = Vec::new();
-        for (index, tuple) in tuples.chunks_exact(width).enumerate() {
-            operands.clear();
-            for (source, &row) in node.sources.iter().zip(&tuple[node.slots..]) {
-                let stored = self.tables[source.table].rows.get(row as u32);
-                for &number in &source.relations {
-                    let relation = &self.program.relations[number];
-                    let payload = if number == self.relation {
-                        self.change
-                            .row(tuple[width - 1] as usize)
-                            .after(Width::of_words(relation.keys.len()))
-                    } else {
-                        stored.after(relation.place)
-                    };
-                    operands.push((&relation.layout, payload));
-                }
-            }
-            if let Some((layout, payloads)) = &own {
-                operands.push((layout, payloads.row(index)));
-            }
-            let output = self.buffers.output.row_mut(index);
-            for (word, &slot) in output.words.iter_mut().zip(&node.output_slots) {
+        let (output, all) = (&mut self.buffers.output, || tuples.chunks_exact(width));
+        for (column, &slot) in node.output_slots.iter().enumerate() {
+            for (word, tuple) in output.column_mut(column).zip(all()) {
                 *word = tuple[slot];
             }
-            multiply(layout, output.after(key), &operands);
+        }
+        let mut product = Product::new(output, key, layout);
+        for (at, source) in (node.slots..).zip(&node.sources) {
+            let stored = &self.tables[source.table].rows;
+            for &number in &source.relations {
+                let Relation {
+                    layout,
+                    place,
+                    keys,
+                    ..
+                } = &*self.program.relations[number];
+                if number == self.relation {
+                    let (change, key) = (self.change, Width::of_words(keys.len()));
+                    let rows = all().map(|tuple| change.row(tuple[width - 1] as usize));
+                    product.multiply(layout, rows.map(|row| row.after(key)));
+                } else {
+                    let rows = all().map(|tuple| stored.get(tuple[at] as u32));
+                    product.multiply(layout, rows.map(|row| row.after(*place)));
+                }
+            }
+        }
+        if let Some((layout, payloads)) = &own {
+            product.multiply(layout, (0..all().len()).map(|index| payloads.row(index)));
         }
         (self.emit)(self.buffers.output.batch(), self.dictionary.boxes());
     }

@@ -13,8 +13,8 @@ use std::cmp::Ordering;
 use skewproof_aggregate::{Count, ExactSum};
 use skewproof_query::{Argument, Expr, Function, SqlError, Type, Value, View};
 
-use crate::storage::{Row, RowMut, Width};
-use crate::word::{Boxes, NULL, Word};
+use crate::storage::{Block, Row, RowMut, Width};
+use crate::word::{Boxes, NULL, Word, is_boxed};
 
 /// A least or greatest value.
 #[derive(Clone, Copy)]
@@ -71,7 +71,7 @@ impl Layout {
         layout
     }
 
-    /// The layout that [`multiply`] writes for these operands.
+    /// The layout of a [`Product`] of these operands.
     pub fn product<'a>(operands: impl IntoIterator<Item = &'a Self>) -> Self {
         let mut product = Self {
             wide: true,
@@ -83,6 +83,11 @@ impl Layout {
             product.sums.extend(&operand.sums);
         }
         product
+    }
+
+    /// How many words a count takes.
+    pub fn count_words(&self) -> usize {
+        1 + usize::from(self.wide)
     }
 
     /// The first word after the counts.
@@ -103,7 +108,7 @@ impl Layout {
     #[inline]
     pub fn count(&self, words: &[Word], position: usize) -> Count {
         if self.wide {
-            Count::from(words[2 * position]) | Count::from(words[2 * position + 1]) << 64
+            wide(words, position)
         } else {
             words[position].into()
         }
@@ -122,29 +127,58 @@ impl Layout {
             .map(|(_, word)| *word)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&self, total: RowMut<'_>, term: Row<'_>, boxes: &Boxes) {
-        for position in 0..=self.counters.len() {
-            if self.wide {
-                let sum = self
-                    .count(total.words, position)
-                    .saturating_add(self.count(term.words, position));
-                set_wide(total.words, position, sum);
-            } else {
-                total.words[position] = total.words[position].saturating_add(term.words[position]);
-            }
-        }
+        self.add_count(total.words, term.words, 0);
         for (at, extreme) in (self.extremes_at()..).zip(&self.extremes) {
-            let (held, offered) = (total.words[at], term.words[at]);
-            if offered != NULL {
-                let wins = held == NULL || boxes.compare(offered, held, extreme.ty) == extreme.wins;
-                total.words[at] = std::hint::select_unpredictable(wins, offered, held);
-            }
+            let held = &mut total.words[at];
+            *held = extreme.winner(*held, term.words[at], boxes);
+        }
+        if !self.counters.is_empty() {
+            self.add_counters_and_sums(total, term);
+        }
+    }
+
+    #[inline(always)]
+    fn add_count(&self, total: &mut [Word], term: &[Word], position: usize) {
+        if self.wide {
+            let sum = self
+                .count(total, position)
+                .saturating_add(self.count(term, position));
+            set_wide(total, position, sum);
+        } else {
+            total[position] = total[position].saturating_add(term[position]);
+        }
+    }
+
+    fn add_counters_and_sums(&self, total: RowMut<'_>, term: Row<'_>) {
+        for position in 1..=self.counters.len() {
+            self.add_count(total.words, term.words, position);
         }
         for at in 0..self.sums.len() {
             total.sums[at].add(&term.sums[at]);
         }
     }
+}
+
+impl Extreme {
+    #[inline(always)]
+    fn winner(&self, held: Word, offered: Word, boxes: &Boxes) -> Word {
+        let wins = if is_boxed(held) | is_boxed(offered) {
+            offered != NULL && (held == NULL || boxes.compare(offered, held, self.ty) == self.wins)
+        } else if self.wins == Ordering::Greater {
+            offered > held
+        } else {
+            // NULL is the least word, and must lose here too.
+            offered.wrapping_sub(1) < held.wrapping_sub(1)
+        };
+        std::hint::select_unpredictable(wins, offered, held)
+    }
+}
+
+#[inline]
+fn wide(words: &[Word], position: usize) -> Count {
+    Count::from(words[2 * position]) | Count::from(words[2 * position + 1]) << 64
 }
 
 #[inline]
@@ -153,44 +187,94 @@ fn set_wide(words: &mut [Word], position: usize, count: Count) {
     words[2 * position + 1] = (count >> 64) as u64;
 }
 
-/// Writes the payload of every way to take one combination from each operand.
-#[inline]
-pub(crate) fn multiply(layout: &Layout, product: RowMut<'_>, operands: &[(&Layout, Row<'_>)]) {
-    let count_without = |left_out: usize| {
-        let others = operands
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| *index != left_out);
-        others.fold(1, |count: Count, (_, (layout, row))| {
-            count.saturating_mul(layout.count(row.words, 0))
-        })
-    };
-    set_wide(product.words, 0, count_without(operands.len()));
-    let (mut counter, mut extreme, mut sum) = (1, layout.extremes_at(), 0);
-    for (index, (layout, row)) in operands.iter().enumerate() {
-        for at in layout.extremes_at()..layout.width().words {
-            product.words[extreme] = row.words[at];
-            extreme += 1;
+#[inline(always)]
+fn times(a: Count, b: Count) -> Count {
+    if (a | b) >> 64 == 0 {
+        Count::from(a as u64) * Count::from(b as u64)
+    } else {
+        a.saturating_mul(b)
+    }
+}
+
+/// The payloads of some rows, which are multiplied by one operand after another.
+pub(crate) struct Product<'a> {
+    rows: &'a mut Block,
+    key: Width,
+    /// Where the next operand's measures go.
+    counters: usize,
+    extremes: usize,
+    sums: usize,
+}
+
+impl<'a> Product<'a> {
+    /// Each of `rows` must be a key and a payload of zeros.
+    pub fn new(rows: &'a mut Block, key: Width, layout: &Layout) -> Self {
+        rows.column_mut(key.words).for_each(|count| *count = 1);
+        Self {
+            rows,
+            key,
+            counters: 1,
+            extremes: layout.extremes_at(),
+            sums: 0,
         }
-        if layout.counters.is_empty() {
-            continue;
-        }
-        let copies = count_without(index);
-        for position in 1..=layout.counters.len() {
+    }
+
+    /// Makes each row the payload of every way to take one of its combinations and one of its
+    /// operand's. Operands must come in the order that [`Layout::product`] was given.
+    #[inline(always)]
+    pub fn multiply<'r>(&mut self, layout: &Layout, operands: impl Iterator<Item = Row<'r>>) {
+        let (first, extremes) = (layout.extremes_at(), layout.extremes.len());
+        let has_counters = self.counters > 1 || !layout.counters.is_empty();
+        for (index, operand) in operands.enumerate() {
+            let product = self.rows.row_mut(index).after(self.key);
+            let held = wide(product.words, 0);
             set_wide(
                 product.words,
-                counter,
-                layout.count(row.words, position).saturating_mul(copies),
+                0,
+                times(held, layout.count(operand.words, 0)),
             );
-            counter += 1;
+            for at in 0..extremes {
+                product.words[self.extremes + at] = operand.words[first + at];
+            }
+            if has_counters {
+                self.multiply_counters_and_sums(index, held, layout, operand);
+            }
         }
-        for term in &row.sums[..layout.sums.len()] {
-            product.sums[sum] = if copies == 1 {
+        self.counters += layout.counters.len();
+        self.extremes += extremes;
+        self.sums += layout.sums.len();
+    }
+
+    /// Scales the measures of each side by the count of the other. `held` was the row's count.
+    fn multiply_counters_and_sums(
+        &mut self,
+        index: usize,
+        held: Count,
+        layout: &Layout,
+        operand: Row<'_>,
+    ) {
+        let product = self.rows.row_mut(index).after(self.key);
+        let copies = layout.count(operand.words, 0);
+        if copies != 1 {
+            for position in 1..self.counters {
+                let counter = times(wide(product.words, position), copies);
+                set_wide(product.words, position, counter);
+            }
+            for sum in &mut product.sums[..self.sums] {
+                *sum = sum.times(copies);
+            }
+        }
+        for position in 0..layout.counters.len() {
+            let counter = times(layout.count(operand.words, 1 + position), held);
+            set_wide(product.words, self.counters + position, counter);
+        }
+        let terms = &operand.sums[..layout.sums.len()];
+        for (sum, term) in product.sums[self.sums..].iter_mut().zip(terms) {
+            *sum = if held == 1 {
                 term.clone()
             } else {
-                term.times(copies)
+                term.times(held)
             };
-            sum += 1;
         }
     }
 }

@@ -27,6 +27,11 @@ pub(crate) fn is_plain(word: Word) -> bool {
     word >> 32 != 0
 }
 
+#[inline]
+pub(crate) fn is_boxed(word: Word) -> bool {
+    word != NULL && !is_plain(word)
+}
+
 /// An integer's word, which stands for it only if it is plain.
 #[inline]
 pub(crate) fn of_int(int: i64) -> Word {
@@ -100,7 +105,7 @@ impl Boxes {
     /// The word's value, if it is boxed.
     #[inline]
     pub fn get(&self, word: Word) -> Option<&Value> {
-        (word != NULL && !is_plain(word)).then(|| {
+        is_boxed(word).then(|| {
             let position = word as usize - 1;
             &self.chunks[position / CHUNK][position % CHUNK]
         })
@@ -143,17 +148,8 @@ impl Boxes {
         }
     }
 
-    #[inline]
-    pub fn compare(&self, a: Word, b: Word, ty: Type) -> Ordering {
-        if is_plain(a) && is_plain(b) {
-            a.cmp(&b)
-        } else {
-            self.compare_boxed(a, b, ty)
-        }
-    }
-
     #[inline(never)]
-    fn compare_boxed(&self, a: Word, b: Word, ty: Type) -> Ordering {
+    pub fn compare(&self, a: Word, b: Word, ty: Type) -> Ordering {
         match (self.get(a), self.get(b)) {
             (Some(a), Some(b)) => a.cmp(b),
             _ => self.value(a, ty).cmp(&self.value(b, ty)),

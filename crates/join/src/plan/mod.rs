@@ -18,6 +18,7 @@ pub(crate) use order::{Choice, Step};
 
 use crate::payload::Layout;
 use crate::storage::{TableShape, Width};
+use crate::word::Word;
 
 /// A compiled view. Routers project records with it, and cells keep their state by it.
 pub struct Program {
@@ -91,6 +92,17 @@ pub(crate) struct Source {
     pub slots: Vec<usize>,
     /// How a change to it is joined.
     pub entry: Step,
+    /// The first and last word of each relation's count in a row.
+    pub counts: Vec<[usize; 2]>,
+}
+
+impl Source {
+    /// Whether every relation that shares a row has something in it.
+    #[inline]
+    pub fn is_full(&self, row: &[Word]) -> bool {
+        let counts = self.counts.iter();
+        counts.fold(true, |all, &[low, high]| all & (row[low] | row[high] != 0))
+    }
 }
 
 /// Joins some relations, evaluates the expressions that need them, and sums out variables.

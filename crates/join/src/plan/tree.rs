@@ -291,6 +291,7 @@ impl Builder {
                         relations: Vec::new(),
                         slots,
                         entry: Step::default(),
+                        counts: Vec::new(),
                     });
                     sources.len() - 1
                 });
@@ -302,6 +303,10 @@ impl Builder {
             relation.place = shape.width;
             shape.width = shape.width + relation.layout.width();
             sources[source].relations.push(member);
+            let count = relation.place.words;
+            sources[source]
+                .counts
+                .push([count, count + relation.layout.count_words() - 1]);
         }
         sources
     }

@@ -1,13 +1,16 @@
-//! From a key's hash to a row number, by open addressing. The keys stay in their rows.
+//! From a key's hash to a row number. The keys stay in their rows.
 //!
-//! A slot holds 32 bits of hash and a row. Its place follows from the top of those bits, so growing
-//! is one pass in order that reads no row.
+//! A bucket is one cache line of hashes and rows, and is searched without a branch. Only a full
+//! one spills into the next. A bucket's place follows from the top of the hash, so growing is one
+//! pass in order that reads no row.
 
-use super::{STRIDE, prefetch};
+use super::{NO_ROW, STRIDE, prefetch};
 use crate::word::Word;
 
-const EMPTY: u64 = 0;
+const LANES: usize = 8;
+const EMPTY: u32 = 0;
 
+/// Never [`EMPTY`].
 #[inline]
 pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
     let mixed = key
@@ -16,77 +19,108 @@ pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
             let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
             product as u64 ^ (product >> 64) as u64
         });
-    (mixed >> 32) as u32
+    (mixed >> 32) as u32 | 1
+}
+
+/// Its lanes fill from the first.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket {
+    hashes: [u32; LANES],
+    rows: [u32; LANES],
+}
+
+impl Bucket {
+    /// A bit for each lane that has this hash.
+    #[inline]
+    fn lanes(&self, hash: u32) -> u32 {
+        let equal = wide::u32x8::from_array(self.hashes).simd_eq(wide::u32x8::splat(hash));
+        equal.to_bitmask()
+    }
 }
 
 #[derive(Default)]
 pub(super) struct Index {
-    /// At least a quarter are empty. There are 2^k of them, or half as many again.
-    slots: Vec<u64>,
+    /// At least a quarter of the lanes are empty. There are 2^k, or half as many again.
+    buckets: Vec<Bucket>,
     used: usize,
 }
 
-/// A search that is under way: no slot between its hash's home and `slot` has that hash.
+/// A search that [`Index::warm`] began.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Search {
     pub hash: u32,
-    slot: u32,
+    /// The first row with that hash, or [`NO_ROW`].
+    guess: u32,
 }
 
 /// Where a search ended.
 pub(super) struct Found {
-    slot: usize,
+    bucket: usize,
+    lane: usize,
     pub row: Option<u32>,
+}
+
+impl Search {
+    /// The row, if the guess was right. It nearly always is, unless the key is absent.
+    #[inline]
+    pub fn hit(self, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+        Some(self.guess).filter(|&row| row != NO_ROW && is_it(row))
+    }
 }
 
 impl Index {
     #[inline]
     fn home(&self, hash: u32) -> usize {
-        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+        ((u64::from(hash) * self.buckets.len() as u64) >> 32) as usize
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Found {
-        self.resume(
-            Search {
-                hash,
-                slot: self.home(hash) as u32,
-            },
-            is_it,
-        )
-    }
-
-    /// Goes on with a search that `warm` began. Rows may have been put since, but not reserved.
-    #[inline]
-    pub fn resume(&self, search: Search, is_it: impl Fn(u32) -> bool) -> Found {
-        let (hash, mut slot) = (search.hash, search.slot as usize);
-        while let Some(&held) = self.slots.get(slot).filter(|held| **held != EMPTY) {
-            let row = held as u32 - 1;
-            if (held >> 32) as u32 == hash && is_it(row) {
-                return Found {
-                    slot,
-                    row: Some(row),
-                };
+        let mut bucket = self.home(hash);
+        let found = |bucket, lane, row| Found { bucket, lane, row };
+        while let Some(held) = self.buckets.get(bucket) {
+            let mut lanes = held.lanes(hash);
+            while lanes != 0 {
+                let lane = lanes.trailing_zeros() as usize % LANES;
+                if is_it(held.rows[lane]) {
+                    return found(bucket, lane, Some(held.rows[lane]));
+                }
+                lanes &= lanes - 1;
             }
-            slot = if slot + 1 == self.slots.len() {
+            if held.hashes[LANES - 1] == EMPTY {
+                return found(bucket, held.lanes(EMPTY).trailing_zeros() as usize, None);
+            }
+            bucket = if bucket + 1 == self.buckets.len() {
                 0
             } else {
-                slot + 1
+                bucket + 1
             };
         }
-        Found { slot, row: None }
+        found(0, 0, None)
+    }
+
+    /// Ends a search, if no row has been put since it began.
+    #[inline(always)]
+    pub fn finish(&self, search: Search, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+        match search.guess {
+            NO_ROW => None,
+            guess if is_it(guess) => Some(guess),
+            _ => self.find(search.hash, is_it).row,
+        }
     }
 
     /// Puts a row where a search ended, in place of any it found. Room must have been reserved.
     #[inline]
     pub fn put(&mut self, found: &Found, hash: u32, row: u32) {
         self.used += usize::from(found.row.is_none());
-        self.slots[found.slot] = u64::from(hash) << 32 | u64::from(row + 1);
+        let bucket = &mut self.buckets[found.bucket];
+        (bucket.hashes[found.lane], bucket.rows[found.lane]) = (hash, row);
     }
 
-    /// Begins a search for each of at most a stride of hashes: prefetches their slots, then lets
+    /// Begins a search for each of at most a stride of hashes: prefetches their buckets, then lets
     /// `touch` prefetch the rows that those name.
-    #[inline]
+    #[inline(always)]
     pub fn warm<'a>(
         &self,
         hashes: impl Iterator<Item = u32>,
@@ -95,26 +129,22 @@ impl Index {
     ) -> &'a [Search] {
         let mut len = 0;
         for (search, hash) in searches.iter_mut().zip(hashes) {
-            let slot = self.home(hash);
-            self.slots.get(slot).map(prefetch);
-            *search = Search {
-                hash,
-                slot: slot as u32,
-            };
+            self.buckets.get(self.home(hash)).map(prefetch);
+            search.hash = hash;
             len += 1;
         }
         for search in &mut searches[..len] {
-            let found = self.resume(*search, |_| true);
-            search.slot = found.slot as u32;
-            found.row.map(&touch);
+            let guess = self.find(search.hash, |_| true).row;
+            search.guess = guess.unwrap_or(NO_ROW);
+            guess.map(&touch);
         }
         &searches[..len]
     }
 
     #[inline]
     pub fn reserve(&mut self, more: usize) {
-        let needed = ((self.used + more) * 4).div_ceil(3);
-        if needed > self.slots.len() {
+        let needed = ((self.used + more) * 4).div_ceil(3 * LANES);
+        if needed > self.buckets.len() {
             let power = needed.next_power_of_two();
             self.grow(if needed > power / 4 * 3 {
                 power
@@ -125,21 +155,25 @@ impl Index {
     }
 
     #[cold]
-    fn grow(&mut self, slots: usize) {
-        let mut old = std::mem::replace(&mut self.slots, vec![EMPTY; slots]);
-        // Closing the gaps first, without a branch, is faster than guessing where they are.
-        let mut end = 0;
-        for slot in 0..old.len() {
-            old[end] = old[slot];
-            end += usize::from(old[slot] != EMPTY);
-        }
-        for &held in &old[..end] {
-            let slot = self.find((held >> 32) as u32, |_| false).slot;
-            self.slots[slot] = held;
-        }
+    fn grow(&mut self, buckets: usize) {
+        let old = std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets]);
+        // Counting here saves reading back a bucket that has only just been written.
+        let mut filled = vec![0_u8; buckets];
+        let entries = old.iter().flat_map(|old| old.hashes.iter().zip(&old.rows));
+        entries
+            .filter(|(hash, _)| **hash != EMPTY)
+            .for_each(|(&hash, &row)| {
+                let mut bucket = self.home(hash);
+                while usize::from(filled[bucket]) == LANES {
+                    bucket = (bucket + 1) % buckets;
+                }
+                let (held, lane) = (&mut self.buckets[bucket], usize::from(filled[bucket]));
+                (held.hashes[lane], held.rows[lane]) = (hash, row);
+                filled[bucket] += 1;
+            });
     }
 
     pub fn bytes(&self) -> usize {
-        self.slots.len() * size_of::<u64>()
+        size_of_val(&self.buckets[..])
     }
 }

@@ -75,7 +75,7 @@ impl Lookup {
             .zip(new)
         {
             let words = rows.words(row);
-            let found = self.index.resume(search, |other| {
+            let found = self.index.find(search.hash, |other| {
                 let other = rows.words(other);
                 self.columns
                     .iter()
@@ -129,8 +129,7 @@ impl Lookup {
         for (index, (chain, &search)) in found.iter_mut().zip(searches).enumerate() {
             let first = self
                 .index
-                .resume(search, |row| self.holds(rows.words(row), key(index)))
-                .row;
+                .finish(search, |row| self.holds(rows.words(row), key(index)));
             *chain = first.map_or(Chain::EMPTY, |first| {
                 prefetch(&self.next[first as usize]);
                 let size = self.sizes.as_ref().map_or(1, |sizes| sizes[first as usize]);

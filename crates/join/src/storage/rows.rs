@@ -45,7 +45,7 @@ pub(crate) struct Row<'a> {
 }
 
 impl Row<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn after(self, place: Width) -> Self {
         Self {
             words: &self.words[place.words..],
@@ -60,7 +60,7 @@ pub(crate) struct RowMut<'a> {
 }
 
 impl RowMut<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn after(self, place: Width) -> Self {
         Self {
             words: &mut self.words[place.words..],
@@ -82,7 +82,7 @@ impl<'a> Batch<'a> {
         self.words.len() / self.width.words
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, row: usize) -> Row<'a> {
         let Width { words, sums } = self.width;
         Row {
@@ -131,14 +131,18 @@ impl Block {
     fn extend(&mut self, rows: usize) {
         self.words
             .resize(self.words.len() + rows * self.width.words, 0);
-        self.sums
-            .resize_with(self.sums.len() + rows * self.width.sums, ExactSum::default);
+        if self.width.sums > 0 {
+            self.sums
+                .resize_with(self.sums.len() + rows * self.width.sums, ExactSum::default);
+        }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, row: Row<'_>) {
         self.words.extend_from_slice(row.words);
-        self.sums.extend_from_slice(row.sums);
+        if self.width.sums > 0 {
+            self.sums.extend_from_slice(row.sums);
+        }
     }
 
     pub fn reserve(&mut self, rows: usize) {
@@ -155,12 +159,12 @@ impl Block {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, row: usize) -> Row<'_> {
         self.batch().row(row)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row_mut(&mut self, row: usize) -> RowMut<'_> {
         let Width { words, sums } = self.width;
         RowMut {
@@ -239,7 +243,7 @@ impl Rows {
     }
 
     /// Appends a row of zeros.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self) -> RowMut<'_> {
         let row = self.len as usize;
         if row.is_multiple_of(PAGE_ROWS) {
@@ -278,27 +282,27 @@ impl Rows {
         });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: u32) -> Row<'_> {
         self.pages[row as usize / PAGE_ROWS]
             .block()
             .row(row as usize % PAGE_ROWS)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn words(&self, row: u32) -> &[Word] {
         let block = self.pages[row as usize / PAGE_ROWS].block();
         &block.words[row as usize % PAGE_ROWS * self.width.words..][..self.width.words]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, row: u32) -> RowMut<'_> {
         self.pages[row as usize / PAGE_ROWS]
             .block_mut()
             .row_mut(row as usize % PAGE_ROWS)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, row: u32) {
         let words = self.words(row);
         prefetch(&words[0]);

@@ -6,6 +6,18 @@ use super::{Batch, NO_ROW, Rows, STRIDE, Width};
 use crate::payload::Layout;
 use crate::word::{Boxes, Word};
 
+/// Compiles a call once for each usual width of key, so that its loops over a key unroll.
+macro_rules! unrolled {
+    ($width:expr, |$known:ident| $call:expr) => {
+        match $width {
+            $known @ 1 => $call,
+            $known @ 2 => $call,
+            $known @ 3 => $call,
+            $known => $call,
+        }
+    };
+}
+
 #[derive(Clone)]
 pub(crate) struct TableShape {
     /// How many words of a row are its key.
@@ -70,44 +82,44 @@ impl Table {
 
     /// The row for the key of each of at most a stride of rows. A new key gets a row of zeros.
     pub fn locate<'a>(&mut self, batch: Batch<'_>, found: &'a mut [u32; STRIDE]) -> &'a [u32] {
-        let keys = || {
-            batch
-                .words
-                .chunks_exact(batch.width.words)
-                .map(|row| &row[..self.keys])
-        };
         let found = &mut found[..batch.len()];
         self.index.reserve(found.len());
-        let (hashes, searches) = (
-            keys().map(|key| hash(key.iter().copied())),
-            &mut [Search::default(); STRIDE],
-        );
-        let searches = self
-            .index
-            .warm(hashes, searches, |row| self.rows.prefetch(row));
         let before = self.rows.len();
-        for ((slot, key), &search) in found.iter_mut().zip(keys()).zip(searches) {
-            let place = self
-                .index
-                .resume(search, |row| starts_with(self.rows.words(row), key));
-            *slot = place.row.unwrap_or_else(|| {
-                let row = self.rows.len();
-                self.rows
-                    .push()
-                    .words
-                    .iter_mut()
-                    .zip(key)
-                    .for_each(|(word, key)| *word = *key);
-                self.index.put(&place, search.hash, row);
-                row
-            });
-        }
+        unrolled!(self.keys, |keys| self.locate_keys(keys, batch, found));
         if self.rows.len() > before {
             self.lookups
                 .iter_mut()
                 .for_each(|lookup| lookup.catch_up(&self.rows));
         }
         found
+    }
+
+    #[inline(always)]
+    fn locate_keys(&mut self, keys: usize, batch: Batch<'_>, found: &mut [u32]) {
+        let all = || {
+            batch
+                .words
+                .chunks_exact(batch.width.words)
+                .map(|row| &row[..keys])
+        };
+        let hashes = all().map(|key| hash(key.iter().copied()));
+        let searches = &mut [Search::default(); STRIDE];
+        let searches = self
+            .index
+            .warm(hashes, searches, |row| self.rows.prefetch(row));
+        for ((slot, key), &search) in found.iter_mut().zip(all()).zip(searches) {
+            let is_it = |row| starts_with(self.rows.words(row), key);
+            if let Some(row) = search.hit(is_it) {
+                *slot = row;
+                continue;
+            }
+            let place = self.index.find(search.hash, is_it);
+            *slot = place.row.unwrap_or(self.rows.len());
+            if place.row.is_none() {
+                self.rows.push().words[..keys].copy_from_slice(key);
+                self.index.put(&place, search.hash, *slot);
+            }
+        }
     }
 
     /// Adds the payloads of `batch` to those at `place` in the rows that `locate` gave.
@@ -147,17 +159,20 @@ impl Table {
 
     /// Fills `found` with the row, or [`NO_ROW`], for each of the keys that lie in `keys`.
     pub fn find_all(&self, keys: &[Word], found: &mut [u32]) {
-        let key = |index: usize| &keys[index * self.keys..][..self.keys];
+        unrolled!(self.keys, |width| self.find_keys(width, keys, found));
+    }
+
+    #[inline(always)]
+    fn find_keys(&self, width: usize, keys: &[Word], found: &mut [u32]) {
+        let key = |index: usize| &keys[index * width..][..width];
         let hashes = (0..found.len()).map(|index| hash(key(index).iter().copied()));
         let searches = &mut [Search::default(); STRIDE];
         let searches = self
             .index
             .warm(hashes, searches, |row| self.rows.prefetch(row));
         for (index, (slot, &search)) in found.iter_mut().zip(searches).enumerate() {
-            let place = self
-                .index
-                .resume(search, |row| starts_with(self.rows.words(row), key(index)));
-            *slot = place.row.unwrap_or(NO_ROW);
+            let is_it = |row| starts_with(self.rows.words(row), key(index));
+            *slot = self.index.finish(search, is_it).unwrap_or(NO_ROW);
         }
     }
 
@@ -174,7 +189,7 @@ impl Table {
 }
 
 /// Keys are a few words, for which a loop beats a call to `memcmp`.
-#[inline]
+#[inline(always)]
 fn starts_with(row: &[Word], key: &[Word]) -> bool {
-    row.iter().zip(key).all(|(a, b)| a == b)
+    row[..key.len()].iter().zip(key).all(|(a, b)| a == b)
 }
