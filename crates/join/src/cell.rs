@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skewproof_query::SqlError;
 
-use crate::delta::{Buffers, DeltaJoin};
+use crate::delta::{Buffers, DeltaJoin, Meetings};
 use crate::payload::keep_least;
 use crate::plan::{Home, Relation};
 use crate::storage::{Batch, Block, Factor, STRIDE, Table, UNSEALED};
@@ -16,6 +16,8 @@ pub struct Cell {
     pub(crate) program: Arc<Program>,
     pub(crate) dictionary: Dictionary,
     tables: Vec<Table>,
+    /// One for each node.
+    meetings: Vec<Meetings>,
     pub(crate) factors: Vec<Factor>,
     /// For each alias, the least failure of its filter or bindings, and the version that brought it.
     failures: Vec<(Option<SqlError>, u64)>,
@@ -29,6 +31,7 @@ impl Cell {
         Self {
             dictionary: Dictionary::default(),
             tables: program.tables.iter().map(Table::new).collect(),
+            meetings: program.nodes.iter().map(|_| Meetings::default()).collect(),
             factors: program
                 .factors
                 .iter()
@@ -90,13 +93,14 @@ impl Cell {
             program,
             dictionary,
             tables,
+            meetings,
             factors,
             ..
         } = self;
         let relation = &program.relations[number];
         let strides = change.flat_map(|batch| batch.chunks(STRIDE));
-        let (node, source) = match relation.home {
-            Home::Operand { node, source } => (&program.nodes[node], source),
+        let (node, meetings, source) = match relation.home {
+            Home::Operand { node, source } => (&program.nodes[node], &mut meetings[node], source),
             Home::Factor(factor) => {
                 strides.for_each(|rows| {
                     factors[factor].combine(rows, &relation.layout, dictionary.boxes())
@@ -127,6 +131,7 @@ impl Cell {
                 node,
                 tables,
                 dictionary,
+                meetings,
                 relation: number,
                 change,
                 buffers,
@@ -233,6 +238,7 @@ impl Cell {
         let tables = self.tables.iter().map(Table::bytes);
         tables
             .chain(self.factors.iter().map(Factor::bytes))
+            .chain(self.meetings.iter().map(Meetings::bytes))
             .sum::<usize>()
             + self.dictionary.bytes()
     }

@@ -91,3 +91,44 @@ fn memory_follows_keys_even_under_a_pin() {
     assert_eq!(cell.at(1).unwrap().get(&[Value::Int(7)]).unwrap().count, 1);
     assert!(cell.at(2).is_none());
 }
+
+/// Hubs gain neighbours while the edges between them repeat, and every triangle has its weight.
+#[test]
+fn triangles_at_hubs_agree_with_a_matrix() {
+    const VERTICES: usize = 300;
+    for (seed, hubs) in [(0, 2), (1, 5), (2, 40)] {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut cell = cell(
+            "SELECT x.a, COUNT(*) FROM s0 x, s0 y, s0 z \
+             WHERE x.b = y.a AND y.b = z.a AND z.b = x.a GROUP BY 1",
+        );
+        let (program, mut edges) = (
+            cell.program().clone(),
+            vec![vec![[0; VERTICES]; VERTICES]; 3],
+        );
+        for version in 1..=90 {
+            let alias = rng.random_range(0..3);
+            let stream = &program.view().aliases[alias].stream;
+            let mut records = vec![vec![Value::Null; stream.columns.len()]; hubs * 15];
+            for record in &mut records {
+                let [tail, head] = [(); 2].map(|()| {
+                    let choices = if rng.random() { hubs } else { VERTICES };
+                    rng.random_range(0..choices)
+                });
+                edges[alias][tail][head] += 1;
+                (record[0], record[1]) = (Value::Int(tail as i64), Value::Int(head as i64));
+            }
+            cell.insert(&program.project(alias, &[draw::batch(stream, &records)]));
+            cell.seal(version);
+        }
+        for a in 0..VERTICES {
+            let pairs = (0..VERTICES).flat_map(|b| (0..VERTICES).map(move |c| (b, c)));
+            let cycles = pairs.map(|(b, c)| edges[0][a][b] * edges[1][b][c] * edges[2][c][a]);
+            let found = cell.at(90).unwrap().get(&[Value::Int(a as i64)]);
+            assert_eq!(
+                found.map_or(0, |partial| partial.count),
+                cycles.sum::<u128>()
+            );
+        }
+    }
+}

@@ -5,18 +5,22 @@
 //!
 //! A tuple's words are the node's slots, a row number for each source, and a row of the change.
 
+mod meeting;
+
 use skewproof_query::{Expr, SqlError, Value, View};
 
 use crate::payload::{Product, add_to_sum, argument, failure_value, keep_least};
 use crate::plan::{Choice, Expressions, Node, Program, Relation, Step};
 use crate::storage::{Batch, Block, Chain, NO_ROW, RowMut, STRIDE, Table, Width};
 use crate::word::{Boxes, Dictionary, NULL, Word};
+pub(crate) use meeting::Meetings;
 
 pub(crate) struct DeltaJoin<'a> {
     pub program: &'a Program,
     pub node: &'a Node,
     pub tables: &'a [Table],
     pub dictionary: &'a mut Dictionary,
+    pub meetings: &'a mut Meetings,
     /// The relation that changed, and at most a stride of the change.
     pub relation: usize,
     pub change: Batch<'a>,
@@ -75,18 +79,20 @@ impl<'a> DeltaJoin<'a> {
             }
             source.is_full(words)
         });
-        for &source in &step.probes {
-            self.probe(source, tuples);
+        for &other in &step.probes {
+            let source = &self.node.sources[other];
+            self.probe(other, tuples, |row| source.is_full(row));
         }
         match &self.node.stages[step.stage][..] {
             _ if tuples.is_empty() => {}
             [] => self.complete(tuples),
-            choices => self.extend(choices, tuples),
+            _ => self.extend(step.stage, tuples),
         }
         tuples.clear();
     }
 
-    fn probe(&mut self, source: usize, tuples: &mut Vec<Word>) {
+    /// Keeps the tuples for which a source has a row that passes the test.
+    fn probe(&mut self, source: usize, tuples: &mut Vec<Word>, test: impl Fn(&[Word]) -> bool) {
         let (width, table) = (self.width(), self.table(source));
         gather(
             &mut self.buffers.keys,
@@ -97,16 +103,24 @@ impl<'a> DeltaJoin<'a> {
         table.find_all(&self.buffers.keys, found);
         keep(tuples, width, |index, tuple| {
             tuple[self.node.slots + source] = found[index].into();
-            found[index] != NO_ROW
-                && self.node.sources[source].is_full(table.rows.words(found[index]))
+            found[index] != NO_ROW && test(table.rows.words(found[index]))
         });
     }
 
     /// Gives each tuple, in turn, every matching row of the source in which it has the fewest.
-    fn extend(&mut self, choices: &[Choice], tuples: &[Word]) {
-        let width = self.width();
+    fn extend(&mut self, stage: usize, tuples: &[Word]) {
+        let (choices, width) = (&self.node.stages[stage][..], self.width());
         let tuple = |index: usize| &tuples[index * width..][..width];
-        let best = self.shortest_chains(choices, tuples);
+        let mut best = self.shortest_chains(choices, tuples);
+        let mut met = Vec::new();
+        if meeting::is_intersection(choices) {
+            for (index, (_, chain)) in best.iter_mut().enumerate() {
+                if !chain.list.is_empty() {
+                    met.push((index, self.meet(stage, tuple(index))));
+                    *chain = Chain::EMPTY;
+                }
+            }
+        }
         let mut longer = self.buffers.spare.pop().unwrap_or_default();
         let mut cursors = Vec::with_capacity(best.len());
         for (number, choice) in choices.iter().enumerate() {
@@ -121,6 +135,10 @@ impl<'a> DeltaJoin<'a> {
                     self.advance(choice.source, &choice.then, &mut longer);
                 }
             };
+            // These are rows of the first choice, which leaves none for the others.
+            for (index, rows) in met.drain(..) {
+                rows.into_iter().for_each(|row| pair(index, row));
+            }
             for (index, (_, chain)) in best.iter().enumerate().filter(|(_, best)| best.0 == number)
             {
                 chain.list.iter().for_each(|&row| pair(index, row));
