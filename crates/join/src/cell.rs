@@ -118,13 +118,12 @@ impl Cell {
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
             let table = &mut tables[node.sources[source].table];
-            let rows = table.locate(change, found);
-            table.add(
-                rows,
+            let rows = table.add(
                 relation.place,
                 change,
                 &relation.layout,
                 dictionary.boxes(),
+                found,
             );
             DeltaJoin {
                 program,
