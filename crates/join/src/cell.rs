@@ -118,12 +118,13 @@ impl Cell {
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
             let table = &mut tables[node.sources[source].table];
-            let rows = table.add(
+            let rows = table.locate(change, found);
+            table.add(
+                rows,
                 relation.place,
                 change,
                 &relation.layout,
                 dictionary.boxes(),
-                found,
             );
             DeltaJoin {
                 program,

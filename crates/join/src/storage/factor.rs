@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
-use super::{Batch, Block, Row, Table, TableShape, Width};
+use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
 use crate::payload::Layout;
 use crate::word::Boxes;
 
@@ -154,27 +154,25 @@ impl Factor {
 
     /// Adds at most a stride of rows.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
+        let found = &mut [0; STRIDE];
         let key = self.table.key_width();
-        self.table.update(
-            batch,
-            #[inline(always)]
-            |index, number, row| {
-                let old = Row {
-                    words: row.words,
-                    sums: row.sums,
-                };
-                if !self.sealed.predates(number, old) {
-                    self.undo.push(self.width, number, old);
-                    row.words[self.width.words - 1] = self.undo.end;
-                }
-                let term = batch.row(index).after(key);
-                let count = layout
-                    .count(&row.words[key.words..], 0)
-                    .saturating_add(layout.count(term.words, 0));
-                self.greatest_count = self.greatest_count.max(count);
-                layout.add(row.after(key), term, boxes);
-            },
-        );
+        for (index, &number) in self.table.locate(batch, found).iter().enumerate() {
+            let row = self.table.rows.get_mut(number);
+            let old = Row {
+                words: row.words,
+                sums: row.sums,
+            };
+            if !self.sealed.predates(number, old) {
+                self.undo.push(self.width, number, old);
+                row.words[self.width.words - 1] = self.undo.end;
+            }
+            let term = batch.row(index).after(key);
+            let count = layout
+                .count(&row.words[key.words..], 0)
+                .saturating_add(layout.count(term.words, 0));
+            self.greatest_count = self.greatest_count.max(count);
+            layout.add(row.after(key), term, boxes);
+        }
     }
 
     /// No row has ever had a count above this.

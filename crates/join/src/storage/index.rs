@@ -46,7 +46,7 @@ pub(super) struct Index {
     used: usize,
 }
 
-/// A search whose memory has been asked for.
+/// A search that [`Index::warm`] began.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Search {
     pub hash: u32,
@@ -118,25 +118,8 @@ impl Index {
         (bucket.hashes[found.lane], bucket.rows[found.lane]) = (hash, row);
     }
 
-    /// Prefetches the bucket that [`Self::guess`] will read.
-    #[inline(always)]
-    pub fn begin(&self, hash: u32) -> Search {
-        self.buckets.get(self.home(hash)).map(prefetch);
-        Search {
-            hash,
-            guess: NO_ROW,
-        }
-    }
-
-    /// The row that a search will try first, for the caller to prefetch.
-    #[inline(always)]
-    pub fn guess(&self, search: &mut Search) -> Option<u32> {
-        let guess = self.find(search.hash, |_| true).row;
-        search.guess = guess.unwrap_or(NO_ROW);
-        guess
-    }
-
-    /// Begins a search for each of at most a stride of hashes, then lets `touch` have each guess.
+    /// Begins a search for each of at most a stride of hashes: prefetches their buckets, then lets
+    /// `touch` prefetch the rows that those name.
     #[inline(always)]
     pub fn warm<'a>(
         &self,
@@ -146,11 +129,14 @@ impl Index {
     ) -> &'a [Search] {
         let mut len = 0;
         for (search, hash) in searches.iter_mut().zip(hashes) {
-            *search = self.begin(hash);
+            self.buckets.get(self.home(hash)).map(prefetch);
+            search.hash = hash;
             len += 1;
         }
         for search in &mut searches[..len] {
-            self.guess(search).map(&touch);
+            let guess = self.find(search.hash, |_| true).row;
+            search.guess = guess.unwrap_or(NO_ROW);
+            guess.map(&touch);
         }
         &searches[..len]
     }

@@ -2,12 +2,9 @@
 
 use super::index::{Index, Search, hash};
 use super::lookup::{Lookup, LookupShape};
-use super::{Batch, NO_ROW, RowMut, Rows, STRIDE, Width};
+use super::{Batch, NO_ROW, Rows, STRIDE, Width};
 use crate::payload::Layout;
 use crate::word::{Boxes, Word};
-
-/// How many keys are updated between asking for memory and using it.
-const LAG: usize = 8;
 
 /// Compiles a call once for each usual width of key, so that its loops over a key unroll.
 macro_rules! unrolled {
@@ -83,89 +80,72 @@ impl Table {
         self.index.reserve(keys);
     }
 
-    /// Calls `apply` for each of at most a stride of rows, with its position, the number of the
-    /// row that has its key, and that row. A new key gets a row of zeros.
-    #[inline(always)]
-    pub fn update(&mut self, batch: Batch<'_>, mut apply: impl FnMut(usize, u32, RowMut<'_>)) {
-        self.index.reserve(batch.len());
+    /// The row for the key of each of at most a stride of rows. A new key gets a row of zeros.
+    pub fn locate<'a>(&mut self, batch: Batch<'_>, found: &'a mut [u32; STRIDE]) -> &'a [u32] {
+        let found = &mut found[..batch.len()];
+        self.index.reserve(found.len());
         let before = self.rows.len();
-        unrolled!(self.keys, |keys| self.update_keys(keys, batch, &mut apply));
+        unrolled!(self.keys, |keys| self.locate_keys(keys, batch, found));
         if self.rows.len() > before {
             self.lookups
                 .iter_mut()
                 .for_each(|lookup| lookup.catch_up(&self.rows));
         }
-    }
-
-    /// Each turn asks for one key's bucket, for an earlier key's row, and updates the row of a key
-    /// earlier still. So memory and the processor work at the same time.
-    #[inline(always)]
-    fn update_keys(
-        &mut self,
-        keys: usize,
-        batch: Batch<'_>,
-        apply: &mut impl FnMut(usize, u32, RowMut<'_>),
-    ) {
-        let key = |index: usize| &batch.words[index * batch.width.words..][..keys];
-        let searches = &mut [Search::default(); STRIDE][..batch.len()];
-        for turn in 0..searches.len() + 2 * LAG {
-            if let Some(search) = searches.get_mut(turn) {
-                *search = self.index.begin(hash(key(turn).iter().copied()));
-            }
-            if let Some(search) = searches.get_mut(turn.wrapping_sub(LAG))
-                && let Some(row) = self.index.guess(search)
-            {
-                self.rows.prefetch(row);
-            }
-            let Some(index) = turn.checked_sub(2 * LAG) else {
-                continue;
-            };
-            let (search, key) = (searches[index], key(index));
-            let row = match search.hit(|row| starts_with(self.rows.words(row), key)) {
-                Some(row) => row,
-                None => self.find_or_push(search.hash, key),
-            };
-            apply(index, row, self.rows.get_mut(row));
-        }
+        found
     }
 
     #[inline(always)]
-    fn find_or_push(&mut self, hash: u32, key: &[Word]) -> u32 {
-        let place = self
+    fn locate_keys(&mut self, keys: usize, batch: Batch<'_>, found: &mut [u32]) {
+        let all = || {
+            batch
+                .words
+                .chunks_exact(batch.width.words)
+                .map(|row| &row[..keys])
+        };
+        let hashes = all().map(|key| hash(key.iter().copied()));
+        let searches = &mut [Search::default(); STRIDE];
+        let searches = self
             .index
-            .find(hash, |row| starts_with(self.rows.words(row), key));
-        let row = place.row.unwrap_or(self.rows.len());
-        if place.row.is_none() {
-            self.rows.push().words[..key.len()].copy_from_slice(key);
-            self.index.put(&place, hash, row);
+            .warm(hashes, searches, |row| self.rows.prefetch(row));
+        for ((slot, key), &search) in found.iter_mut().zip(all()).zip(searches) {
+            let is_it = |row| starts_with(self.rows.words(row), key);
+            if let Some(row) = search.hit(is_it) {
+                *slot = row;
+                continue;
+            }
+            let place = self.index.find(search.hash, is_it);
+            *slot = place.row.unwrap_or(self.rows.len());
+            if place.row.is_none() {
+                self.rows.push().words[..keys].copy_from_slice(key);
+                self.index.put(&place, search.hash, *slot);
+            }
         }
-        row
     }
 
-    /// Adds the payloads of at most a stride of rows to those at `place`, and returns where.
-    pub fn add<'a>(
+    /// Adds the payloads of `batch` to those at `place` in the rows that `locate` gave.
+    pub fn add(
         &mut self,
+        rows: &[u32],
         place: Width,
         batch: Batch<'_>,
         layout: &Layout,
         boxes: &Boxes,
-        found: &'a mut [u32; STRIDE],
-    ) -> &'a [u32] {
+    ) {
         let key = self.key_width();
-        self.update(
-            batch,
-            #[inline(always)]
-            |index, number, row| {
-                found[index] = number;
-                layout.add(row.after(place), batch.row(index).after(key), boxes);
-            },
-        );
-        &found[..batch.len()]
+        for (index, &row) in rows.iter().enumerate() {
+            layout.add(
+                self.rows.get_mut(row).after(place),
+                batch.row(index).after(key),
+                boxes,
+            );
+        }
     }
 
     /// Adds at most a stride of rows to a table that has their shape.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
-        self.add(self.key_width(), batch, layout, boxes, &mut [0; STRIDE]);
+        let found = &mut [0; STRIDE];
+        let rows = self.locate(batch, found);
+        self.add(rows, self.key_width(), batch, layout, boxes);
     }
 
     #[inline]
