@@ -136,7 +136,9 @@ impl Index {
         for search in &mut searches[..len] {
             let guess = self.find(search.hash, |_| true).row;
             search.guess = guess.unwrap_or(NO_ROW);
-            guess.map(&touch);
+            if let Some(row) = guess {
+                touch(row);
+            }
         }
         &searches[..len]
     }

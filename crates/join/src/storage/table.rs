@@ -104,9 +104,12 @@ impl Table {
         };
         let hashes = all().map(|key| hash(key.iter().copied()));
         let searches = &mut [Search::default(); STRIDE];
-        let searches = self
-            .index
-            .warm(hashes, searches, |row| self.rows.prefetch(row));
+        let searches = self.index.warm(
+            hashes,
+            searches,
+            #[inline(always)]
+            |row| self.rows.prefetch(row),
+        );
         for ((slot, key), &search) in found.iter_mut().zip(all()).zip(searches) {
             let is_it = |row| starts_with(self.rows.words(row), key);
             if let Some(row) = search.hit(is_it) {
