@@ -106,7 +106,7 @@ impl Page {
             if layout.count(payload.words, 0) == 0 {
                 continue;
             }
-            let copy = inputs.rows.push();
+            let copy = inputs.rows.push_zeros();
             copy.words[..keys.len()].copy_from_slice(&row.words[..keys.len()]);
             copy.words[keys.len()..].copy_from_slice(&payload.words[..width.words]);
             copy.sums.clone_from_slice(&payload.sums[..width.sums]);

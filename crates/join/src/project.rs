@@ -4,7 +4,8 @@
 //! a router sends one row for it in each version.
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int32Type, Int64Type};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type};
 use skewproof_aggregate::ExactSum;
 use skewproof_query::{Evaluated, SqlError, Value};
 
@@ -64,16 +65,14 @@ impl Columns {
         failure: &mut Option<SqlError>,
     ) -> Self {
         let (view, layout) = (&*program.view, &program.relations[alias].layout);
-        let mut kept: Vec<u32> = (0..batch.num_rows() as u32).collect();
+        let mut kept = BooleanBuffer::new_set(batch.num_rows());
         if let Some(filter) = &view.aliases[alias].filter {
             let Evaluated { values, failures } = filter.eval_batch(batch);
             for (_, error) in &failures {
                 keep_least(failure, error);
             }
-            let passes = values.as_boolean();
-            kept.retain(|&record| {
-                passes.is_valid(record as usize) && passes.value(record as usize)
-            });
+            kept = values.as_boolean().values().clone();
+            drop_nulls(&mut kept, &values);
         }
         let bindings = &view.aliases[alias].bindings;
         let mut keys = Vec::with_capacity(bindings.len());
@@ -81,15 +80,15 @@ impl Columns {
             let Evaluated { values, failures } = binding.eval_batch(batch);
             for (_, error) in failures
                 .iter()
-                .filter(|(record, _)| kept.binary_search(record).is_ok())
+                .filter(|(record, _)| kept.value(*record as usize))
             {
                 keep_least(failure, error);
             }
             keys.push(values);
         }
         for ((variable, _), values) in bindings.iter().zip(&keys) {
-            if let Some(nulls) = values.nulls().filter(|_| view.variables[*variable].joined) {
-                kept.retain(|&record| nulls.is_valid(record as usize));
+            if view.variables[*variable].joined {
+                drop_nulls(&mut kept, values);
             }
         }
         let extremes = layout
@@ -99,8 +98,10 @@ impl Columns {
         let aggregates = layout.counters.iter().copied().chain(extremes);
         let arguments =
             aggregates.filter_map(|index| Some((index, argument(view, index)?.eval_batch(batch))));
+        let mut records = Vec::with_capacity(kept.count_set_bits());
+        records.extend(kept.set_indices_u32());
         Self {
-            kept,
+            kept: records,
             keys,
             arguments: arguments.collect(),
         }
@@ -176,6 +177,12 @@ impl Columns {
     }
 }
 
+fn drop_nulls(kept: &mut BooleanBuffer, values: &dyn Array) {
+    if let Some(nulls) = values.nulls() {
+        *kept = &*kept & nulls.inner();
+    }
+}
+
 /// Pairs each target with its record's value, skipping NULLs.
 #[inline]
 fn each<T: ArrowPrimitiveType, Target>(
@@ -210,6 +217,10 @@ fn write_words<'a>(
         DataType::Int32 => each::<Int32Type, _>(values, records, words, |word, int| {
             *word = of_int(int.into())
         }),
+        // No 32-bit number is boxed.
+        DataType::Date32 => each::<Date32Type, _>(values, records, words, |word, days| {
+            *word = word::of_int(days.into())
+        }),
         DataType::Float64 => {
             each::<Float64Type, _>(values, records, words, |word, x| *word = word::of_double(x))
         }
@@ -237,6 +248,9 @@ fn write_sums<'a>(
 ) {
     match values.data_type() {
         DataType::Float64 => each::<Float64Type, _>(values, records, sums, ExactSum::add_double),
+        DataType::Int64 => {
+            each::<Int64Type, _>(values, records, sums, |sum, int| sum.add_int(int.into()))
+        }
         DataType::Decimal128(..) => {
             each::<Decimal128Type, _>(values, records, sums, ExactSum::add_int)
         }

@@ -104,7 +104,7 @@ impl Lookup {
 
     #[inline]
     fn touch(&self, row: u32, rows: &Rows) {
-        rows.prefetch(row);
+        prefetch(&rows.words(row)[0]);
         self.sizes
             .iter()
             .for_each(|sizes| prefetch(&sizes[row as usize]));

@@ -242,18 +242,29 @@ impl Rows {
         self.len
     }
 
-    /// Appends a row of zeros.
     #[inline(always)]
-    pub fn push(&mut self) -> RowMut<'_> {
+    pub fn push(&mut self, row: Row<'_>) {
+        self.grow().push(row);
+    }
+
+    #[inline(always)]
+    pub fn push_zeros(&mut self) -> RowMut<'_> {
+        let position = self.len as usize % PAGE_ROWS;
+        let block = self.grow();
+        block.extend(1);
+        block.row_mut(position)
+    }
+
+    /// Counts one more row, and returns the block that must take it.
+    #[inline(always)]
+    fn grow(&mut self) -> &mut Block {
         let row = self.len as usize;
         if row.is_multiple_of(PAGE_ROWS) {
             // Only the first page grows by steps, so that a small table stays small.
             self.add_page(if row == 0 { 0 } else { PAGE_ROWS });
         }
         self.len += 1;
-        let block = self.pages[row / PAGE_ROWS].block_mut();
-        block.extend(1);
-        block.row_mut(row % PAGE_ROWS)
+        self.pages[row / PAGE_ROWS].block_mut()
     }
 
     /// This many rows of zeros.

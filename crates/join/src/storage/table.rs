@@ -83,19 +83,39 @@ impl Table {
     /// The row for the key of each of at most a stride of rows. A new key gets a row of zeros.
     pub fn locate<'a>(&mut self, batch: Batch<'_>, found: &'a mut [u32; STRIDE]) -> &'a [u32] {
         let found = &mut found[..batch.len()];
+        self.locate_or(batch, found, |rows, key, _| {
+            rows.push_zeros().words[..key.len()].copy_from_slice(key)
+        });
+        found
+    }
+
+    /// For a new key, `push` must append a row. It is also told the key's position in the batch.
+    #[inline(always)]
+    fn locate_or(
+        &mut self,
+        batch: Batch<'_>,
+        found: &mut [u32],
+        push: impl Fn(&mut Rows, &[Word], usize),
+    ) {
         self.index.reserve(found.len());
         let before = self.rows.len();
-        unrolled!(self.keys, |keys| self.locate_keys(keys, batch, found));
+        unrolled!(self.keys, |keys| self
+            .locate_keys(keys, batch, found, &push));
         if self.rows.len() > before {
             self.lookups
                 .iter_mut()
                 .for_each(|lookup| lookup.catch_up(&self.rows));
         }
-        found
     }
 
     #[inline(always)]
-    fn locate_keys(&mut self, keys: usize, batch: Batch<'_>, found: &mut [u32]) {
+    fn locate_keys(
+        &mut self,
+        keys: usize,
+        batch: Batch<'_>,
+        found: &mut [u32],
+        push: &impl Fn(&mut Rows, &[Word], usize),
+    ) {
         let all = || {
             batch
                 .words
@@ -110,7 +130,8 @@ impl Table {
             #[inline(always)]
             |row| self.rows.prefetch(row),
         );
-        for ((slot, key), &search) in found.iter_mut().zip(all()).zip(searches) {
+        for (index, ((slot, key), &search)) in found.iter_mut().zip(all()).zip(searches).enumerate()
+        {
             let is_it = |row| starts_with(self.rows.words(row), key);
             if let Some(row) = search.hit(is_it) {
                 *slot = row;
@@ -119,7 +140,7 @@ impl Table {
             let place = self.index.find(search.hash, is_it);
             *slot = place.row.unwrap_or(self.rows.len());
             if place.row.is_none() {
-                self.rows.push().words[..keys].copy_from_slice(key);
+                push(&mut self.rows, key, index);
                 self.index.put(&place, search.hash, *slot);
             }
         }
@@ -144,11 +165,23 @@ impl Table {
         }
     }
 
-    /// Adds at most a stride of rows to a table that has their shape.
+    /// Adds at most a stride of rows to a table that has their shape. The first row with a new
+    /// key is copied whole.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
-        let found = &mut [0; STRIDE];
-        let rows = self.locate(batch, found);
-        self.add(rows, self.key_width(), batch, layout, boxes);
+        let found = &mut [0; STRIDE][..batch.len()];
+        let (key, mut copied) = (self.key_width(), self.rows.len());
+        self.locate_or(batch, found, |rows, _, index| rows.push(batch.row(index)));
+        for (index, &row) in found.iter().enumerate() {
+            if row == copied {
+                copied += 1;
+            } else {
+                layout.add(
+                    self.rows.get_mut(row).after(key),
+                    batch.row(index).after(key),
+                    boxes,
+                );
+            }
+        }
     }
 
     #[inline]
