@@ -79,6 +79,13 @@ impl Contestant {
     }
 }
 
+/// Fresh pages are dear, so no contestant may start on those that the one before it freed.
+#[allow(unsafe_code)]
+fn return_freed_memory() {
+    // SAFETY: this only gives back memory that the allocator holds free.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 fn race(query: Query, args: &Args) -> Result<()> {
     let workload = Arc::new(Workload::new(query, args.scale)?);
     let mut entries: Vec<_> = (Contestant::value_variants().iter())
@@ -89,6 +96,7 @@ fn race(query: Query, args: &Args) -> Result<()> {
     let mut agreed = None;
     for _ in 0..args.rounds {
         for (contestant, outcomes) in &mut entries {
+            return_freed_memory();
             let outcome = contestant.run(&workload)?;
             let (who, answer) = (name(contestant), outcome.answer);
             let expected = *agreed.get_or_insert(answer);
