@@ -42,6 +42,9 @@ const READ_DEADLINE: Duration = Duration::from_secs(60);
 /// Each version held costs the workers up to another copy of a view's rows.
 const MOST_PINNED_VERSIONS: usize = 256;
 const MOST_WAITING: usize = 4096;
+/// Views' subscriptions are shared among this many tasks, so that a heavy view seldom delays
+/// another. Those to `skewproof.producers` have one more to themselves.
+const VIEW_TASKS: u64 = 4;
 
 /// See the [module's documentation](self). Clones share everything.
 #[derive(Clone)]
@@ -54,7 +57,7 @@ struct Shared {
     appender: Appender,
     backlog: Arc<Backlog>,
     markers: mpsc::Sender<oneshot::Sender<()>>,
-    subscribers: mpsc::Sender<Subscribe>,
+    subscribers: Vec<mpsc::Sender<Subscribe>>,
     /// The next sequence number of this process's INSERTs, by stream.
     inserted: Mutex<BTreeMap<u64, u64>>,
 }
@@ -94,7 +97,9 @@ impl Client {
         let backlog = Arc::new(Backlog::new(log));
         let (appender, appending) = Appender::new(backlog.clone());
         let (markers, waiting) = mpsc::channel(MOST_WAITING);
-        let (subscribers, requests) = mpsc::channel(MOST_WAITING);
+        let (subscribers, requests): (_, Vec<_>) = (0..=VIEW_TASKS)
+            .map(|_| mpsc::channel(MOST_WAITING))
+            .unzip();
         let pins = Pins::new(endpoint.clone(), control.clone());
         let inserted = Mutex::default();
         let shared = Shared {
@@ -108,12 +113,13 @@ impl Client {
             inserted,
         };
         let client = Self(Arc::new(shared));
-        let tasks = vec![
+        let mut tasks = vec![
             client.clone().listen(follower, inbox).boxed(),
             client.clone().log_markers(waiting).map(Ok).boxed(),
-            subscriptions::run(client.clone(), requests).map(Ok).boxed(),
             appending.map(Ok).boxed(),
         ];
+        let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
+        tasks.extend(requests.into_iter().map(advance));
         (client, tasks)
     }
 
@@ -269,10 +275,11 @@ impl Client {
     async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
         let not_before = self.fresh_state().await?.head();
         let (reply, subscription) = oneshot::channel();
+        let task = selection
+            .as_ref()
+            .map_or(VIEW_TASKS, |selection| selection.view.id % VIEW_TASKS);
         // If the request is dropped, so is `reply`, and the next line says so.
-        let _ = self
-            .0
-            .subscribers
+        let _ = self.0.subscribers[task as usize]
             .send(Subscribe {
                 selection,
                 not_before,

@@ -1,16 +1,23 @@
 //! The source side of a migration: one old cell's pages, handed to the new cells that need them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use skewproof_hypercube::{CellIndex, Transfer};
 use skewproof_join::Page;
 use skewproof_query::View;
+use tokio::time::{Instant, sleep_until};
 
 use crate::control::Grid;
 use crate::courier::Courier;
 use crate::message::Outcome;
 use crate::pace::Pace;
 use crate::routing::{Routable, join_graph};
+
+/// Every cell exports at once, and workers may share cores and links. So the grid as a whole starts
+/// one page this often, unless that would keep a hot key waiting too long for its new plan.
+const PAGE_SPACING: Duration = Duration::from_micros(300);
+const LONGEST_SPREAD: Duration = Duration::from_millis(1200);
 
 /// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
 /// same two grids, or a copied row would be sent twice or not at all.
@@ -35,7 +42,14 @@ pub async fn export(
     mut courier: Courier,
     pace: Pace,
 ) -> Outcome {
+    let all_pages = u32::try_from(pages.len() * courier.cells()).unwrap_or(u32::MAX);
+    let turn = LONGEST_SPREAD.min(PAGE_SPACING * all_pages) / pages.len().max(1) as u32;
+    let mut due = Instant::now();
     for page in pages {
+        if Instant::now() < due {
+            sleep_until(due).await;
+        }
+        due += turn;
         let routable = Routable::new(view, page.inputs());
         courier
             .carry(routable.hand_over(courier.cells(), &transfer))
