@@ -1,4 +1,4 @@
-# The SQL front end
+# SQL sessions on the wire
 
 Dashboards need PostgreSQL's protocol, cheap subscriptions, and the odd ad hoc question. Figures are
 from a development build (optimised, with assertions) on a 32-core host that other builds kept at a
