@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use skewproof_cluster::{Client, Host, Role};
 use skewproof_log::Partition;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::clients::{Clients, producers};
 use crate::dice::Dice;
@@ -201,6 +201,7 @@ impl Run {
 
     async fn grow_and_shrink(&self) -> Outcome<()> {
         let Self { world, dice, .. } = self;
+        let end = Instant::now() + self.setup.duration;
         for _ in 0..8 {
             world.start(&world.add_machine(Role::Worker));
             sleep(dice.millis(0..100)).await;
@@ -228,6 +229,7 @@ impl Run {
             return Err((Promise::Converges, "the workers were not drained".into()));
         };
         leaving.iter().for_each(|worker| world.kill(worker));
+        sleep_until(end).await;
         Ok(())
     }
 
