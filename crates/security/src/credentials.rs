@@ -1,0 +1,101 @@
+//! A folder of credentials, as a node or a client reads it.
+//!
+//! ```text
+//! ca.pem      the authority's certificate: all that a client needs
+//! ca.key      its key: needed only to issue certificates
+//! node.pem    a node's certificate
+//! node.key    its key
+//! users.json  rights and hashed tokens: read by gateways
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rustls::RootCertStore;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::tls::Identity;
+use crate::users::node_token;
+use crate::{Acceptor, Connector, NodeTls, Token, Users};
+
+pub(crate) const CA_CERTIFICATE: &str = "ca.pem";
+pub(crate) const CA_KEY: &str = "ca.key";
+pub(crate) const NODE_CERTIFICATE: &str = "node.pem";
+pub(crate) const NODE_KEY: &str = "node.key";
+pub(crate) const USERS: &str = "users.json";
+
+/// Names the folder. Nothing is read until it is needed.
+#[derive(Clone, Debug)]
+pub struct Credentials(pub(crate) PathBuf);
+
+/// What a gateway needs to let clients in.
+#[derive(Clone)]
+pub struct Gate {
+    /// Asks for no certificate.
+    pub tls: Acceptor,
+    /// Whom it knows.
+    pub users: Users,
+}
+
+impl Credentials {
+    /// The credentials in `dir`.
+    pub fn at(dir: &Path) -> Self {
+        Self(dir.to_owned())
+    }
+
+    /// The file by which clients check a gateway.
+    pub fn authority(&self) -> PathBuf {
+        self.0.join(CA_CERTIFICATE)
+    }
+
+    /// For connections between nodes. Fails if other nodes would refuse this one's certificate.
+    pub fn node_tls(&self) -> Result<NodeTls> {
+        NodeTls::new(self.roots()?, &self.identity()?)
+            .with_context(|| format!("checking {}", self.0.join(NODE_CERTIFICATE).display()))
+    }
+
+    /// For a gateway's SQL and HTTP. Call it on the runtime that should follow the users' file.
+    pub fn gate(&self) -> Result<Gate> {
+        Ok(Gate {
+            tls: Acceptor::for_clients(&self.identity()?)?,
+            users: Users::follow(self.0.join(USERS), &self.read(NODE_KEY)?)?,
+        })
+    }
+
+    /// For a client of a gateway.
+    pub fn connector(&self) -> Result<Connector> {
+        Ok(Connector::trusting(self.roots()?))
+    }
+
+    /// An administrator's token for the gateways that use this folder's node key.
+    pub fn node_token(&self) -> Result<Token> {
+        Ok(node_token(&self.read(NODE_KEY)?))
+    }
+
+    pub(crate) fn read(&self, name: &str) -> Result<Vec<u8>> {
+        let path = self.0.join(name);
+        std::fs::read(&path).with_context(|| format!("reading {}", path.display()))
+    }
+
+    fn certificates(&self, name: &str) -> Result<Vec<CertificateDer<'static>>> {
+        let pem = self.read(name)?;
+        let parsed: Result<_, _> = CertificateDer::pem_slice_iter(&pem).collect();
+        parsed.with_context(|| format!("parsing {name}"))
+    }
+
+    fn roots(&self) -> Result<RootCertStore> {
+        let mut roots = RootCertStore::empty();
+        for certificate in self.certificates(CA_CERTIFICATE)? {
+            roots.add(certificate).context(CA_CERTIFICATE)?;
+        }
+        Ok(roots)
+    }
+
+    fn identity(&self) -> Result<Identity> {
+        Ok(Identity {
+            chain: self.certificates(NODE_CERTIFICATE)?,
+            key: PrivateKeyDer::from_pem_slice(&self.read(NODE_KEY)?).context(NODE_KEY)?,
+        })
+    }
+}
