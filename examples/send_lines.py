@@ -4,7 +4,7 @@
     send_lines.py STREAM PRODUCER http://g1:6876 http://g2:6876 < records.ndjson
 
 A line's number is its sequence number, so after a crash just run it again on the same input.
-$SKEWPROOF_TOKEN is the bearer token, if the cluster wants one.
+$SKEWPROOF_TOKEN is the bearer token for a secured cluster, and $SSL_CERT_FILE its ca.pem.
 """
 
 import http.client

@@ -131,7 +131,7 @@ class Rig:
                 *("--listen", f"{host.address}:{NODE_PORT}", "--coordinators", self.addresses("coordinator", NODE_PORT)),
                 *("--sql-listen", f"{host.address}:{SQL_PORT}", "--http-listen", f"{host.address}:{HTTP_PORT}"),
                 *("--input-partitions", 4, "--checkpoint-partitions", 2, "--checkpoint-interval-ms", 4000, *tuning),
-                *("--log-dir", host.home / "log", *log),
+                *("--log-dir", host.home / "log", *log, "--allow-unauthenticated-network"),
             ]
         self.create_brokers()
 

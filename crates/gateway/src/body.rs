@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::Rejection;
 
 /// The largest body of one request.
-const MAX_BODY_BYTES: usize = 16 << 20;
+pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The bodies that a gateway holds at once, from their first byte until they are answered.
 const MAX_HELD_BYTES: usize = 512 << 20;
 /// The most that is set aside for a body on the word of its header.

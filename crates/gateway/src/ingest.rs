@@ -5,22 +5,24 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skewproof_cluster::Client;
 use skewproof_input::{MAX_RECORDS_BYTES, Records, SEQUENCE_LIMIT};
 use skewproof_query::{Catalog, Stream};
+use skewproof_security::{Action, User};
 use tokio::sync::Semaphore;
 
 use crate::body::Bodies;
 use crate::decode::too_many_records;
 use crate::{Format, Rejection};
 
+pub const ROUTE: &str = "/v1/streams/{stream}/records";
 const MAX_PRODUCER_BYTES: usize = 256;
 /// Large bodies being decoded at once. Each may take several times its size meanwhile.
 const MAX_DECODERS: usize = 8;
@@ -50,12 +52,16 @@ pub async fn post(
     State(ingest): State<Arc<Ingest>>,
     name: Result<Path<String>, PathRejection>,
     numbering: Result<Query<Numbering>, QueryRejection>,
+    user: Option<Extension<Arc<User>>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Saved>, Rejection> {
     let body = ingest.bodies.read(&headers, body).await?;
     let Path(name) = name.map_err(Rejection::invalid)?;
     let stream = ingest.stream(&name).await?;
+    if let Some(Extension(user)) = user {
+        user.rights.check(Action::Produce(&stream.name))?;
+    }
     let Numbering { producer, sequence } = checked(numbering)?;
     let batch = ingest
         .decode(format(&headers)?, &stream, &body.bytes)

@@ -5,17 +5,18 @@
 mod body;
 mod decode;
 mod events;
+mod guard;
 mod ingest;
 mod rejection;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use axum::serve::ListenerExt;
+use axum::{Router, middleware};
 use skewproof_cluster::Client;
+use skewproof_security::{Gate, Listener};
 use tokio::net::TcpListener;
 
 pub use decode::Format;
@@ -30,25 +31,31 @@ GET  /healthz
 GET  /readyz
 ";
 
-/// Answers HTTP requests for ever.
-pub async fn serve(listener: TcpListener, client: Client) -> std::io::Result<()> {
+/// Answers HTTP requests for ever: anyone's, or those that pass `gate`.
+pub async fn serve(
+    listener: TcpListener,
+    client: Client,
+    gate: Option<Gate>,
+) -> std::io::Result<()> {
     let ingest = Arc::new(Ingest::new(client.clone()));
-    let routes = Router::new()
-        .route(
-            "/v1/streams/{stream}/records",
-            post(ingest::post).with_state(ingest),
-        )
+    let mut guarded = Router::new()
+        .route(ingest::ROUTE, post(ingest::post).with_state(ingest))
         .route("/v1/subscribe", get(events::subscribe))
+        .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
+    if let Some(Gate { users, .. }) = &gate {
+        guarded = guarded.layer(middleware::from_fn_with_state(users.clone(), guard::admit));
+    }
+    // Only these need no token.
+    let open = Router::new()
         .route("/", get(INDEX))
         .route("/healthz", get("ok\n"))
-        .route("/readyz", get(ready))
-        .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"))
-        .with_state(client);
-    let listener = listener.tap_io(|connection| {
-        // This fails only on a connection that has already gone.
-        let _ = connection.set_nodelay(true);
-    });
-    axum::serve(listener, routes).await
+        .route("/readyz", get(ready));
+    let listener = Listener::new(listener, gate.map(|gate| gate.tls));
+    axum::serve(
+        guard::Door(listener),
+        open.merge(guarded).with_state(client),
+    )
+    .await
 }
 
 async fn ready(State(client): State<Client>) -> Result<&'static str, Rejection> {

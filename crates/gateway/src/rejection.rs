@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use skewproof_input::Refusal;
 use skewproof_query::{Column, SqlError};
+use skewproof_security::Forbidden;
 
 /// Why a request was not carried out.
 #[derive(Debug, Serialize)]
@@ -89,6 +90,12 @@ impl From<Refusal> for Rejection {
     }
 }
 
+impl From<Forbidden> for Rejection {
+    fn from(forbidden: Forbidden) -> Self {
+        Self::new(StatusCode::FORBIDDEN, forbidden)
+    }
+}
+
 impl From<SqlError> for Rejection {
     fn from(error: SqlError) -> Self {
         let status = match (error.code.as_str(), error.code.get(..2)) {
@@ -113,6 +120,12 @@ impl IntoResponse for Rejection {
             response
                 .headers_mut()
                 .insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            let scheme = HeaderValue::from_static("Bearer");
+            response
+                .headers_mut()
+                .insert(header::WWW_AUTHENTICATE, scheme);
         }
         response
     }

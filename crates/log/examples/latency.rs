@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use clap::Parser;
 use futures::future::try_join_all;
-use skewproof_log::{Location, Log, Partition, Partitions, Topic};
+use skewproof_log::{Brokers, Location, Log, Partition, Partitions, Topic};
 use tokio::time::{Instant, sleep_until, timeout};
 
 #[derive(Parser)]
@@ -42,13 +42,14 @@ async fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let location = if let Some(brokers) = options.kafka {
         let prefix = format!("latency{}", partitions.input);
+        let brokers = Brokers::new(brokers, None)?;
         Location::Kafka { brokers, prefix }
     } else {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();
         let dir = dir.path().to_owned();
         tokio::spawn(skewproof_log::serve(dir, partitions, listener));
-        Location::Embedded(address)
+        Location::Embedded { address, tls: None }
     };
     let log = skewproof_log::open(&location, partitions, true).await?;
 

@@ -3,6 +3,7 @@
 //! [`Log`] is the one interface. A cluster keeps it in Kafka, one host in an embedded file log
 //! (see [`serve`]), and the simulator in a [`MemoryLog`]. One conformance suite tests all three.
 
+mod brokers;
 mod embedded;
 mod error;
 #[cfg(feature = "kafka")]
@@ -18,7 +19,9 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use skewproof_security::NodeTls;
 
+pub use brokers::Brokers;
 pub use embedded::serve;
 pub use error::LogError;
 pub use memory::MemoryLog;
@@ -73,14 +76,19 @@ pub trait Reader: Send {
 }
 
 /// Where a log is.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum Location {
-    /// The `host:port` of a process that runs [`serve`].
-    Embedded(String),
+    /// A process that runs [`serve`].
+    Embedded {
+        /// Its `host:port`.
+        address: String,
+        /// Needed exactly if its listener has it.
+        tls: Option<NodeTls>,
+    },
     /// A Kafka cluster. Needs this crate's `kafka` feature.
     Kafka {
-        /// Comma-separated `host:port`s.
-        brokers: String,
+        /// How to reach it.
+        brokers: Brokers,
         /// Starts the name of each topic, so that clusters can share brokers.
         prefix: String,
     },
@@ -96,7 +104,9 @@ pub async fn open(
     create: bool,
 ) -> Result<Arc<dyn Log>, LogError> {
     match location {
-        Location::Embedded(address) => Ok(Arc::new(embedded::Client::connect(address).await?)),
+        Location::Embedded { address, tls } => Ok(Arc::new(
+            embedded::Client::connect(address, tls.clone()).await?,
+        )),
         Location::Kafka { brokers, prefix } => {
             kafka::open(brokers, prefix, create.then_some(partitions)).await
         }
@@ -105,9 +115,13 @@ pub async fn open(
 
 #[cfg(not(feature = "kafka"))]
 mod kafka {
-    use super::{Arc, Log, LogError, Partitions};
+    use super::{Arc, Brokers, Log, LogError, Partitions};
 
-    pub async fn open(_: &str, _: &str, _: Option<Partitions>) -> Result<Arc<dyn Log>, LogError> {
+    pub async fn open(
+        _: &Brokers,
+        _: &str,
+        _: Option<Partitions>,
+    ) -> Result<Arc<dyn Log>, LogError> {
         let reason = "this build lacks the `kafka` feature";
         Err(LogError::Misconfigured(reason.into()))
     }

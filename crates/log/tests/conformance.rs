@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use skewproof_log::{Log, LogError, MAX_ENTRY_BYTES, MemoryLog, Partition, Topic};
+use skewproof_security::Credentials;
 use support::*;
 
 async fn conforms(new_log: impl AsyncFn(&str) -> Arc<dyn Log>) {
@@ -40,6 +41,18 @@ async fn memory() {
 async fn embedded() {
     let dir = tempfile::tempdir().unwrap();
     conforms(async |name| embedded::Server::start(&dir.path().join(name)).open().await).await;
+}
+
+#[tokio::test]
+async fn embedded_over_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    let credentials = Credentials::at(dir.path());
+    credentials.create_authority().unwrap();
+    credentials.issue_node(&credentials, &[]).unwrap();
+    let tls = credentials.node_tls().unwrap();
+    let start =
+        |name: &str| embedded::Server::start_with(&dir.path().join(name), Some(tls.clone()));
+    conforms(async |name| start(name).open().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

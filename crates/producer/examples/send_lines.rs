@@ -3,7 +3,9 @@
 //!     send_lines STREAM PRODUCER http://g1:6876 http://g2:6876 < records.ndjson
 //!
 //! A line's number is its sequence number, so after a crash just run it again on the same input.
-//! `$SKEWPROOF_TOKEN` is the bearer token, if the cluster wants one.
+//! `$SKEWPROOF_TOKEN` is the bearer token for a secured cluster, and `$SSL_CERT_FILE` its `ca.pem`.
+
+use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use skewproof_producer::{Gateways, Producer};
@@ -15,7 +17,10 @@ async fn main() -> Result<()> {
     let [stream, name, urls @ ..] = &arguments[..] else {
         bail!("usage: send_lines STREAM PRODUCER GATEWAY...");
     };
-    let gateways = Gateways::new(urls.to_vec(), std::env::var("SKEWPROOF_TOKEN").ok())?;
+    let token = std::env::var("SKEWPROOF_TOKEN").ok();
+    let authority = std::env::var_os("SSL_CERT_FILE").map(PathBuf::from);
+    let authority = authority.filter(|_| urls.iter().any(|url| url.starts_with("https:")));
+    let gateways = Gateways::trusting(authority.as_deref(), urls.to_vec(), token)?;
     let mut producer = Producer::resume(gateways, stream, name, 0);
     let mut lines = BufReader::new(stdin()).lines();
     while let Some(line) = lines.next_line().await? {

@@ -1,5 +1,6 @@
 //! One ingest request, and what its answer means.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -7,10 +8,12 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use hyper::{Request, StatusCode, Uri};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use skewproof_security::Connector;
 
 use crate::Error;
 
@@ -43,7 +46,7 @@ pub enum Answer {
 
 /// Pooled connections to every gateway. Requests, retries included, go to each in turn.
 pub struct Gateways {
-    client: Client<HttpConnector, Full<Bytes>>,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     urls: Vec<String>,
     token: Option<String>,
     turn: AtomicUsize,
@@ -52,17 +55,31 @@ pub struct Gateways {
 impl Gateways {
     /// Takes addresses such as `http://host:6876`, and a bearer token if the cluster wants one.
     pub fn new(urls: Vec<String>, token: Option<String>) -> Result<Self, Error> {
+        Self::trusting(None, urls, token)
+    }
+
+    /// The same, but with a secured cluster's `ca.pem` as `authority`, and addresses with `https`.
+    pub fn trusting(
+        authority: Option<&Path>,
+        urls: Vec<String>,
+        token: Option<String>,
+    ) -> Result<Self, Error> {
+        let tls =
+            Connector::trusting(authority).map_err(|error| Error::Invalid(format!("{error:#}")))?;
+        let scheme = if authority.is_some() { "https" } else { "http" };
         let is_http = |url: &String| {
             url.parse::<Uri>()
-                .is_ok_and(|uri| uri.scheme_str() == Some("http"))
+                .is_ok_and(|uri| uri.scheme_str() == Some(scheme))
         };
         if urls.is_empty() || !urls.iter().all(is_http) {
-            let reason = format!("expected gateways such as http://host:6876, found {urls:?}");
+            let reason = format!("expected gateways such as {scheme}://host:6876, found {urls:?}");
             return Err(Error::Invalid(reason));
         }
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.enforce_http(false);
+        let connector = HttpsConnector::from((connector, tls.config()));
         Ok(Self {
             client: Client::builder(TokioExecutor::new()).build(connector),
             urls,

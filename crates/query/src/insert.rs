@@ -14,16 +14,8 @@ pub fn insert_rows(
     statement: &ast::Statement,
     params: &[Value],
 ) -> Result<(Arc<Stream>, RecordBatch), SqlError> {
-    let ast::Statement::Insert(
-        insert @ ast::Insert {
-            table: ast::TableObject::TableName(name),
-            ..
-        },
-    ) = statement
-    else {
-        return Err(SqlError::syntax("expected INSERT INTO a stream"));
-    };
-    let stream = catalog.require_stream(&syntax::relation_name(name)?)?;
+    let (insert, name) = parts(statement)?;
+    let stream = catalog.require_stream(&name)?;
     let rows = rows(insert)?;
     let width = rows.first().map_or(0, |row| row.len());
     if rows.iter().any(|row| row.len() != width) {
@@ -37,6 +29,23 @@ pub fn insert_rows(
     let batch = RecordBatch::try_new(stream.schema(), arrays.collect::<Result<_, _>>()?)
         .map_err(SqlError::internal)?;
     Ok((stream.clone(), batch))
+}
+
+/// The name of the stream that [`insert_rows`] would add to, whether or not it exists.
+pub fn inserted_stream(statement: &ast::Statement) -> Result<String, SqlError> {
+    Ok(parts(statement)?.1)
+}
+
+fn parts(statement: &ast::Statement) -> Result<(&ast::Insert, String), SqlError> {
+    match statement {
+        ast::Statement::Insert(
+            insert @ ast::Insert {
+                table: ast::TableObject::TableName(name),
+                ..
+            },
+        ) => Ok((insert, syntax::relation_name(name)?)),
+        _ => Err(SqlError::syntax("expected INSERT INTO a stream")),
+    }
 }
 
 fn rows(insert: &ast::Insert) -> Result<Vec<&[ast::Expr]>, SqlError> {

@@ -29,7 +29,7 @@ pub use expr::{
     Arithmetic, Comparison, Evaluated, Expr, MathFunction, Operator, TextFunction, TimeFunction,
     TimeUnit,
 };
-pub use insert::insert_rows;
+pub use insert::{insert_rows, inserted_stream};
 pub use selection::{Selection, SortKey};
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};

@@ -11,11 +11,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustls::RootCertStore;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::tls::Identity;
+use crate::tls::{Identity, read_certificates, read_roots};
 use crate::users::node_token;
 use crate::{Acceptor, Connector, NodeTls, Token, Users};
 
@@ -51,7 +50,7 @@ impl Credentials {
 
     /// For connections between nodes. Fails if other nodes would refuse this one's certificate.
     pub fn node_tls(&self) -> Result<NodeTls> {
-        NodeTls::new(self.roots()?, &self.identity()?)
+        NodeTls::new(read_roots(&self.authority())?, &self.identity()?)
             .with_context(|| format!("checking {}", self.0.join(NODE_CERTIFICATE).display()))
     }
 
@@ -65,7 +64,7 @@ impl Credentials {
 
     /// For a client of a gateway.
     pub fn connector(&self) -> Result<Connector> {
-        Ok(Connector::trusting(self.roots()?))
+        Connector::trusting(Some(&self.authority()))
     }
 
     /// An administrator's token for the gateways that use this folder's node key.
@@ -78,23 +77,9 @@ impl Credentials {
         std::fs::read(&path).with_context(|| format!("reading {}", path.display()))
     }
 
-    fn certificates(&self, name: &str) -> Result<Vec<CertificateDer<'static>>> {
-        let pem = self.read(name)?;
-        let parsed: Result<_, _> = CertificateDer::pem_slice_iter(&pem).collect();
-        parsed.with_context(|| format!("parsing {name}"))
-    }
-
-    fn roots(&self) -> Result<RootCertStore> {
-        let mut roots = RootCertStore::empty();
-        for certificate in self.certificates(CA_CERTIFICATE)? {
-            roots.add(certificate).context(CA_CERTIFICATE)?;
-        }
-        Ok(roots)
-    }
-
     fn identity(&self) -> Result<Identity> {
         Ok(Identity {
-            chain: self.certificates(NODE_CERTIFICATE)?,
+            chain: read_certificates(&self.0.join(NODE_CERTIFICATE))?,
             key: PrivateKeyDer::from_pem_slice(&self.read(NODE_KEY)?).context(NODE_KEY)?,
         })
     }

@@ -53,7 +53,8 @@ impl Rights {
 
     /// Refuses what these rights do not cover.
     pub fn check(&self, action: Action<'_>) -> Result<(), Forbidden> {
-        let produces = |stream| self.produce.contains(stream) || self.produce.contains(EVERY_STREAM);
+        let produces =
+            |stream| self.produce.contains(stream) || self.produce.contains(EVERY_STREAM);
         match action {
             _ if self.administer => Ok(()),
             Action::Read if self.read => Ok(()),

@@ -47,7 +47,9 @@ impl Scram {
 
     /// The server's last message, if the client's proves that it knows the password.
     pub fn verify(self, message: &str) -> Option<String> {
-        let proof = message.strip_prefix(&self.client_final)?.strip_prefix(",p=")?;
+        let proof = message
+            .strip_prefix(&self.client_final)?
+            .strip_prefix(",p=")?;
         let proof: Hash = BASE64_STANDARD.decode(proof).ok()?.try_into().ok()?;
         let transcript = [self.client_first, self.server_first, self.client_final].join(",");
         let signature = sign(&self.hashes.stored_key, transcript.as_bytes());
@@ -77,7 +79,10 @@ mod tests {
     #[test]
     fn a_proof_holds_only_for_its_own_password_and_exchange() {
         let signature = exchange("ann.00", FIRST, "ours", FINAL);
-        assert_eq!(signature.unwrap(), "v=A9Ve0bKVGSZMKUV4jmA7G1xs9h9HHrJv/852+yeDQQw=");
+        assert_eq!(
+            signature.unwrap(),
+            "v=A9Ve0bKVGSZMKUV4jmA7G1xs9h9HHrJv/852+yeDQQw="
+        );
         assert!(exchange("ann.01", FIRST, "ours", FINAL).is_none());
         assert!(exchange("ann.00", FIRST, "fresh", FINAL).is_none());
         assert!(exchange("ann.00", "y,,n=,r=theirs", "ours", FINAL).is_none());

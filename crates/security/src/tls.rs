@@ -1,11 +1,14 @@
 //! TLS settings and handshakes: mutual between nodes, one-sided from a client to a gateway.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use anyhow::{Context, Result};
 use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
@@ -43,16 +46,19 @@ pub struct NodeTls {
 impl NodeTls {
     pub(crate) fn new(roots: RootCertStore, identity: &Identity) -> Result<Self> {
         let (roots, Identity { chain, key }) = (Arc::new(roots), identity);
-        let verifier = WebPkiClientVerifier::builder(roots.clone()).build()?;
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
         let (own, issuers) = chain.split_first().context("there is no certificate")?;
         verifier.verify_client_cert(own, issuers, UnixTime::now())?;
 
-        let mut server = ServerConfig::builder_with_protocol_versions(&[&TLS13])
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Senders take any unasked byte from a receiver for the end of the connection.
         server.send_tls13_tickets = 0;
-        let mut client = ClientConfig::builder_with_protocol_versions(&[&TLS13])
+        let mut client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.resumption = Resumption::disabled();
@@ -71,7 +77,8 @@ impl fmt::Debug for NodeTls {
 
 impl Acceptor {
     pub(crate) fn for_clients(Identity { chain, key }: &Identity) -> Result<Self> {
-        let config = ServerConfig::builder()
+        let config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
         Ok(Self(Arc::new(config).into()))
@@ -87,9 +94,13 @@ impl Acceptor {
 }
 
 impl Connector {
-    pub(crate) fn trusting(roots: RootCertStore) -> Self {
-        let config = ClientConfig::builder().with_root_certificates(roots);
-        Self(Arc::new(config.with_no_client_auth()).into())
+    /// Trusts the authorities in a PEM file, or with none, nobody.
+    pub fn trusting(authorities: Option<&Path>) -> Result<Self> {
+        let roots = authorities.map_or(Ok(RootCertStore::empty()), read_roots)?;
+        let config = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        Ok(Self(Arc::new(config.with_no_client_auth()).into()))
     }
 
     /// Shakes hands with a server that must prove to be `host`, in bounded time.
@@ -107,9 +118,26 @@ impl Connector {
     }
 }
 
-impl Default for Connector {
-    /// Trusts nobody.
-    fn default() -> Self {
-        Self::trusting(RootCertStore::empty())
+pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("reading {}", path.display()))
+}
+
+pub(crate) fn read_roots(path: &Path) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(path)? {
+        roots
+            .add(certificate)
+            .with_context(|| format!("trusting {}", path.display()))?;
     }
+    Ok(roots)
+}
+
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange, but it is small and quick to build"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
 }

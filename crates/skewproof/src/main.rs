@@ -1,5 +1,6 @@
 //! The `skewproof` command: every role of a cluster, and the tools around it.
 
+mod credentials;
 mod demo;
 mod node;
 mod process;
@@ -27,6 +28,9 @@ enum Command {
     Up(up::Args),
     /// Run one node of a cluster.
     Node(node::Args),
+    /// Make the certificates and users that secure a cluster.
+    #[command(subcommand)]
+    Credentials(credentials::Command),
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
@@ -60,6 +64,7 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(args) => process::block_on(Some(2), demo::run(args)),
         Command::Up(args) => process::block_on(None, up::run(args)),
         Command::Node(args) => process::block_on(args.threads(), node::run(args)),
+        Command::Credentials(command) => credentials::run(command),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(args) => process::block_on(Some(cores), reference::run(args)),
         Command::Bench(args) => process::block_on(Some(cores), bench::run(args)),

@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use skewproof_cluster::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
-use skewproof_log::{Location, Log, LogError, Partitions};
+use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
+use skewproof_security::{Listener, NodeTls};
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::credentials::Security;
 use crate::process;
 use crate::tuning::Tuning;
 
@@ -113,6 +115,8 @@ pub struct Args {
     log: LogArgs,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    security: Security,
 }
 
 #[derive(clap::Args)]
@@ -159,6 +163,39 @@ impl Args {
             .unwrap_or(([127, 0, 0, 1], self.role.default_port()).into())
     }
 
+    fn tls(&self) -> Result<Option<NodeTls>> {
+        self.security
+            .folder()
+            .map(|folder| folder.node_tls())
+            .transpose()
+    }
+
+    fn check_addresses(&self) -> Result<()> {
+        let mut addresses = vec![self.listen()];
+        if self.role == Role::Gateway {
+            addresses.extend([self.sql_listen, self.http_listen]);
+        }
+        addresses
+            .iter()
+            .try_for_each(|address| self.security.check_listening_on(address.ip()))
+    }
+
+    async fn open_log(&self, create: bool) -> Result<Arc<dyn Log>> {
+        let log = &self.log;
+        let location = match log.kafka.clone() {
+            Some(addresses) => Location::Kafka {
+                brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
+                prefix: log.kafka_prefix.clone(),
+            },
+            None => Location::Embedded {
+                address: log.log.clone(),
+                tls: self.tls()?,
+            },
+        };
+        patiently(async || Ok(skewproof_log::open(&location, log.partitions(), create).await?))
+            .await
+    }
+
     fn config(&self) -> Result<NodeConfig> {
         let listen = self.listen();
         let reachable = !listen.ip().is_unspecified() && listen.port() != 0;
@@ -184,6 +221,7 @@ impl Args {
             coordinators: self.coordinators.clone(),
             dir,
             memory_limit,
+            tls: self.tls()?,
         })
     }
 }
@@ -194,18 +232,6 @@ impl LogArgs {
             input: self.input_partitions,
             checkpoints: self.checkpoint_partitions,
         }
-    }
-
-    async fn open(&self, create: bool) -> Result<Arc<dyn Log>> {
-        let location = match self.kafka.clone() {
-            Some(brokers) => Location::Kafka {
-                brokers,
-                prefix: self.kafka_prefix.clone(),
-            },
-            None => Location::Embedded(self.log.clone()),
-        };
-        patiently(async || Ok(skewproof_log::open(&location, self.partitions(), create).await?))
-            .await
     }
 }
 
@@ -225,6 +251,7 @@ async fn patiently<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    args.check_addresses()?;
     process::follow_parent()?;
     let told_to_stop = process::told_to_stop()?;
     let _lock = args.lock_file.as_deref().map(process::lock).transpose()?;
@@ -239,22 +266,34 @@ async fn play(args: &Args) -> Result<()> {
     let log = &args.log;
     match args.role {
         Role::Worker => run_worker(args.config()?).await?,
-        Role::Router => run_router(args.config()?, log.open(false).await?).await?,
+        Role::Router => run_router(args.config()?, args.open_log(false).await?).await?,
         Role::Coordinator => {
-            run_coordinator(args.config()?, log.open(true).await?, args.tuning.policy()).await?
+            run_coordinator(
+                args.config()?,
+                args.open_log(true).await?,
+                args.tuning.policy(),
+            )
+            .await?
         }
         Role::Gateway => {
+            let gate = args
+                .security
+                .folder()
+                .map(|folder| folder.gate())
+                .transpose()?;
             let (sql, http) = (bind(args.sql_listen)?, bind(args.http_listen)?);
-            let client = run_client(args.config()?, log.open(false).await?).await?;
+            let client = run_client(args.config()?, args.open_log(false).await?).await?;
             tokio::select! {
-                outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone())) => outcome??,
-                outcome = tokio::spawn(skewproof_gateway::serve(http, client)) => outcome??,
+                outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone(), gate.clone())) => outcome??,
+                outcome = tokio::spawn(skewproof_gateway::serve(http, client, gate)) => outcome??,
             }
         }
         Role::Log => {
             let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
+            let tls = args.tls()?.map(|tls| tls.acceptor);
             patiently(async || {
-                Ok(skewproof_log::serve(dir, log.partitions(), bind(args.listen())?).await?)
+                let listener = Listener::new(bind(args.listen())?, tls.clone());
+                Ok(skewproof_log::serve(dir, log.partitions(), listener).await?)
             })
             .await?;
         }

@@ -2,7 +2,9 @@
 
 use skewproof_query::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
 use skewproof_query::{Explained, SqlError, Statement};
+use skewproof_security::{Action, Rights};
 
+use crate::error::forbidden;
 use crate::parameter::{self, Parameter};
 use crate::{adhoc, names, rewrite};
 
@@ -57,6 +59,30 @@ impl Command {
                 Statement::Other(other) => classify(*other, text),
             })
             .collect()
+    }
+
+    /// Refuses a user who lacks the role. A command that is not named here needs an administrator.
+    pub fn authorise(&self, rights: &Rights) -> Result<(), SqlError> {
+        let action = match self {
+            Self::Empty
+            | Self::Begin(_)
+            | Self::SetTransaction(_)
+            | Self::Commit
+            | Self::Rollback
+            | Self::Set(_)
+            | Self::ResetAll
+            | Self::Show(_)
+            | Self::Deallocate(_) => return Ok(()),
+            Self::Select(_) | Self::Copy(..) | Self::Subscribe(_) | Self::Explain(_) => {
+                Action::Read
+            }
+            Self::Insert(insert) => {
+                let stream = skewproof_query::inserted_stream(insert)?;
+                return rights.check(Action::Produce(&stream)).map_err(forbidden);
+            }
+            _ => Action::Administer,
+        };
+        rights.check(action).map_err(forbidden)
     }
 
     pub fn parameter_count(&self) -> usize {

@@ -7,6 +7,7 @@
 use skewproof_cluster::Client;
 use skewproof_query::ast::{self, TransactionAccessMode, TransactionMode};
 use skewproof_query::{Column, SqlError, Type, Value};
+use skewproof_security::Rights;
 use skewproof_serve::Subscription;
 
 use crate::adhoc::Engine;
@@ -60,15 +61,17 @@ pub(crate) struct Session {
     client: Client,
     engine: Engine,
     settings: Settings,
+    rights: Rights,
     pub transaction: Option<Transaction>,
 }
 
 impl Session {
-    pub fn new(client: Client, engine: Engine, settings: Settings) -> Self {
+    pub fn new(client: Client, engine: Engine, settings: Settings, rights: Rights) -> Self {
         Self {
             client,
             engine,
             settings,
+            rights,
             transaction: None,
         }
     }
@@ -89,6 +92,7 @@ impl Session {
                 "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlError::new("25P02", message));
         }
+        command.authorise(&self.rights)?;
         match self.settings.statement_timeout() {
             Some(limit) => tokio::time::timeout(limit, self.run(command))
                 .await
@@ -162,6 +166,7 @@ impl Session {
 
     /// The columns of the rows that `command` would return, if it returns any.
     pub async fn describe(&self, command: Command) -> Result<Option<Vec<Column>>, SqlError> {
+        command.authorise(&self.rights)?;
         Ok(Some(match command {
             Command::Select(query) => {
                 self.reading()
@@ -177,6 +182,7 @@ impl Session {
 
     /// The type that its place suggests for each of a command's parameters, where it does.
     pub async fn infer(&self, command: &Command) -> Result<Vec<(usize, Type)>, SqlError> {
+        command.authorise(&self.rights)?;
         match command {
             Command::Select(query) => {
                 let mut query = query.clone();

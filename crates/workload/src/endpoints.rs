@@ -1,12 +1,21 @@
-//! Where a cluster listens, as its `cluster.json` says.
+//! Where a cluster listens, as its `cluster.json` says, and how to be let in.
 
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
+use skewproof_producer::Gateways;
+use skewproof_security::{Connector, Credentials, Token};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
-use tokio_postgres::{Client, NoTls};
+use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::{Client, Config, NoTls};
+
+const TOKEN_VARIABLE: &str = "SKEWPROOF_TOKEN";
+/// PostgreSQL's request for TLS: its length and its code.
+const TLS_REQUEST: u64 = 8 << 32 | 80_877_103;
 
 /// A running cluster's addresses.
 #[derive(Clone, Debug, Deserialize)]
@@ -18,6 +27,26 @@ pub struct Endpoints {
     /// Its processes, if `up` started them.
     #[serde(default)]
     pub nodes: Vec<Node>,
+    /// The folder with its `ca.pem`, if it is secured.
+    #[serde(default)]
+    pub credentials: Option<PathBuf>,
+}
+
+/// What a client of a secured cluster needs.
+pub struct Access {
+    /// Checks the gateways.
+    pub tls: Connector,
+    token: Token,
+}
+
+impl Access {
+    /// That of whoever can read the gateways' key.
+    pub fn of_node(folder: &Credentials) -> Result<Self> {
+        Ok(Self {
+            tls: folder.connector()?,
+            token: folder.node_token()?,
+        })
+    }
 }
 
 /// One process of a cluster.
@@ -49,11 +78,42 @@ impl Endpoints {
     /// Opens a SQL connection. Consecutive values of `turn` spread over the gateways.
     pub async fn connect(&self, turn: usize) -> Result<Connection> {
         let url = &self.sql[turn % self.sql.len()];
-        let (client, connection) = tokio_postgres::connect(url, NoTls)
+        Connection::open(url, self.access()?.as_ref())
             .await
-            .with_context(|| format!("connecting to {url}"))?;
-        let socket = tokio::spawn(connection).abort_handle();
-        Ok(Connection { client, socket })
+            .with_context(|| format!("connecting to {url}"))
+    }
+
+    /// HTTP connections to every gateway.
+    pub(crate) fn gateways(&self) -> Result<Gateways> {
+        let authority = self.folder().map(|folder| folder.authority());
+        let token = self
+            .access()?
+            .map(|access| access.token.reveal().to_owned());
+        Ok(Gateways::trusting(
+            authority.as_deref(),
+            self.http.clone(),
+            token,
+        )?)
+    }
+
+    pub(crate) fn folder(&self) -> Option<Credentials> {
+        self.credentials.as_deref().map(Credentials::at)
+    }
+
+    /// Uses the token in the environment if there is one, and otherwise the folder's node key.
+    fn access(&self) -> Result<Option<Access>> {
+        let Some(folder) = self.folder() else {
+            return Ok(None);
+        };
+        Ok(Some(match std::env::var(TOKEN_VARIABLE) {
+            Ok(token) => Access {
+                tls: folder.connector()?,
+                token: token.into(),
+            },
+            Err(_) => {
+                Access::of_node(&folder).with_context(|| format!("{TOKEN_VARIABLE} is not set"))?
+            }
+        }))
     }
 }
 
@@ -61,6 +121,32 @@ impl Endpoints {
 pub struct Connection {
     client: Client,
     socket: AbortHandle,
+}
+
+impl Connection {
+    /// Connects to a PostgreSQL URL. `access` overrides its user and its options.
+    pub async fn open(url: &str, access: Option<&Access>) -> Result<Self> {
+        let Some(Access { tls, token }) = access else {
+            let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+            let socket = tokio::spawn(connection).abort_handle();
+            return Ok(Self { client, socket });
+        };
+        let mut config: Config = url.split_once('?').map_or(url, |(bare, _)| bare).parse()?;
+        let ([Host::Tcp(host)], &[port]) = (config.get_hosts(), config.get_ports()) else {
+            bail!("expected one host and its port");
+        };
+        let mut plain = TcpStream::connect((host.as_str(), port)).await?;
+        plain.set_nodelay(true)?;
+        plain.write_u64(TLS_REQUEST).await?;
+        ensure!(plain.read_u8().await? == b'S', "the gateway has no TLS");
+        let encrypted = tls.connect(host, plain).await?;
+        // The driver takes the stream as it is.
+        config.ssl_mode(SslMode::Disable);
+        config.user(token.user()).password(token.reveal());
+        let (client, connection) = config.connect_raw(encrypted, NoTls).await?;
+        let socket = tokio::spawn(connection).abort_handle();
+        Ok(Self { client, socket })
+    }
 }
 
 impl Deref for Connection {

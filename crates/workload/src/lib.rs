@@ -13,4 +13,4 @@ pub mod reference;
 mod schema;
 mod table;
 
-pub use endpoints::{Connection, Endpoints, Node};
+pub use endpoints::{Access, Connection, Endpoints, Node};

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use skewproof_log::Log;
+use skewproof_security::{Listener, NodeTls};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::machine::Machine;
@@ -36,6 +37,8 @@ pub struct NodeConfig {
     pub dir: PathBuf,
     /// For a worker: the bytes of state at which the cluster refuses further input.
     pub memory_limit: Option<u64>,
+    /// With it, this node talks only to nodes that have a certificate from the same authority.
+    pub tls: Option<NodeTls>,
 }
 
 /// Runs a worker until it fails.
@@ -147,7 +150,7 @@ impl Shell {
     /// A host whose connections run on the current runtime.
     fn machine(&self) -> Arc<Machine> {
         Arc::new(Machine {
-            outbound: Outbound::new(),
+            outbound: Outbound::new(self.config.tls.clone()),
             own: (self.node.address.clone(), self.inbox.clone()),
             witnessed: machine::read_witness(&self.config.dir),
             marks: self.marks.clone(),
@@ -158,6 +161,7 @@ impl Shell {
     fn open(&self) -> anyhow::Result<Endpoint> {
         let address = self.config.listen;
         let listener = tcp::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let listener = Listener::new(listener, self.config.tls.clone().map(|tls| tls.acceptor));
         tokio::spawn(tcp::listen(listener, self.inbox.clone()));
         Ok(Endpoint::new(
             self.node.clone(),

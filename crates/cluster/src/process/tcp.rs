@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use skewproof_security::{Connection, Listener, NodeTls};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -39,13 +40,15 @@ struct Peer {
 /// The sending side. Its connections run on the runtime in which it was created.
 pub struct Outbound {
     runtime: Handle,
+    tls: Option<NodeTls>,
     peers: Mutex<BTreeMap<String, Peer>>,
 }
 
 impl Outbound {
-    pub fn new() -> Self {
+    pub fn new(tls: Option<NodeTls>) -> Self {
         Self {
             runtime: Handle::current(),
+            tls,
             peers: Mutex::default(),
         }
     }
@@ -55,7 +58,8 @@ impl Outbound {
         if peers.get(to).is_none_or(|peer| peer.queue.is_closed()) {
             peers.retain(|_, peer| !peer.queue.is_closed());
             let (queue, receiver) = mpsc::channel(MOST_QUEUED_MESSAGES);
-            self.runtime.spawn(deliver(to.to_owned(), receiver));
+            self.runtime
+                .spawn(deliver(to.to_owned(), self.tls.clone(), receiver));
             peers.insert(
                 to.to_owned(),
                 Peer {
@@ -75,7 +79,7 @@ impl Outbound {
 }
 
 /// Writes a peer's queue until it has been idle for a while.
-async fn deliver(address: String, mut queue: mpsc::Receiver<Queued>) {
+async fn deliver(address: String, tls: Option<NodeTls>, mut queue: mpsc::Receiver<Queued>) {
     let mut connection = None;
     loop {
         let first = match timeout(IDLE_LIFETIME, queue.recv()).await {
@@ -86,7 +90,8 @@ async fn deliver(address: String, mut queue: mpsc::Receiver<Queued>) {
                 continue;
             }
         };
-        if let Err(error) = write(&address, &mut connection, first, &mut queue).await {
+        if let Err(error) = write(&address, tls.as_ref(), &mut connection, first, &mut queue).await
+        {
             tracing::debug!("dropped messages to {address}: {error}");
             connection = None;
             while queue.try_recv().is_ok() {}
@@ -97,19 +102,21 @@ async fn deliver(address: String, mut queue: mpsc::Receiver<Queued>) {
 
 async fn write(
     address: &str,
-    connection: &mut Option<TcpStream>,
+    tls: Option<&NodeTls>,
+    connection: &mut Option<Connection>,
     first: Queued,
     queue: &mut mpsc::Receiver<Queued>,
 ) -> io::Result<()> {
     // The peer never writes, so anything to read means that it has closed its end.
-    let is_open = |stream: &TcpStream| {
+    let is_open = |stream: &Connection| {
         stream
-            .try_read(&mut [0])
+            .socket()
+            .and_then(|socket| socket.try_read(&mut [0]))
             .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     };
     let stream = match connection.take().filter(is_open) {
         Some(stream) => connection.insert(stream),
-        None => connection.insert(connect(address).await?),
+        None => connection.insert(connect(address, tls).await?),
     };
     let mut batch = Vec::new();
     let mut next = Some(first);
@@ -126,17 +133,17 @@ async fn write(
         }
         next = queue.try_recv().ok();
     }
-    stream.write_all(&batch).await
+    stream.write_all(&batch).await?;
+    stream.flush().await
 }
 
-async fn connect(address: &str) -> io::Result<TcpStream> {
+async fn connect(address: &str, tls: Option<&NodeTls>) -> io::Result<Connection> {
     let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
-    stream.set_nodelay(true)?;
     // After a partition, TCP's own back-off can outlast it by minutes. So a connection whose data
     // goes unacknowledged for a few seconds is replaced.
     #[cfg(target_os = "linux")]
     rustix::net::sockopt::set_tcp_user_timeout(&stream, 5000)?;
-    Ok(stream)
+    Connection::to_node(stream, tls).await
 }
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
@@ -152,27 +159,20 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Accepts connections for ever, and puts their messages in `inbox`.
-pub async fn listen(listener: TcpListener, inbox: mpsc::Sender<Bytes>) {
+pub async fn listen(mut listener: Listener, inbox: mpsc::Sender<Bytes>) {
     loop {
-        match listener.accept().await {
-            Ok((stream, peer)) => {
-                let inbox = inbox.clone();
-                tokio::spawn(async move {
-                    let Err(error) = receive(stream, inbox).await;
-                    tracing::debug!("the connection from {peer} ended: {error}");
-                });
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(RECONNECT_PAUSE).await;
-            }
-        }
+        let (stream, peer) = listener.accept().await;
+        let inbox = inbox.clone();
+        tokio::spawn(async move {
+            let Err(error) = receive(stream, inbox).await;
+            tracing::debug!("the connection from {peer} ended: {error}");
+        });
     }
 }
 
-async fn receive(stream: TcpStream, inbox: mpsc::Sender<Bytes>) -> io::Result<Infallible> {
+async fn receive(stream: Connection, inbox: mpsc::Sender<Bytes>) -> io::Result<Infallible> {
     // Finds the connections of senders that vanished without closing them.
-    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+    rustix::net::sockopt::set_socket_keepalive(stream.socket()?, true)?;
     let mut stream = BufReader::with_capacity(16 << 10, stream);
     loop {
         let (length, checksum) = (

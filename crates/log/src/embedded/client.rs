@@ -8,6 +8,7 @@ use std::{io, ops::Range, sync::Mutex, time::Duration};
 
 use async_trait::async_trait;
 use bytes::{Buf, Bytes};
+use skewproof_security::{Connection, NodeTls, Parked};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -25,23 +26,34 @@ use crate::{Log, LogError, PATIENCE, Partition, Reader, Topic, check_size, lock}
 const CONNECTIONS_PER_TOPIC: usize = 64;
 pub const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 
+/// How to reach the server.
+#[derive(Clone)]
+pub struct Server {
+    pub address: String,
+    tls: Option<NodeTls>,
+}
+
 pub struct Client {
-    address: String,
+    server: Server,
     label: Label,
     pools: [Pool; Topic::ALL.len()],
 }
 
 struct Pool {
     slots: Semaphore,
-    idle: Mutex<Vec<std::net::TcpStream>>,
+    idle: Mutex<Vec<Parked>>,
 }
 
 impl Client {
-    pub async fn connect(address: &str) -> Result<Self, LogError> {
-        let (_, label) =
-            patiently(address, async { Ok(dial_until_answered(address).await) }).await?;
-        Ok(Self {
+    pub async fn connect(address: &str, tls: Option<NodeTls>) -> Result<Self, LogError> {
+        let server = Server {
             address: address.to_owned(),
+            tls,
+        };
+        let (_, label) =
+            patiently(address, async { Ok(dial_until_answered(&server).await) }).await?;
+        Ok(Self {
+            server,
             label,
             pools: Topic::ALL.map(|_| Pool {
                 slots: Semaphore::new(CONNECTIONS_PER_TOPIC),
@@ -52,26 +64,30 @@ impl Client {
 
     async fn call(&self, topic: Topic, request: Request, entry: &[u8]) -> Result<Reply, LogError> {
         let pool = &self.pools[topic as usize];
-        patiently(&self.address, async {
+        patiently(&self.server.address, async {
             let _slot = pool.slots.acquire().await;
             let mut socket = match pool.take_open() {
-                Some(socket) => TcpStream::from_std(socket)?,
+                Some(socket) => socket.resume()?,
                 None => self.dial().await?,
             };
             let request = wire::encode(&request)?;
             let mut message = Buf::chain(request.as_slice(), entry);
             socket.write_all_buf(&mut message).await?;
+            socket.flush().await?;
             let reply = receive(&mut socket).await?;
-            lock(&pool.idle).extend(socket.into_std());
+            lock(&pool.idle).extend(socket.park());
             Ok(reply)
         })
         .await
     }
 
-    async fn dial(&self) -> Result<TcpStream, LogError> {
-        let (socket, label) = dial_until_answered(&self.address).await;
+    async fn dial(&self) -> Result<Connection, LogError> {
+        let (socket, label) = dial_until_answered(&self.server).await;
         if label.identity != self.label.identity {
-            let reason = format!("another log has replaced the one at {}", self.address);
+            let reason = format!(
+                "another log has replaced the one at {}",
+                self.server.address
+            );
             return Err(LogError::Corrupt(reason));
         }
         Ok(socket)
@@ -80,10 +96,8 @@ impl Client {
 
 impl Pool {
     /// An idle connection that the server has not closed.
-    fn take_open(&self) -> Option<std::net::TcpStream> {
-        let quiet = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
-        std::iter::from_fn(|| lock(&self.idle).pop())
-            .find(|socket| socket.peek(&mut [0]).is_err_and(quiet))
+    fn take_open(&self) -> Option<Parked> {
+        std::iter::from_fn(|| lock(&self.idle).pop()).find(Parked::is_quiet)
     }
 }
 
@@ -105,7 +119,7 @@ impl Log for Client {
 
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
         self.label.partitions.check(partition)?;
-        let follower = Follower::new(&self.address, self.label.identity, partition, from);
+        let follower = Follower::new(&self.server, self.label.identity, partition, from);
         Ok(follower.into_reader())
     }
 
@@ -126,21 +140,22 @@ impl Log for Client {
     }
 }
 
-pub async fn dial(address: &str) -> Result<(TcpStream, Label), LogError> {
-    let mut socket = TcpStream::connect(address).await?;
-    socket.set_nodelay(true)?;
+pub async fn dial(server: &Server) -> Result<(Connection, Label), LogError> {
+    let socket = TcpStream::connect(&server.address).await?;
+    let mut socket = Connection::to_node(socket, server.tls.as_ref()).await?;
     socket.write_all(wire::GREETING).await?;
+    socket.flush().await?;
     match receive(&mut socket).await? {
         Reply::Label(label) => Ok((socket, label)),
         other => Err(other.into_error()),
     }
 }
 
-async fn dial_until_answered(address: &str) -> (TcpStream, Label) {
+async fn dial_until_answered(server: &Server) -> (Connection, Label) {
     loop {
-        match dial(address).await {
+        match dial(server).await {
             Ok(answer) => return answer,
-            Err(error) => tracing::debug!(address, %error, "cannot reach the log"),
+            Err(error) => tracing::debug!(address = server.address, %error, "cannot reach the log"),
         }
         sleep(RECONNECT_PAUSE).await;
     }

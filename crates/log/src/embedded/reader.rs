@@ -9,20 +9,18 @@ use futures::{
     StreamExt,
     stream::{BoxStream, Fuse},
 };
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
-    net::TcpStream,
-};
+use skewproof_security::Connection;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 use super::{
-    client::{RECONNECT_PAUSE, dial, patiently, receive},
+    client::{RECONNECT_PAUSE, Server, dial, patiently, receive},
     format::{HEADER_BYTES, Header},
     wire::{self, Reply, Request},
 };
 use crate::{Entry, LogError, Partition, Reader};
 
 pub struct Follower {
-    address: String,
+    server: Server,
     identity: u64,
     partition: Partition,
     offset: u64,
@@ -32,16 +30,16 @@ pub struct Follower {
 }
 
 struct Feed {
-    socket: BufReader<TcpStream>,
+    socket: BufReader<Connection>,
     link: u32,
     /// How many records come before the next reply.
     announced: u64,
 }
 
 impl Follower {
-    pub fn new(address: &str, identity: u64, partition: Partition, offset: u64) -> Self {
+    pub fn new(server: &Server, identity: u64, partition: Partition, offset: u64) -> Self {
         Self {
-            address: address.to_owned(),
+            server: server.clone(),
             identity,
             partition,
             offset,
@@ -76,11 +74,13 @@ impl Follower {
     async fn try_next(&mut self) -> Result<Entry, LogError> {
         let mut feed = match self.feed.take() {
             Some(feed) => feed,
-            None => patiently(&self.address, self.connect()).await?,
+            None => patiently(&self.server.address, self.connect()).await?,
         };
         self.link = Some(feed.link);
         let header = loop {
-            if let Some(header) = patiently(&self.address, self.read_header(&mut feed)).await? {
+            if let Some(header) =
+                patiently(&self.server.address, self.read_header(&mut feed)).await?
+            {
                 break header;
             }
         };
@@ -88,7 +88,7 @@ impl Follower {
         let mut entry = Vec::with_capacity(length);
         while entry.len() < length {
             let mut rest = (&mut feed.socket).take((length - entry.len()) as u64);
-            if patiently(&self.address, async {
+            if patiently(&self.server.address, async {
                 Ok(rest.read_buf(&mut entry).await?)
             })
             .await?
@@ -108,13 +108,14 @@ impl Follower {
     }
 
     async fn connect(&self) -> Result<Feed, LogError> {
-        let (mut socket, label) = dial(&self.address).await?;
+        let (mut socket, label) = dial(&self.server).await?;
         if label.identity != self.identity {
             return Err(self.missing("another log has replaced the one being read"));
         }
         let (partition, from) = (self.partition, self.offset);
         let request = wire::encode(&Request::Follow { partition, from })?;
         socket.write_all(&request).await?;
+        socket.flush().await?;
         match receive(&mut socket).await? {
             Reply::Following { link } if self.link.is_none_or(|ours| ours == link) => Ok(Feed {
                 socket: BufReader::new(socket),

@@ -2,7 +2,7 @@
 //!
 //! Connections share nothing but the store, and hold none of its locks while they use the network.
 //! So a paused client stalls only its own thread, until a timeout drops it. Readers are fed from
-//! the files by the kernel, and cost no memory however far behind they are.
+//! the files (by the kernel, without TLS), and cost no memory however far behind they are.
 
 use std::{
     io::{self, BufReader, Read, Write},
@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::net::TcpListener;
+use skewproof_security::{Blocking, Connection, Listener};
 
 use super::{
     ledger::Run,
@@ -23,6 +23,7 @@ use super::{
 use crate::{LogError, MAX_ENTRY_BYTES, Partition, Partitions};
 
 const MAX_CONNECTIONS: usize = 4096;
+const COPY_BYTES: usize = 64 << 10;
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
 /// Serves the file log in `dir`, creating it with `partitions` if it is new.
@@ -32,17 +33,17 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 pub async fn serve(
     dir: impl AsRef<Path>,
     partitions: Partitions,
-    listener: TcpListener,
+    listener: impl Into<Listener>,
 ) -> Result<(), LogError> {
     let dir = dir.as_ref().to_owned();
     tracing::info!(dir = %dir.display(), "the embedded log is fsynced but not replicated");
     let opening = tokio::task::spawn_blocking(move || Store::open(&dir, partitions));
     let store = Arc::new(opening.await.map_err(io::Error::other)??);
     let mut connections = Connections(Vec::new());
+    let mut listener = listener.into();
     loop {
-        let accepted = listener.accept().await;
-        let admitted = accepted.and_then(|(socket, _)| connections.admit(socket, &store));
-        if let Err(error) = admitted {
+        let (connection, _) = listener.accept().await;
+        if let Err(error) = connections.admit(connection, &store) {
             tracing::warn!(%error, "the log cannot take a connection");
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
@@ -52,21 +53,20 @@ pub async fn serve(
 struct Connections(Vec<Weak<TcpStream>>);
 
 impl Connections {
-    fn admit(&mut self, socket: tokio::net::TcpStream, store: &Arc<Store>) -> io::Result<()> {
+    fn admit(&mut self, connection: Connection, store: &Arc<Store>) -> io::Result<()> {
         self.0.retain(|socket| socket.strong_count() > 0);
         if self.0.len() >= MAX_CONNECTIONS {
             return Err(io::Error::other("too many connections"));
         }
-        let socket = Arc::new(socket.into_std()?);
-        socket.set_nonblocking(false)?;
-        socket.set_nodelay(true)?;
+        let connection = connection.into_blocking()?;
+        let socket = &connection.socket;
         socket.set_read_timeout(Some(SILENCE_LIMIT))?;
         socket.set_write_timeout(Some(SILENCE_LIMIT))?;
-        self.0.push(Arc::downgrade(&socket));
+        self.0.push(Arc::downgrade(socket));
         let store = store.clone();
         let builder = thread::Builder::new().name("log-connection".into());
         builder.spawn(move || {
-            if let Err(error) = converse(&store, &socket) {
+            if let Err(error) = converse(&store, connection) {
                 tracing::debug!(%error, "a connection to the log ended");
             }
         })?;
@@ -82,12 +82,12 @@ impl Drop for Connections {
     }
 }
 
-fn converse(store: &Store, socket: &TcpStream) -> io::Result<()> {
-    let mut incoming = BufReader::new(socket);
+fn converse(store: &Store, connection: Blocking) -> io::Result<()> {
+    let mut incoming = BufReader::new(connection);
     if take(&mut incoming, wire::GREETING.len())? != wire::GREETING {
         return Err(io::Error::other("not a client of this log"));
     }
-    send(socket, &Reply::Label(store.label))?;
+    send(incoming.get_mut(), &Reply::Label(store.label))?;
     loop {
         let mut length = [0; 2];
         incoming.read_exact(&mut length)?;
@@ -105,16 +105,18 @@ fn converse(store: &Store, socket: &TcpStream) -> io::Result<()> {
                 ledger.trim(before)?;
                 Ok(Reply::Trimmed)
             }),
-            Request::Follow { partition, from } => Err(feed(store, socket, partition, from)?),
+            Request::Follow { partition, from } => {
+                Err(feed(store, incoming.get_mut(), partition, from)?)
+            }
         };
-        send(socket, &reply.unwrap_or_else(Reply::Failed))?;
+        send(incoming.get_mut(), &reply.unwrap_or_else(Reply::Failed))?;
     }
 }
 
 /// Sends a partition's records until the connection fails, or there is a reason to tell the reader.
 fn feed(
     store: &Store,
-    mut socket: &TcpStream,
+    socket: &mut Blocking,
     partition: Partition,
     from: u64,
 ) -> io::Result<LogError> {
@@ -131,7 +133,7 @@ fn feed(
                 send(socket, &Reply::Records(to.offset - from.offset))?;
                 let mut position = from.position;
                 while position < to.position {
-                    position += send_some(&mut socket, &file, to.position - position)?;
+                    position += send_some(socket, &file, to.position - position)?;
                 }
                 cursor = to;
             }
@@ -141,18 +143,22 @@ fn feed(
 }
 
 /// Sends up to `bytes` from the file's position, and at least one.
-fn send_some(socket: &mut &TcpStream, file: &std::fs::File, bytes: u64) -> io::Result<u64> {
-    #[cfg(target_os = "linux")]
-    let sent = rustix::fs::sendfile(socket, file, None, bytes as usize)? as u64;
-    #[cfg(not(target_os = "linux"))]
-    let sent = io::copy(&mut file.take(bytes), socket)?;
+fn send_some(socket: &mut Blocking, file: &std::fs::File, bytes: u64) -> io::Result<u64> {
+    let sent = match socket.is_plain() {
+        #[cfg(target_os = "linux")]
+        true => rustix::fs::sendfile(&socket.socket, file, None, bytes as usize)? as u64,
+        _ => io::copy(
+            &mut BufReader::with_capacity(COPY_BYTES, file.take(bytes)),
+            socket,
+        )?,
+    };
     if sent == 0 {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
     Ok(sent)
 }
 
-fn send(mut socket: &TcpStream, reply: &Reply) -> io::Result<()> {
+fn send(socket: &mut Blocking, reply: &Reply) -> io::Result<()> {
     socket.write_all(&wire::encode(reply)?)
 }
 

@@ -20,7 +20,7 @@ use rdkafka::{
 use tokio::sync::Notify;
 
 use super::{settings, unavailable};
-use crate::{Entry, LogError, Partition, Reader, Topic, lock};
+use crate::{Brokers, Entry, LogError, Partition, Reader, Topic, lock};
 
 /// How often an idle reader empties its consumer's own queue.
 const HOUSEKEEPING: Duration = Duration::from_millis(250);
@@ -38,7 +38,7 @@ struct Shared {
 }
 
 impl Consumers {
-    pub fn new(brokers: &str, topic: Topic, name: String) -> Self {
+    pub fn new(brokers: &Brokers, topic: Topic, name: String) -> Self {
         Self {
             config: settings::consumer(brokers, topic),
             name,

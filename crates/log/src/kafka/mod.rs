@@ -14,7 +14,7 @@ use std::{fmt::Display, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::{Log, LogError, Partition, Partitions, Reader, Topic, check_size};
+use crate::{Brokers, Log, LogError, Partition, Partitions, Reader, Topic, check_size};
 use consumers::Consumers;
 use producers::Producers;
 use topics::Topics;
@@ -28,7 +28,7 @@ struct KafkaLog {
 
 /// Checks the topics, first making them if they are absent and `create` gives their sizes.
 pub async fn open(
-    brokers: &str,
+    brokers: &Brokers,
     prefix: &str,
     create: Option<Partitions>,
 ) -> Result<Arc<dyn Log>, LogError> {

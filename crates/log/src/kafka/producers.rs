@@ -8,7 +8,7 @@ use rdkafka::{
 };
 
 use super::{settings, unavailable};
-use crate::{LogError, PATIENCE, Topic, lock};
+use crate::{Brokers, LogError, PATIENCE, Topic, lock};
 
 const INPUT_LANES: usize = 4;
 
@@ -19,7 +19,7 @@ pub struct Producers {
 }
 
 impl Producers {
-    pub fn new(brokers: &str, topic: Topic, name: String) -> Self {
+    pub fn new(brokers: &Brokers, topic: Topic, name: String) -> Self {
         let lanes = match topic {
             Topic::Input => INPUT_LANES,
             Topic::Control | Topic::Checkpoints => 1,

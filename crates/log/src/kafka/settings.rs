@@ -2,7 +2,7 @@
 
 use rdkafka::ClientConfig;
 
-use crate::{MAX_ENTRY_BYTES, PATIENCE, Topic};
+use crate::{Brokers, MAX_ENTRY_BYTES, PATIENCE, Topic};
 
 pub const REPLICAS: usize = 3;
 const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
@@ -60,10 +60,10 @@ pub const PREFERENCES: [(&str, &str); 3] = [
     ("message.timestamp.type", "LogAppendTime"),
 ];
 
-pub fn client(brokers: &str) -> ClientConfig {
+pub fn client(brokers: &Brokers) -> ClientConfig {
     let mut config = ClientConfig::new();
     config
-        .set("bootstrap.servers", brokers)
+        .set("bootstrap.servers", &brokers.addresses)
         .set("client.id", "skewproof")
         .set("allow.auto.create.topics", "false")
         .set("enable.metrics.push", "false")
@@ -76,6 +76,7 @@ pub fn client(brokers: &str) -> ClientConfig {
         .set("retry.backoff.max.ms", "100")
         .set("reconnect.backoff.ms", "20")
         .set("reconnect.backoff.max.ms", "200");
+    config.extend(brokers.settings.iter().cloned());
     config
 }
 
@@ -88,7 +89,7 @@ fn timeout_ms(topic: Topic) -> &'static str {
     }
 }
 
-pub fn producer(brokers: &str, topic: Topic) -> ClientConfig {
+pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
     let mut config = client(brokers);
     config
         .set("acks", "all")
@@ -105,7 +106,7 @@ pub fn producer(brokers: &str, topic: Topic) -> ClientConfig {
     config
 }
 
-pub fn consumer(brokers: &str, topic: Topic) -> ClientConfig {
+pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
     let mut config = client(brokers);
     config
         // The client insists on a group's name, but never joins it or commits to it.

@@ -18,7 +18,7 @@ use super::{
     settings::{self, PREFERENCES, REPLICAS, REQUIREMENTS},
     unavailable,
 };
-use crate::{LogError, PATIENCE, Partition, Partitions, Topic};
+use crate::{Brokers, LogError, PATIENCE, Partition, Partitions, Topic};
 
 const ATTEMPT: Duration = Duration::from_millis(1500);
 
@@ -28,7 +28,7 @@ pub struct Topics {
 }
 
 impl Topics {
-    pub fn connect(brokers: &str, prefix: &str) -> Result<Self, LogError> {
+    pub fn connect(brokers: &Brokers, prefix: &str) -> Result<Self, LogError> {
         let admin = settings::client(brokers).create();
         Ok(Self {
             admin: Arc::new(admin.map_err(|error| LogError::Misconfigured(error.to_string()))?),

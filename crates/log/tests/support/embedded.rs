@@ -6,6 +6,7 @@ use std::{
 };
 
 use skewproof_log::{Location, Log, LogError, Partition};
+use skewproof_security::{Listener, NodeTls};
 use tokio::task::JoinHandle;
 
 use super::{PARTITIONS, eventually};
@@ -14,16 +15,22 @@ pub struct Server {
     pub dir: PathBuf,
     /// Kept between runs, so that nothing else takes the port.
     listener: std::net::TcpListener,
+    tls: Option<NodeTls>,
     task: Option<JoinHandle<Result<(), LogError>>>,
 }
 
 impl Server {
     pub fn start(dir: &Path) -> Self {
+        Self::start_with(dir, None)
+    }
+
+    pub fn start_with(dir: &Path, tls: Option<NodeTls>) -> Self {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
         let mut server = Self {
             dir: dir.join("log"),
             listener,
+            tls,
             task: None,
         };
         server.resume();
@@ -32,7 +39,8 @@ impl Server {
 
     pub fn resume(&mut self) {
         let listener = tokio::net::TcpListener::from_std(self.listener.try_clone().unwrap());
-        let serving = skewproof_log::serve(self.dir.clone(), PARTITIONS, listener.unwrap());
+        let listener = Listener::new(listener.unwrap(), self.tls.clone().map(|tls| tls.acceptor));
+        let serving = skewproof_log::serve(self.dir.clone(), PARTITIONS, listener);
         self.task = Some(tokio::spawn(serving));
     }
 
@@ -60,7 +68,10 @@ impl Server {
     }
 
     pub async fn open(&self) -> Arc<dyn Log> {
-        let location = Location::Embedded(self.address());
+        let location = Location::Embedded {
+            address: self.address(),
+            tls: self.tls.clone(),
+        };
         eventually(|| skewproof_log::open(&location, PARTITIONS, true)).await
     }
 

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, process::Command, sync::Arc};
 
-use skewproof_log::{Location, Log, LogError};
+use skewproof_log::{Brokers, Location, Log, LogError};
 use tempfile::TempDir;
 
 use super::{PARTITIONS, eventually, run};
@@ -108,7 +108,7 @@ impl Kafka {
     }
 
     pub async fn try_open(&self, prefix: &str, create: bool) -> Result<Arc<dyn Log>, LogError> {
-        let (brokers, prefix) = (self.bootstrap(), prefix.to_owned());
+        let (brokers, prefix) = (Brokers::new(self.bootstrap(), None)?, prefix.to_owned());
         skewproof_log::open(&Location::Kafka { brokers, prefix }, PARTITIONS, create).await
     }
 

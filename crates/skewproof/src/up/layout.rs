@@ -4,13 +4,23 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
+use skewproof_security::Credentials;
 
 use super::Args;
 use crate::node::Role;
 
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'/')
+    .remove(b'.')
+    .remove(b'-')
+    .remove(b'_');
+
 pub struct Layout {
     pub gateways: Vec<Gateway>,
+    /// The folder that secures it, if one does.
+    pub credentials: Option<PathBuf>,
     /// In the order in which they start.
     pub nodes: Vec<Node>,
 }
@@ -33,12 +43,6 @@ pub struct Node {
     #[serde(skip)]
     pub lock: PathBuf,
     pub command: Vec<String>,
-}
-
-impl Gateway {
-    pub fn sql_url(&self) -> String {
-        format!("postgresql://skewproof@{}/skewproof", self.sql)
-    }
 }
 
 /// Each router sends each worker a frame for each version, so routers are few.
@@ -103,9 +107,33 @@ impl Layout {
                 id,
             });
         }
-        let mut layout = Self { gateways, nodes };
+        let mut layout = Self {
+            gateways,
+            credentials: args.security.credentials.clone(),
+            nodes,
+        };
         layout.add_flags(args, dir, kafka_prefix);
         Ok(layout)
+    }
+
+    /// A URL for libpq. It holds no password.
+    pub fn sql_url(&self, gateway: &Gateway) -> String {
+        let url = format!("postgresql://skewproof@{}/skewproof", gateway.sql);
+        let Some(dir) = &self.credentials else {
+            return url;
+        };
+        let authority = Credentials::at(dir).authority().display().to_string();
+        let authority = utf8_percent_encode(&authority, ESCAPED);
+        format!("{url}?sslmode=verify-full&sslrootcert={authority}")
+    }
+
+    pub fn http_url(&self, gateway: &Gateway) -> String {
+        let scheme = if self.credentials.is_some() {
+            "https"
+        } else {
+            "http"
+        };
+        format!("{scheme}://{}", gateway.http)
     }
 
     fn addresses(&self, role: Role) -> String {
@@ -167,7 +195,8 @@ impl Layout {
             node.command.extend(
                 flags
                     .into_iter()
-                    .flat_map(|(flag, value)| [flag.to_owned(), value]),
+                    .flat_map(|(flag, value)| [flag.to_owned(), value])
+                    .chain(args.security.words()),
             );
         }
     }

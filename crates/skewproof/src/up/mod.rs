@@ -21,12 +21,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::value_parser;
-use skewproof_workload::Endpoints;
+use skewproof_workload::{Access, Endpoints};
 
 use self::layout::Layout;
 use self::ports::Ports;
 use self::saved::Saved;
 use self::supervisor::Supervisor;
+use crate::credentials::Security;
 use crate::process;
 use crate::tuning::Tuning;
 
@@ -67,6 +68,8 @@ pub struct Args {
     no_restart: bool,
     #[command(flatten)]
     tuning: Tuning,
+    #[command(flatten)]
+    security: Security,
 }
 
 impl Args {
@@ -85,6 +88,7 @@ impl Args {
             memory_limit_mib: None,
             no_restart: false,
             tuning: Tuning::default(),
+            security: Security::default(),
         }
     }
 }
@@ -111,6 +115,12 @@ pub async fn with_cluster(
     args: &Args,
     once_ready: impl AsyncFnOnce(&Endpoints) -> Result<()>,
 ) -> Result<()> {
+    args.security.check_listening_on(args.listen)?;
+    let access = args
+        .security
+        .folder()
+        .map(|folder| Access::of_node(&folder))
+        .transpose()?;
     let mut told_to_stop = std::pin::pin!(process::told_to_stop()?);
     let dir = std::path::absolute(&args.dir)?;
     for part in ["locks", "output"] {
@@ -137,7 +147,7 @@ pub async fn with_cluster(
         biased;
         () = &mut told_to_stop => return Ok(()),
         outcome = supervisor.watch() => return outcome,
-        () = ready::wait(&layout) => {}
+        () = ready::wait(&layout, access.as_ref()) => {}
     }
     supervisor.publish()?;
     let endpoints = Endpoints::read(&dir.join("cluster.json"))?;

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use skewproof_workload::{Access, Connection};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_postgres::{NoTls, SimpleQueryMessage};
+use tokio_postgres::SimpleQueryMessage;
 
 use super::layout::Layout;
 use crate::node::Role;
@@ -19,11 +20,11 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LONGEST_UNREADY: Duration = Duration::from_secs(60);
 
 /// Returns once every node has joined and every gateway is ready.
-pub async fn wait(layout: &Layout) {
-    until(async || all_joined(layout).await).await;
+pub async fn wait(layout: &Layout, access: Option<&Access>) {
+    until(async || all_joined(layout, access).await).await;
     let all_ready = until(async || {
         for gateway in &layout.gateways {
-            ready(gateway.http)
+            ready(gateway.http, access)
                 .await
                 .with_context(|| format!("the gateway at {}", gateway.http))?;
         }
@@ -52,8 +53,8 @@ async fn until(check: impl AsyncFn() -> Result<()>) {
     }
 }
 
-async fn all_joined(layout: &Layout) -> Result<()> {
-    let joined = joined(&layout.gateways[0].sql_url()).await?;
+async fn all_joined(layout: &Layout, access: Option<&Access>) -> Result<()> {
+    let joined = joined(&layout.sql_url(&layout.gateways[0]), access).await?;
     // The log is no member, but no gateway is ready without it.
     let mut missing = layout
         .nodes
@@ -69,11 +70,21 @@ async fn all_joined(layout: &Layout) -> Result<()> {
     }
 }
 
-async fn ready(http: SocketAddr) -> Result<()> {
-    let mut connection = TcpStream::connect(http).await?;
+async fn ready(http: SocketAddr, access: Option<&Access>) -> Result<()> {
+    let socket = TcpStream::connect(http).await?;
+    match access {
+        Some(access) => {
+            ask_if_ready(access.tls.connect(&http.ip().to_string(), socket).await?).await
+        }
+        None => ask_if_ready(socket).await,
+    }
+}
+
+async fn ask_if_ready(mut connection: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
     connection
         .write_all(b"GET /readyz HTTP/1.0\r\n\r\n")
         .await?;
+    connection.flush().await?;
     let mut answer = String::new();
     connection.read_to_string(&mut answer).await?;
     ensure!(
@@ -84,9 +95,8 @@ async fn ready(http: SocketAddr) -> Result<()> {
     Ok(())
 }
 
-async fn joined(sql: &str) -> Result<BTreeSet<String>> {
-    let (client, connection) = tokio_postgres::connect(sql, NoTls).await?;
-    tokio::spawn(connection);
+async fn joined(sql: &str, access: Option<&Access>) -> Result<BTreeSet<String>> {
+    let client = Connection::open(sql, access).await?;
     let query =
         "SELECT node FROM skewproof.nodes WHERE state NOT IN ('joining', 'cut off', 'silent')";
     let name = |message| match message {

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{self, SignalKind};
 
-use super::layout::{Gateway, Layout, Node};
+use super::layout::{Layout, Node};
 use crate::process;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -119,8 +119,9 @@ impl<'a> Supervisor<'a> {
         self.published = true;
         let gateways = self.layout.gateways.iter();
         let cluster = json!({
-            "sql": gateways.clone().map(Gateway::sql_url).collect::<Vec<_>>(),
-            "http": gateways.map(|gateway| format!("http://{}", gateway.http)).collect::<Vec<_>>(),
+            "sql": gateways.clone().map(|gateway| self.layout.sql_url(gateway)).collect::<Vec<_>>(),
+            "http": gateways.map(|gateway| self.layout.http_url(gateway)).collect::<Vec<_>>(),
+            "credentials": self.layout.credentials,
             "nodes": self.members,
         });
         let (draft, path) = (

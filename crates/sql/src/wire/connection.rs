@@ -8,6 +8,7 @@ use pgwire::messages::response::{
 use pgwire::messages::startup::ParameterStatus;
 use skewproof_cluster::Client;
 use skewproof_query::{Column, Row, SqlError};
+use skewproof_security::Rights;
 
 use super::extended::Named;
 use super::frontend::{Formats, Message};
@@ -30,6 +31,7 @@ pub(super) async fn run(admitted: Admitted, client: Client, engine: Engine) -> i
         mut socket,
         registration,
         parameters,
+        user,
     } = admitted;
     let settings = match Settings::new(parameters) {
         Ok(settings) => settings,
@@ -41,7 +43,8 @@ pub(super) async fn run(admitted: Admitted, client: Client, engine: Engine) -> i
     for &(name, value) in Settings::reported() {
         socket.send(ParameterStatus::new(name.into(), value.into()));
     }
-    let session = Session::new(client, engine, settings);
+    let rights = user.map_or_else(Rights::all, |user| user.rights.clone());
+    let session = Session::new(client, engine, settings, rights);
     let mut connection = Connection {
         socket,
         session,

@@ -14,8 +14,10 @@ const GSS_CODE: i32 = 80_877_104;
 
 /// The first packet of a connection.
 pub(super) enum Greeting {
-    /// A request for TLS or GSS encryption. Another greeting follows the answer.
-    Encrypt,
+    /// A request for TLS. Another greeting follows the answer.
+    Tls,
+    /// The same for GSS encryption.
+    Gss,
     Cancel {
         process: i32,
         secret: i32,
@@ -79,7 +81,8 @@ impl Greeting {
     pub fn decode(body: Bytes) -> Result<Self, SqlError> {
         let mut body = Body(body);
         match body.i32()? {
-            TLS_CODE | GSS_CODE => Ok(Self::Encrypt),
+            TLS_CODE => Ok(Self::Tls),
+            GSS_CODE => Ok(Self::Gss),
             CANCEL_CODE => Ok(Self::Cancel {
                 process: body.i32()?,
                 secret: body.i32()?,

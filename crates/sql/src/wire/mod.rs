@@ -4,6 +4,7 @@ mod connection;
 mod copy;
 mod extended;
 mod frontend;
+mod login;
 mod numeric;
 mod socket;
 mod startup;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use skewproof_cluster::Client;
 use skewproof_query::SqlError;
+use skewproof_security::Gate;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
@@ -43,15 +45,21 @@ impl From<io::Error> for Failure {
     }
 }
 
-/// Serves SQL clients for ever. Dropping the future closes their connections.
-pub async fn serve(listener: TcpListener, client: Client) -> io::Result<()> {
+/// Serves SQL clients for ever: any, or those that pass `gate`. Dropping the future closes their connections.
+pub async fn serve(listener: TcpListener, client: Client, gate: Option<Gate>) -> io::Result<()> {
     let engine = Engine::start(&client)?;
     let registry = Registry::default();
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
             Ok((stream, peer)) => {
-                let served = attend(stream, client.clone(), engine.clone(), registry.clone());
+                let served = attend(
+                    stream,
+                    client.clone(),
+                    engine.clone(),
+                    registry.clone(),
+                    gate.clone(),
+                );
                 connections.spawn(async move {
                     if let Err(error) = served.await {
                         tracing::debug!(%peer, %error, "a SQL connection ended");
@@ -72,11 +80,21 @@ async fn attend(
     client: Client,
     engine: Engine,
     registry: Registry,
+    gate: Option<Gate>,
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    let handshake = startup::handshake(Socket::new(stream), &registry);
-    match tokio::time::timeout(HANDSHAKE_LIMIT, handshake).await?? {
-        Some(admitted) => connection::run(admitted, client, engine).await,
-        None => Ok(()),
+    let handshake = startup::handshake(Socket::new(stream), &registry, gate.as_ref());
+    let Some(admitted) = tokio::time::timeout(HANDSHAKE_LIMIT, handshake).await?? else {
+        return Ok(());
+    };
+    let known = gate.zip(admitted.user.clone());
+    let session = connection::run(admitted, client, engine);
+    let Some((gate, user)) = known else {
+        return session.await;
+    };
+    tokio::select! {
+        biased;
+        () = gate.users.revoked(user) => Err(io::ErrorKind::PermissionDenied.into()),
+        outcome = session => outcome,
     }
 }

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use skewproof_query::SqlError;
+use skewproof_security::Acceptor;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const GREETING_LIMIT_BYTES: usize = 10_000;
@@ -43,8 +44,17 @@ impl Socket {
 
     /// The next message's tag and body.
     pub async fn message(&mut self) -> io::Result<(u8, Bytes)> {
+        self.tagged(MESSAGE_LIMIT_BYTES).await
+    }
+
+    /// The same from a client that has not logged in, and may not take much memory.
+    pub async fn short_message(&mut self) -> io::Result<(u8, Bytes)> {
+        self.tagged(GREETING_LIMIT_BYTES).await
+    }
+
+    async fn tagged(&mut self, limit: usize) -> io::Result<(u8, Bytes)> {
         self.fill(1).await?;
-        Ok((self.input.get_u8(), self.body(MESSAGE_LIMIT_BYTES).await?))
+        Ok((self.input.get_u8(), self.body(limit).await?))
     }
 
     async fn body(&mut self, limit: usize) -> io::Result<Bytes> {
@@ -91,6 +101,17 @@ impl Socket {
     /// Sends the one-byte answer to a request for encryption.
     pub fn decline_encryption(&mut self) {
         self.output.put_u8(b'N');
+    }
+
+    /// Agrees to a request for TLS, and shakes hands.
+    pub async fn encrypt(mut self, tls: &Acceptor) -> io::Result<Self> {
+        // Anyone on the way could have put these bytes behind the request.
+        if !self.input.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.output.put_u8(b'S');
+        self.flush().await?;
+        Ok(Self::new(tls.accept(self.transport).await?))
     }
 
     /// Sends an error, or a notice if `severity` is `WARNING`.

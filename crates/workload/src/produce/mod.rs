@@ -69,7 +69,7 @@ impl Producers {
         Ok(Self {
             feed,
             totals: Totals::default(),
-            gateways: Gateways::new(cluster.http.clone(), None)?,
+            gateways: cluster.gateways()?,
             in_flight: Arc::new(Semaphore::new(sending.in_flight as usize)),
             acknowledged: Mutex::default(),
             sending,

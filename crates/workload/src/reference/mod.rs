@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use skewproof_log::{Location, Partitions};
+use skewproof_log::{Brokers, Location, Partitions};
 use skewproof_query::Catalog;
 use tokio_postgres::Client;
 
@@ -45,6 +45,9 @@ pub struct Args {
     /// What the names of the cluster's Kafka topics start with.
     #[arg(long)]
     kafka_prefix: Option<String>,
+    /// A file of settings for TLS and SASL to Kafka. [default: the one that the nodes were given]
+    #[arg(long)]
+    kafka_settings: Option<PathBuf>,
     /// By what fraction doubles may differ. The cluster's sums are exact; the reference's round.
     #[arg(long, default_value_t = 1e-9)]
     tolerance: f64,
@@ -188,16 +191,24 @@ impl Args {
             _ => (self.log.clone(), self.kafka.clone()),
         };
         let Some(brokers) = kafka else {
-            return Ok(Location::Embedded(
-                log.context("name the log with --log or --kafka")?,
-            ));
+            return Ok(Location::Embedded {
+                address: log.context("name the log with --log or --kafka")?,
+                tls: cluster
+                    .folder()
+                    .map(|folder| folder.node_tls())
+                    .transpose()?,
+            });
         };
         let prefix = self
             .kafka_prefix
             .clone()
             .or_else(|| given_to_nodes("--kafka-prefix"));
+        let settings = self
+            .kafka_settings
+            .clone()
+            .or_else(|| given_to_nodes("--kafka-settings").map(PathBuf::from));
         Ok(Location::Kafka {
-            brokers,
+            brokers: Brokers::new(brokers, settings.as_deref())?,
             prefix: prefix.context("--kafka-prefix is needed")?,
         })
     }

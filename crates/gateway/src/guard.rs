@@ -1,0 +1,106 @@
+//! Stands before every route that is not expressly open, and asks for a token with the right role.
+//!
+//! A route that is not named here needs a reader to GET it and an administrator for anything else.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{RequestPartsExt, serve};
+use futures::StreamExt;
+use skewproof_security::{Action, Connection, Listener, User, Users};
+
+use crate::body::MAX_BODY_BYTES;
+use crate::{Rejection, ingest};
+
+/// How long a refused request may go on sending.
+const DISCARD_LIMIT: Duration = Duration::from_secs(5);
+
+/// Lets a request through with its user as an extension, or answers 401 or 403.
+pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> Response {
+    let (mut head, body) = request.into_parts();
+    let user = match authorise(&users, &mut head).await {
+        Ok(user) => user,
+        Err(rejection) => {
+            if !head.headers.contains_key(header::EXPECT) {
+                discard(body).await;
+            }
+            return rejection.into_response();
+        }
+    };
+    head.extensions.insert(user.clone());
+    let response = next.run(Request::from_parts(head, body)).await;
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    if kind.is_none_or(|kind| kind != "text/event-stream") {
+        return response;
+    }
+    let revoked = users.revoked(user);
+    response.map(|events| Body::from_stream(events.into_data_stream().take_until(revoked)))
+}
+
+async fn authorise(users: &Users, head: &mut Parts) -> Result<Arc<User>, Rejection> {
+    let user = token(head).and_then(|token| users.bearer_of(token));
+    let user = user.ok_or_else(|| {
+        let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
+        Rejection::new(StatusCode::UNAUTHORIZED, error)
+    })?;
+    let route = head
+        .extensions
+        .get::<MatchedPath>()
+        .map(MatchedPath::as_str);
+    match (&head.method, route) {
+        (&Method::POST, Some(ingest::ROUTE)) => {
+            let parameters = head.extract::<RawPathParams>().await;
+            let parameters = parameters.map_err(Rejection::invalid)?;
+            let name = parameters.iter().next().map_or("", |(_, name)| name);
+            // It may mean either stream. Ingest checks again when it knows which.
+            let may_produce = |name: &str| user.rights.check(Action::Produce(name));
+            may_produce(name).or_else(|_| may_produce(&name.to_lowercase()))
+        }
+        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql")) => user.rights.check(Action::Read),
+        _ => user.rights.check(Action::Administer),
+    }?;
+    Ok(user)
+}
+
+fn token(head: &Parts) -> Option<&str> {
+    let value = head.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = value.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+/// Most clients look at the answer only once they have sent everything. If the connection broke
+/// first, they would take the refusal for an outage and retry for ever.
+async fn discard(body: Body) {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), 0);
+    let read = async {
+        while bytes <= MAX_BODY_BYTES
+            && let Some(Ok(chunk)) = chunks.next().await
+        {
+            bytes += chunk.len();
+        }
+    };
+    let _ = tokio::time::timeout(DISCARD_LIMIT, read).await;
+}
+
+/// Gives axum the connections that have passed any TLS handshake.
+pub struct Door(pub Listener);
+
+impl serve::Listener for Door {
+    type Io = Connection;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Connection, SocketAddr) {
+        self.0.accept().await
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.0.address()
+    }
+}

@@ -1,0 +1,82 @@
+"""TLS and SASL to real brokers."""
+
+import json
+import socket
+import subprocess
+from contextlib import ExitStack
+from types import SimpleNamespace
+
+import pytest
+
+from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, ndjson
+from secured import Credentials
+
+PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"sesame\";"
+SCRAM = "org.apache.kafka.common.security.scram.ScramLoginModule required;"
+
+
+@pytest.fixture(scope="module")
+def brokers(tmp_path_factory):
+    """Brokers with two more listeners each: `clear` asks for a password, and `sealed` for TLS and SCRAM."""
+    home = tmp_path_factory.mktemp("kafka-security")
+    keys = Credentials(home / "keys").directory
+    (keys / "broker.pem").write_text((keys / "node.key").read_text() + (keys / "node.pem").read_text())
+    kafka = Kafka(home / "brokers")
+    kafka.script("create")
+    with ExitStack() as held:
+        ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(6)]
+    try:
+        for broker, clear, sealed in zip(json.loads(kafka.script("status", "--json"))["brokers"], ports, ports[3:]):
+            settings = {
+                "listeners": f"PLAINTEXT://{broker['broker']},CONTROLLER://{broker['controller']},"
+                f"CLEAR://127.0.0.1:{clear},SEALED://127.0.0.1:{sealed}",
+                "listener.security.protocol.map": "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,CLEAR:SASL_PLAINTEXT,SEALED:SASL_SSL",
+                "listener.name.clear.sasl.enabled.mechanisms": "PLAIN",
+                "listener.name.clear.plain.sasl.jaas.config": PLAIN,
+                "listener.name.sealed.sasl.enabled.mechanisms": "SCRAM-SHA-256",
+                "listener.name.sealed.scram-sha-256.sasl.jaas.config": SCRAM,
+                "ssl.keystore.type": "PEM",
+                "ssl.keystore.location": keys / "broker.pem",
+            }
+            kafka.script("start", broker["id"], "--no-wait", *(f"--set={name}={value}" for name, value in settings.items()))
+        kafka.script("wait")
+        add_user = ["--alter", "--entity-type", "users", "--entity-name", "ann", "--add-config", "SCRAM-SHA-256=[password=sesame]"]
+        jars = subprocess.check_output([ROOT / "scripts/kafka", "fetch"], text=True).strip()
+        tool = ["java", "-cp", jars, "org.apache.kafka.tools.ConfigCommand", "--bootstrap-server", broker["broker"]]
+        subprocess.run([*tool, *add_user], check=True, timeout=PATIENCE)
+        yield {
+            "clear": (f"127.0.0.1:{ports[0]}", "security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN"),
+            "sealed": (
+                f"127.0.0.1:{ports[3]}",
+                f"security.protocol=SASL_SSL\nsasl.mechanism=SCRAM-SHA-256\nssl.ca.location={keys / 'ca.pem'}",
+            ),
+        }
+    finally:
+        kafka.script("kill")
+
+
+@pytest.mark.parametrize("listener", ["clear", "sealed"])
+def test_a_cluster_logs_in_to_kafka(brokers, listener, tmp_path):
+    bootstrap, protocol = brokers[listener]
+    settings = tmp_path / "kafka.properties"
+
+    settings.write_text(f"{protocol}\nsasl.username=ann\nsasl.password=guess\n")
+    line = [BINARY, "node", "--role", "router", "--dir", tmp_path / "router", "--kafka", bootstrap, "--kafka-settings", settings]
+    with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as router:
+        try:
+            verdict = next(said for said in router.stderr if "Authentication failed" in said or said.startswith("error:"))
+        finally:
+            router.kill()
+    if "OpenSSL not available" in verdict:
+        pytest.skip("this build lacks the feature kafka-tls")
+    assert "Authentication failed" in verdict
+
+    settings.write_text(f"{protocol}\nsasl.username=ann\nsasl.password=sesame\n")
+    with Cluster(tmp_path / "up", "--kafka-settings", settings, kafka=SimpleNamespace(bootstrap=bootstrap)) as cluster:
+        cluster.sql("CREATE STREAM s (n INT); CREATE MATERIALIZED VIEW v AS SELECT SUM(n) FROM s")
+        cluster.produce("s", "p", 0, ndjson({"n": n} for n in range(1000)))
+        cluster.await_rows("SELECT * FROM v", [(499_500,)])
+        cluster.crash()
+        cluster.start()
+        cluster.await_rows("SELECT * FROM v", [(499_500,)])
+        assert "sesame" not in (cluster.directory / "cluster.json").read_text()
