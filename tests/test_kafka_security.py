@@ -64,12 +64,12 @@ def test_a_cluster_logs_in_to_kafka(brokers, listener, tmp_path):
     line = [BINARY, "node", "--role", "router", "--dir", tmp_path / "router", "--kafka", bootstrap, "--kafka-settings", settings]
     with subprocess.Popen(line, stderr=subprocess.PIPE, text=True) as router:
         try:
-            verdict = next(said for said in router.stderr if "Authentication failed" in said or said.startswith("error:"))
+            verdict = next(said for said in router.stderr if "SASL authentication error" in said or said.startswith("error:"))
         finally:
             router.kill()
     if "OpenSSL not available" in verdict:
         pytest.skip("this build lacks the feature kafka-tls")
-    assert "Authentication failed" in verdict
+    assert "SASL authentication error" in verdict
 
     settings.write_text(f"{protocol}\nsasl.username=ann\nsasl.password=sesame\n")
     with Cluster(tmp_path / "up", "--kafka-settings", settings, kafka=SimpleNamespace(bootstrap=bootstrap)) as cluster:

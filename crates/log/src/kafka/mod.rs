@@ -4,6 +4,7 @@
 //! control entry never queues behind a bulk one. Each client costs a thread and a connection for
 //! every broker, so none is made before it is needed.
 
+mod complaints;
 mod consumers;
 mod producers;
 mod settings;
@@ -33,11 +34,22 @@ pub async fn open(
     create: Option<Partitions>,
 ) -> Result<Arc<dyn Log>, LogError> {
     let topics = Topics::connect(brokers, prefix)?;
-    if let Some(counts) = create {
-        topics.create_if_absent(counts).await?;
-    }
+    let counts = async {
+        if let Some(counts) = create {
+            topics.create_if_absent(counts).await?;
+        }
+        topics.check().await
+    };
+    let counts = match counts.await {
+        Err(error @ LogError::Unavailable(_)) if !brokers.settings.is_empty() => {
+            return Err(complaints::about_security(brokers)
+                .await
+                .map_or(error, unavailable));
+        }
+        outcome => outcome?,
+    };
     Ok(Arc::new(KafkaLog {
-        counts: topics.check().await?,
+        counts,
         producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
         consumers: Topic::ALL.map(|topic| Consumers::new(brokers, topic, topics.name(topic))),
         topics,

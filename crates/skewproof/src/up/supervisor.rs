@@ -173,6 +173,7 @@ impl Member<'_> {
             Command::new(&command[0])
                 .args(&command[1..])
                 .env_remove("SKEWPROOF_KAFKA")
+                .env_remove("SKEWPROOF_CREDENTIALS")
                 .env(process::PARENT_VARIABLE, std::process::id().to_string())
                 .stdin(Stdio::null())
                 .stdout(output.try_clone()?)
