@@ -42,8 +42,8 @@ pub enum Notice {
     Traffic(Vec<(ViewId, Traffic)>),
     /// Coordinator to worker.
     Layout(Arc<Layout>),
-    /// Coordinator to router, for each heartbeat, so that a router that hears nothing knows it.
-    Heard,
+    /// Router to worker and back, so that a router that has lost the workers knows it.
+    Probe,
     /// Router to worker.
     Frame(Frame),
     /// Worker to router: send again my frames after this version.
@@ -128,7 +128,7 @@ pub struct Report {
     pub version: Version,
     /// Whether `version` is held back by work in hand and not by missing messages.
     pub busy: bool,
-    /// Whether a router has received nothing for a while.
+    /// Whether no worker has answered a router's probes for a while.
     pub deaf: bool,
     /// The membership that a worker's `version` belongs to.
     pub member: Option<WorkerId>,

@@ -108,6 +108,12 @@ impl<'a> Nemesis<'a> {
         let outward: Vec<_> = others.map(|other| (victim.name.clone(), other)).collect();
         let inward: Vec<_> = outward.iter().cloned().map(|(a, b)| (b, a)).collect();
         let how = match dice.within(0..4) {
+            0 if role == Role::Router && dice.chance(0.5) => {
+                let workers = world.machines_of(Role::Worker).into_iter();
+                let link = |worker: Arc<Machine>| (victim.name.clone(), worker.name.clone());
+                world.network.cut(&workers.map(link).collect::<Vec<_>>());
+                "routers that never reach a worker again"
+            }
             0 => {
                 world.network.cut(&outward);
                 "nodes never heard again"

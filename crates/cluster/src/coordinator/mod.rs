@@ -165,10 +165,6 @@ impl Coordinator {
     /// Any coordinator sends the layout to a worker that seems to have missed it.
     fn hear(&mut self, heartbeat: Heartbeat) {
         let (now, address) = (self.decider.roster.now, heartbeat.node.address.clone());
-        if heartbeat.node.role == Role::Router {
-            let heard = self.endpoint.seal(Notice::Heard);
-            self.endpoint.host().send(&address, heard);
-        }
         let is_behind = heartbeat.node.role == Role::Worker
             && heartbeat.report.epoch < self.decider.state.layout.epoch;
         if let Some(heard) = self.decider.roster.hear(heartbeat) {

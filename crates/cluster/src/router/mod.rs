@@ -37,6 +37,7 @@ const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
 const MOST_RETAINED_BYTES: usize = 128 << 20;
 /// Counted in ticks and not in time, so that a router does not wake from a pause to think itself deaf.
 const QUIET_TICKS_WHEN_DEAF: u32 = 6;
+const PROBES_A_TICK: usize = 3;
 const MOST_PARKED_CALLS: usize = 1024;
 
 /// Runs a router until it meets something that it cannot read.
@@ -82,7 +83,7 @@ struct Router {
     parked: VecDeque<(Caller, Version, u32)>,
     /// When to report positions that have moved.
     report_at: Option<Instant>,
-    /// Ticks of the traffic timer since the last message.
+    /// Ticks of the traffic timer since a worker answered a probe.
     quiet_ticks: u32,
 }
 
@@ -100,8 +101,7 @@ impl Router {
                 () = self.errands.run() => {}
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
-                    self.quiet_ticks = self.quiet_ticks.saturating_add(1);
-                    self.endpoint.report().deaf = self.quiet_ticks > QUIET_TICKS_WHEN_DEAF;
+                    self.probe_workers();
                     self.report_positions();
                     self.endpoint.tell_coordinators(Notice::Traffic(self.framer.take_traffic()));
                 }
@@ -153,6 +153,24 @@ impl Router {
             (Arrival::Lost(error), _) => self.errands.halt(error.to_string()),
         }
         Ok(())
+    }
+
+    /// Probes a few workers, moving on to others while none answers, and reports whether any has answered lately.
+    fn probe_workers(&mut self) {
+        let workers = &self.state.layout.workers;
+        self.quiet_ticks = if workers.is_empty() {
+            0
+        } else {
+            self.quiet_ticks.saturating_add(1)
+        };
+        self.endpoint.report().deaf = self.quiet_ticks > QUIET_TICKS_WHEN_DEAF;
+        let probe = self.endpoint.seal(Notice::Probe);
+        let first = self.quiet_ticks as usize * PROBES_A_TICK % workers.len().max(1);
+        for member in workers.values().cycle().skip(first).take(PROBES_A_TICK) {
+            self.endpoint
+                .host()
+                .send(&member.node.address, probe.clone());
+        }
     }
 
     fn report_positions(&mut self) {
@@ -224,8 +242,8 @@ impl Router {
     }
 
     fn handle(&mut self, incoming: Incoming) {
-        self.quiet_ticks = 0;
         match incoming {
+            Incoming::Notice(_, Notice::Probe) => self.quiet_ticks = 0,
             Incoming::Notice(from, Notice::Resend { worker, after }) => {
                 let missed = self.retained.iter().filter(|(version, _)| *version > after);
                 for frame in missed.filter_map(|(_, frames)| frames.get(&worker)) {

@@ -123,6 +123,11 @@ impl Worker {
     fn handle(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
+            Incoming::Notice(router, Notice::Probe) => {
+                self.endpoint
+                    .host()
+                    .send(&router, self.endpoint.seal(Notice::Probe));
+            }
             Incoming::Notice(_, Notice::Layout(layout))
                 if layout.epoch > self.layout.epoch && layout.is_sound(&self.layout) =>
             {
