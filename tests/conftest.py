@@ -5,6 +5,14 @@ import pytest
 from harness import Cluster, Kafka
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """In a parallel run, a module's tests stay together, as they share a cluster. Seeds need not."""
+    for item in items:
+        if "trial" not in item.fixturenames:
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+
+
 @pytest.fixture(scope="session")
 def kafka(tmp_path_factory):
     """Brokers shared by all tests. A test that harms brokers starts its own."""
