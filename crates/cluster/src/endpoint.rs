@@ -91,7 +91,7 @@ impl Endpoint {
                 usage: host.usage(),
                 report: self.report().clone(),
             };
-            let bytes = self.seal(Notice::Heartbeat(heartbeat));
+            let bytes = self.seal(Notice::Heartbeat(Box::new(heartbeat)));
             for coordinator in &self.0.coordinators {
                 host.send(coordinator, bytes.clone());
             }

@@ -31,7 +31,7 @@ mod status;
 mod wire;
 pub mod worker;
 
-pub use client::{Client, Snapshot};
+pub use client::{Client, GridVitals, Snapshot, ViewVitals, Vitals};
 pub use control::{Audit, Mark};
 pub use coordinator::Policy;
 pub use endpoint::Endpoint;
@@ -39,7 +39,7 @@ pub use host::{Host, Usage};
 pub use node::{Node, Role};
 pub use process::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
 pub use routing::join_graph;
-pub use status::{Migration, NodeStatus, PlanStatus, Status, WorkerStatus};
+pub use status::{Admission, Migration, NodeStatus, PlanStatus, Status, WorkerStatus};
 
 /// The number of a cut. Versions start at 1; 0 stands for the empty prefix.
 pub type Version = u64;

@@ -13,7 +13,7 @@ use skewproof_input::Progress;
 use crate::checkpoint::Saved;
 use crate::control::{CellId, GridId, Hold, Layout, Position, Round, ViewId, WorkerId};
 use crate::node::{Address, Node};
-use crate::{Status, Usage, Version};
+use crate::{Admission, Status, Usage, Version};
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +35,7 @@ pub enum Body {
 #[derive(Serialize, Deserialize)]
 pub enum Notice {
     /// Any node to every coordinator.
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     /// Router to coordinators: how far it has read its input partitions.
     Positions(Vec<(u32, Position)>),
     /// Router to coordinators: what it has routed since its last report.
@@ -142,6 +142,7 @@ pub struct Report {
     /// Parts of the latest checkpoint round that are in the log.
     pub saved: Vec<Saved>,
     pub views: Vec<ViewWork>,
+    pub admission: Option<Admission>,
 }
 
 /// The end of one source's work for a build.

@@ -5,6 +5,8 @@
 use serde::{Deserialize, Serialize};
 use skewproof_hypercube::HeavyHitter;
 
+use crate::Version;
+
 /// The cluster as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -33,6 +35,23 @@ pub struct NodeStatus {
     pub cpu_seconds: f64,
     /// Resident memory that it shares with no other process.
     pub memory_bytes: u64,
+    /// A worker's last applied version; for other roles, the last that they have heard of.
+    pub version: Version,
+    /// What a gateway has taken in.
+    pub admission: Option<Admission>,
+}
+
+/// One gateway's ingest. Counters run from its start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Admission {
+    /// Records acknowledged, duplicates included.
+    pub saved: u64,
+    /// Records refused because of overload.
+    pub refused: u64,
+    /// Records that the log did not confirm.
+    pub unconfirmed: u64,
+    /// The age of its oldest saved record that not every worker is known to have applied.
+    pub lag_seconds: f64,
 }
 
 /// One worker's part in one view. Counters run from the worker's start.

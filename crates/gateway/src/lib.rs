@@ -1,8 +1,9 @@
-//! A gateway's HTTP side: ingest, subscriptions as server-sent events, and health.
+//! A gateway's HTTP side: ingest, subscriptions as server-sent events, the console, and health.
 //!
 //! It keeps no state. `docs/http.md` describes the requests and their answers.
 
 mod body;
+mod console;
 mod decode;
 mod events;
 mod guard;
@@ -23,14 +24,6 @@ pub use decode::Format;
 use ingest::Ingest;
 pub use rejection::Rejection;
 
-const INDEX: &str = "Skewproof
-
-POST /v1/streams/STREAM/records?producer=NAME&sequence=N
-GET  /v1/subscribe?sql=SELECT...
-GET  /healthz
-GET  /readyz
-";
-
 /// Answers HTTP requests for ever: anyone's, or those that pass `gate`.
 pub async fn serve(
     listener: TcpListener,
@@ -41,13 +34,14 @@ pub async fn serve(
     let mut guarded = Router::new()
         .route(ingest::ROUTE, post(ingest::post).with_state(ingest))
         .route("/v1/subscribe", get(events::subscribe))
+        .merge(console::api(client.clone()))
         .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
     if let Some(Gate { users, .. }) = &gate {
         guarded = guarded.layer(middleware::from_fn_with_state(users.clone(), guard::admit));
     }
     // Only these need no token.
     let open = Router::new()
-        .route("/", get(INDEX))
+        .merge(console::page())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready));
     let listener = Listener::new(listener, gate.map(|gate| gate.tls));

@@ -96,6 +96,11 @@ impl Plan {
         self.axis(variable).map_or(1, |axis| axis.share)
     }
 
+    /// Each axis's variable and share. The last varies fastest in a cell's number.
+    pub fn axes(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.axes.iter().map(|axis| (axis.variable, axis.share))
+    }
+
     /// How many hot values are spread.
     pub fn hot_values(&self) -> usize {
         self.axes.iter().map(|axis| axis.loans.len()).sum()

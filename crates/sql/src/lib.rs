@@ -10,6 +10,7 @@ mod error;
 mod explain;
 mod names;
 mod parameter;
+mod queries;
 mod read;
 mod rewrite;
 mod session;
@@ -19,6 +20,7 @@ mod system;
 mod wire;
 
 pub use adhoc::QUERY_THREAD;
+pub use queries::Queries;
 pub use subscribe::subscribe;
 pub use wire::serve;
 

@@ -281,12 +281,16 @@ fn text_column(name: &str) -> Vec<Column> {
 }
 
 fn text_rows(name: &str, lines: Vec<String>) -> Outcome {
+    Outcome::Rows(text_table(name, lines))
+}
+
+pub(crate) fn text_table(name: &str, lines: Vec<String>) -> Table {
     let rows = lines
         .into_iter()
         .map(|line| vec![Value::Text(line.into())])
         .collect();
-    Outcome::Rows(Table {
+    Table {
         columns: text_column(name),
         rows,
-    })
+    }
 }

@@ -17,11 +17,13 @@ pub async fn create_schema(cluster: &Endpoints) -> Result<()> {
 
 /// Feeds them until dropped, counting in `saved` the records that were acknowledged.
 ///
-/// The fleet is sized to the rate, and the hot job changes every 30 s.
+/// The fleet is sized to the rate, and the hot job changes every 30 s. It runs on few machines, so
+/// each new one overloads some workers until it is spread.
 pub async fn feed(cluster: &Endpoints, rate: u64, saved: Arc<AtomicU64>) -> Result<()> {
     let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
     let full = Settings::default();
     let settings = Settings {
+        variant: Variant::Narrow,
         rate,
         producers: 4,
         shift_every: 30,

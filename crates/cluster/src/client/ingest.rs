@@ -21,10 +21,26 @@ impl Client {
     pub async fn save(&self, records: Records) -> Result<(), Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
-        match self.overload(&state) {
+        let count = records.batch.num_rows() as u64;
+        let outcome = match self.overload(&state) {
             Some(why) => Err(Refusal::Overloaded(why)),
             None => self.0.appender.save(records).await,
+        };
+        let mut report = self.0.endpoint.report();
+        let admission = report.admission.get_or_insert_default();
+        match outcome {
+            Ok(()) => admission.saved += count,
+            Err(Refusal::Overloaded(_)) => admission.refused += count,
+            Err(Refusal::Unknown(_)) => admission.unconfirmed += count,
         }
+        outcome
+    }
+
+    /// Puts the backlog's age in the next heartbeat.
+    pub(super) fn report_lag(&self, state: &ControlState) {
+        let lag = self.0.backlog.age(state).as_secs_f64();
+        let mut report = self.0.endpoint.report();
+        report.admission.get_or_insert_default().lag_seconds = lag;
     }
 
     pub(super) fn overload(&self, state: &ControlState) -> Option<String> {

@@ -11,6 +11,7 @@ mod pins;
 mod remote;
 mod snapshot;
 mod subscriptions;
+mod vitals;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -31,6 +32,7 @@ use self::remote::Remote;
 use self::snapshot::Patience;
 pub use self::snapshot::Snapshot;
 use self::subscriptions::Subscribe;
+pub use self::vitals::{GridVitals, ViewVitals, Vitals};
 use crate::control::{Control, ControlState, Follower, Order};
 use crate::message::{Call, Reply};
 use crate::{Endpoint, Status};
@@ -134,7 +136,10 @@ impl Client {
             tokio::select! {
                 biased;
                 result = &mut following => return result,
-                _ = changes.changed() => self.0.pins.report(),
+                state = changes.changed() => {
+                    self.0.pins.report();
+                    self.report_lag(&state);
+                }
                 // A gateway is sent only replies, which go straight to their callers.
                 _ = self.0.endpoint.receive(&mut inbox) => {}
             }

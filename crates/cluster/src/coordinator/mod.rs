@@ -147,7 +147,7 @@ impl Coordinator {
                 decider.note_positions(&positions);
                 return true;
             }
-            Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(heartbeat),
+            Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
             Incoming::Notice(_, Notice::Traffic(views)) => {
                 for (view, traffic) in &views {
                     decider.views.observe(*view, decider.roster.now, traffic);

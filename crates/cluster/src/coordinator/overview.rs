@@ -45,6 +45,8 @@ pub fn status(state: &ControlState, roster: &Roster, views: &Views) -> Status {
             .into(),
             cpu_seconds: heard.usage.cpu_seconds,
             memory_bytes: heard.usage.memory_bytes,
+            version: heard.report.version,
+            admission: heard.report.admission,
         });
         status.workers.extend(
             heard

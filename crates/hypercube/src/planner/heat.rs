@@ -112,6 +112,7 @@ impl Heat {
                     value: (value.label.clone()).unwrap_or_else(|| format!("#{fingerprint:x}")),
                     records_per_second: value.rate,
                     cells: plan.span(&[key]),
+                    key,
                 })
             }));
         }

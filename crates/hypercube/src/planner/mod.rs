@@ -93,6 +93,8 @@ pub struct HeavyHitter {
     pub records_per_second: f64,
     /// How many cells share it.
     pub cells: usize,
+    /// The variable and the value's fingerprint, as [`Plan::cells_meeting`] takes them.
+    pub key: (usize, u64),
 }
 
 /// Plans one view. Its output depends only on the calls made to it.
