@@ -6,6 +6,7 @@ import socket
 import ssl
 import struct
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import quote, urlsplit
@@ -213,6 +214,7 @@ def test_http_needs_tls_a_token_and_the_role(secured, stranger, gateway):
     assert {status("POST", path, "reader") for path in [records("sales"), "/v1/unheard-of"]} == {403}
     assert {status("POST", records(name), "producer") for name in ["wages", "Sales", "%77ages", "absent"]} == {403}
 
+    assert not {status(method, path, "reader") for method, path in READS if path != SUBSCRIBE} & {401, 403}
     assert status("POST", records("SALES", "allowed"), "producer") == 200
     assert {status("GET", path, body=None) for path in ["/", "/healthz"]} == {200}
     secured.sql("INSERT INTO wages VALUES (0)")
@@ -283,6 +285,13 @@ def test_psql_and_curl_work_over_tls(secured):
     flags = ["--cacert", secured.credentials.directory / "ca.pem", "--oauth2-bearer", token, "-H", "Content-Type: text/csv"]
     assert run("curl", "-f", *flags, "-d", "n\n7\n", secured.http_urls[0] + records("by_curl", "curl")).returncode == 0
     eventually(lambda: run("psql", "-XAt", secured.sql_urls[1], "-c", "SELECT * FROM curled", PGPASSWORD=token).stdout == "7\n")
+
+
+def test_the_example_producer_works_over_tls(secured):
+    line = [sys.executable, ROOT / "examples/send_lines.py", "sales", "example", *secured.http_urls]
+    variables = {"SKEWPROOF_TOKEN": secured.tokens["producer"], "SSL_CERT_FILE": secured.credentials.directory / "ca.pem"}
+    subprocess.run(line, input=RECORD * 3, env=variables, check=True, timeout=PATIENCE)
+    secured.await_rows("SELECT next_sequence FROM skewproof.producers WHERE producer = 'example'", [(3,)])
 
 
 def test_jdbc_works_over_tls(secured, tmp_path):

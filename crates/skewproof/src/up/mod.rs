@@ -101,7 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
             args.dir.join("cluster.json").display()
         );
         for (sql, http) in endpoints.sql.iter().zip(&endpoints.http) {
-            println!("  psql {sql}\n  {http}");
+            println!("  psql '{sql}'\n  {http}");
         }
         std::future::pending().await
     })

@@ -1,0 +1,59 @@
+# Security
+
+The aim was to close every port, with two commands for the operator and no work added when it is off.
+[docs/security.md](../docs/security.md) says how to use it. Only the cost below was measured; the
+other choices were argued, and their alternatives were not built.
+
+## Choices
+
+**One random secret for each user.** Passwords that people choose need a slow hash, which tens of
+thousands of requests a second cannot pay, and so a second kind of secret for HTTP. A token of 192
+random bits needs neither: it is the bearer token and the SCRAM password, and a request costs one
+SHA-256. That hash has a prefix, because HMAC replaces a key of over 64 bytes by its bare SHA-256:
+without one, the users' file would have held a working SCRAM password for every user with a long name.
+
+**Nodes check for the cluster's authority, not for a host's name.** Any node can already write any
+message, so a name would protect nothing, and would need a certificate for each new worker. The price
+is that one leaked key opens the cluster. For the same reason an administrator's token is derived from
+that key, which lets `up` and the tools in with no secret in `cluster.json`.
+
+**Refuse by default.** HTTP's check is a layer over the router and its fallback, and SQL's is in the
+three ways into a session: run, describe and infer. A route or command that nobody has classified needs
+an administrator (or a reader, for a GET), so forgetting one closes it.
+
+**rustls with ring, but OpenSSL for Kafka, as a feature.** The demo must need only Rust and a C
+compiler, and librdkafka can use nothing else for TLS. So `kafka-tls` is off by default.
+
+**Off means absent.** There is no HTTP layer, a connection is the bare socket behind one branch, and
+the embedded log still uses `sendfile`. This was not timed against the commit before it: on a shared
+host, runs differ from each other by far more than a branch could.
+
+## What it costs when on
+
+`skewproof bench --workers 8 --rate 200000 --seconds 15 --dashboards 40 [-- --credentials keys]`,
+alternately off and on. It is a development build, on the embedded log, on 32 cores shared with other
+work (load average 65 to 110), so these are hints. Every run was exact.
+
+| requests in flight | security | events per CPU-second | p99 staleness, ms |
+|---|---|---|---|
+| 2,048 (the default) | off | 105,129 · 90,708 · 89,546 | 377 · 253 · 196 |
+| | on | 86,726 · 74,501 · 83,265 | 3,375 · 1,383 · 1,263 |
+| 512 | off | 91,767 · 75,212 · 86,556 | 215 · 164 · 143 |
+| | on | 82,632 · 77,608 · 85,424 | 297 · 244 · 305 |
+
+I expected the cost to be in encrypting frames between nodes. Routers and workers hardly moved; the
+gateway went from 1.3–1.5 cores to 1.6–1.9. The bad p99 comes from the first few seconds. A producer's
+pool opens a connection for each request that finds none idle, handshakes slow the answers, and so more
+requests find none. A further run of 20 s (p99 3,967 ms) reached 3,260 open files in the load generator
+within five seconds, and then stayed there. With fewer requests in flight the storm is over in a second.
+A gateway's restart should cause the same, though that was not measured. The cure would be a pool that
+grows slowly; for now, a producer should bound its requests in flight.
+
+## What went wrong
+
+A wrong Kafka password looked exactly like an outage: the admin client reports only "broker transport
+failure", and its Rust wrapper never reads the queue that holds the reason. The test that waited for
+the reason hung. Now a node that cannot open the log asks a fresh client why (`kafka/complaints.rs`).
+
+Against real brokers, the tests cover SASL's PLAIN without TLS, and SCRAM-SHA-256 over TLS in a build
+with `kafka-tls`. Client certificates, OAuth and brokers with access lists pass through untested.
