@@ -78,6 +78,7 @@ pub async fn post(
         stream: stream.id,
         producer: producer.into(),
         sequence,
+        skipped: 0,
         batch,
     };
     if records.bytes() > MAX_RECORDS_BYTES {

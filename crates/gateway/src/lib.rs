@@ -20,7 +20,7 @@ use skewproof_cluster::Client;
 use skewproof_security::{Gate, Listener};
 use tokio::net::TcpListener;
 
-pub use decode::Format;
+pub use decode::{Format, decode_objects};
 use ingest::Ingest;
 pub use rejection::Rejection;
 

@@ -71,6 +71,12 @@ impl Rejection {
         self.row = Some(index + 1);
         self
     }
+
+    /// The reason, for a record that was decoded alone.
+    pub(crate) fn without_row(self) -> String {
+        let reason = self.row.and_then(|_| self.error.splitn(3, ' ').nth(2));
+        reason.unwrap_or(&self.error).to_owned()
+    }
 }
 
 /// Errors quote the request, and must not grow with it.

@@ -49,6 +49,7 @@ fn stream() -> Stream {
         id: 1,
         name: "s".into(),
         columns: columns.into(),
+        topic: None,
         sql: String::new(),
     }
 }

@@ -23,6 +23,7 @@ fn requests(feed: &Feed, entry: u32, producers: u32, micros: u64) -> Vec<Records
             stream: stream as u64,
             producer: format!("producer-{producer}").into(),
             sequence: numbers.start,
+            skipped: 0,
             batch: feed.batch(stream, producer, numbers),
         }
     };

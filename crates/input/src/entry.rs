@@ -37,6 +37,7 @@ pub struct Section {
 pub struct Run {
     pub producer: Arc<str>,
     pub sequence: u64,
+    pub skipped: u64,
     pub rows: u32,
 }
 
@@ -56,6 +57,9 @@ impl Section {
         {
             return Err(Malformed::new("a sequence number is too large"));
         }
+        if self.runs.iter().any(|run| run.skipped > run.sequence) {
+            return Err(Malformed::new("numbers below zero are skipped"));
+        }
         Ok(())
     }
 }
@@ -71,6 +75,7 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
         let runs = requests.iter().map(|request| Run {
             producer: request.producer.clone(),
             sequence: request.sequence,
+            skipped: request.skipped,
             rows: request.batch.num_rows().try_into().unwrap_or(u32::MAX),
         });
         let section = Section {
@@ -97,6 +102,7 @@ pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
                 stream: section.stream,
                 producer: run.producer.clone(),
                 sequence: run.sequence,
+                skipped: run.skipped,
                 batch: batch.slice(first_row, run.rows as usize),
             });
             first_row += run.rows as usize;

@@ -33,6 +33,8 @@ pub struct Records {
     pub producer: Arc<str>,
     /// The first record's number.
     pub sequence: u64,
+    /// How many numbers just before `sequence` hold no record, and count as seen from now on.
+    pub skipped: u64,
     /// The records, in exactly the stream's schema.
     pub batch: RecordBatch,
 }

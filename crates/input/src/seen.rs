@@ -79,11 +79,16 @@ impl Seen {
     fn note(&mut self, section: &Section) -> Vec<Range<usize>> {
         let mut fresh: Vec<Range<usize>> = Vec::new();
         let mut first_row = 0;
-        for run in section.runs.iter().filter(|run| run.rows > 0) {
+        for run in section
+            .runs
+            .iter()
+            .filter(|run| run.rows > 0 || run.skipped > 0)
+        {
             let numbers = self
                 .producers
                 .entry((section.stream, run.producer.clone()))
                 .or_default();
+            numbers.insert(run.sequence - run.skipped..run.sequence, drop);
             let row = |number: u64| first_row + (number - run.sequence) as usize;
             numbers.insert(
                 run.sequence..run.sequence + u64::from(run.rows),

@@ -52,6 +52,7 @@ async fn send(log: impl Log + 'static, count: usize, rows: usize) -> Vec<Result<
         stream: 1,
         producer: n.to_string().into(),
         sequence: 0,
+        skipped: 0,
         batch: batch.clone(),
     };
     join_all((0..count).map(|n| appender.save(request(n)))).await

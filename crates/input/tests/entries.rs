@@ -75,6 +75,7 @@ fn records(stream: u64, producer: &str, numbers: Range<u64>) -> Records {
         stream,
         producer: producer.into(),
         sequence: numbers.start,
+        skipped: 0,
         batch,
     }
 }
@@ -131,7 +132,7 @@ proptest! {
             ("digits", Arc::new(values.iter().map(|&n| i128::from(n) * i128::from(values[0])).collect::<Decimal128Array>())),
             ("bits", Arc::new(values.iter().map(|&n| f64::from_bits(n as u64)).collect::<Float64Array>())),
         ]).unwrap();
-        let entry = pack(&[Records { stream: 1, producer: "p".into(), sequence: 0, batch: batch.clone() }]).unwrap();
+        let entry = pack(&[Records { stream: 1, producer: "p".into(), sequence: 0, skipped: 0, batch: batch.clone() }]).unwrap();
         prop_assert_eq!(Seen::default().admit(&entry).unwrap(), [(1, batch)]);
     }
 }
@@ -170,6 +171,24 @@ fn numbers_past_the_limit_are_not_packed() {
     assert!(pack(&[at(SEQUENCE_LIMIT - 2)]).is_ok());
     assert!(pack(&[at(SEQUENCE_LIMIT - 1)]).is_err());
     assert!(pack(&[at(u64::MAX)]).is_err());
+}
+
+#[test]
+fn skipped_numbers_close_a_gap_and_admit_nothing_later() {
+    let skipping = |skipped, numbers| {
+        pack(&[Records {
+            skipped,
+            ..records(1, "a", numbers)
+        }])
+    };
+    let mut seen = Seen::default();
+    let admitted = seen.admit(&skipping(5, 5..7).unwrap()).unwrap();
+    assert_eq!(admitted, [(1, batch(5..7))]);
+    assert_eq!(seen.admit(&skipping(4, 9..9).unwrap()).unwrap(), []);
+    assert_eq!(seen.producers()[0].next_sequence, 9);
+    let admitted = seen.admit(&skipping(0, 0..10).unwrap()).unwrap();
+    assert_eq!(admitted, [(1, batch(9..10))]);
+    assert!(skipping(6, 5..7).is_err());
 }
 
 #[test]

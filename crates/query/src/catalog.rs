@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::compile::compile;
 use crate::definition::{Definition, Kind};
 use crate::tokens::{self, Source};
-use crate::{Column, Explained, SqlError, Stream, View, syntax};
+use crate::{Column, Explained, SqlError, Stream, View, syntax, topic};
 
 /// PostgreSQL's limit, which its wire protocol's clients assume.
 pub(crate) const MAX_COLUMNS: usize = 1600;
@@ -158,18 +158,20 @@ impl Catalog {
                 name,
                 if_not_exists,
                 columns,
+                topic,
             } => {
                 defined.tag = "CREATE STREAM".into();
                 if self.is_free(&name, if_not_exists)? {
                     check_columns(&columns)?;
                     let stream = Arc::new(Stream {
                         id,
-                        name: name.clone(),
+                        name,
+                        topic: topic.topic_of(id),
                         columns,
                         sql,
                     });
-                    self.streams.insert(name, stream.clone());
-                    (self.last_id, defined.stream) = (id, Some(stream));
+                    defined.view = self.add_stream(&stream)?;
+                    defined.stream = Some(stream);
                 }
             }
             Definition::View {
@@ -216,6 +218,21 @@ impl Catalog {
         Ok(defined)
     }
 
+    /// Adds a stream and, if it reads a topic, its companions. Returns the view among those.
+    fn add_stream(&mut self, stream: &Arc<Stream>) -> Result<Option<Arc<View>>, SqlError> {
+        let (mut grown, mut view) = (self.clone(), None);
+        grown.streams.insert(stream.name.clone(), stream.clone());
+        grown.last_id = stream.id;
+        if stream.topic.is_some() {
+            for (name, sql) in topic::companions(&stream.name) {
+                grown.is_free(&name, false)?;
+                view = grown.apply(&sql)?.view;
+            }
+        }
+        *self = grown;
+        Ok(view)
+    }
+
     fn find(&self, name: &str) -> Option<(Kind, u64)> {
         let stream = self.stream(name).map(|stream| (Kind::Stream, stream.id));
         stream.or_else(|| self.view(name).map(|view| (Kind::View, view.id)))
@@ -253,18 +270,32 @@ impl Catalog {
                 }
             };
             doomed.insert(id);
-            for view in self
-                .views()
-                .filter(|view| view.aliases.iter().any(|alias| alias.stream.id == id))
+        }
+        for stream in self.streams() {
+            let Some(topic) = &stream.topic else { continue };
+            if doomed.contains(&stream.id) {
+                doomed.insert(topic.rejects);
+                let views = self.views().map(|view| view.id);
+                doomed.extend(views.filter(|&id| id == topic.rejected()));
+            } else if doomed.contains(&topic.rejects) {
+                let message = format!(
+                    "stream {} needs its rejects: drop that instead",
+                    stream.name
+                );
+                return Err(SqlError::new("2BP01", message));
+            }
+        }
+        for view in self.views() {
+            let mut streams = view.aliases.iter().map(|alias| &alias.stream);
+            if let Some(stream) = streams.find(|stream| doomed.contains(&stream.id))
+                && doomed.insert(view.id)
+                && !cascade
             {
-                if !cascade {
-                    let message = format!(
-                        "cannot drop stream {name} because view {} depends on it: use CASCADE",
-                        view.name
-                    );
-                    return Err(SqlError::new("2BP01", message));
-                }
-                doomed.insert(view.id);
+                let message = format!(
+                    "cannot drop stream {} because view {} depends on it: use CASCADE",
+                    stream.name, view.name
+                );
+                return Err(SqlError::new("2BP01", message));
             }
         }
         Ok(doomed)

@@ -7,6 +7,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser};
 
 use crate::tokens::parse_word;
+use crate::topic::TopicOptions;
 use crate::{Column, SqlError, syntax};
 
 pub(crate) enum Definition {
@@ -14,6 +15,7 @@ pub(crate) enum Definition {
         name: String,
         if_not_exists: bool,
         columns: Vec<Column>,
+        topic: TopicOptions,
     },
     View {
         name: String,
@@ -85,8 +87,14 @@ fn stream(parser: &mut Parser) -> Result<Definition, SqlError> {
         return Err(SqlError::unsupported(constraint));
     }
     syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
+    let mut options = parser.parse_options(Keyword::WITH)?;
+    let topic = TopicOptions::take(&mut options)?;
+    if let Some(option) = options.first() {
+        return Err(SqlError::unsupported(option));
+    }
     Ok(Definition::Stream {
         name,
+        topic,
         if_not_exists,
         columns: columns.iter().map(column).collect::<Result<_, _>>()?,
     })

@@ -154,6 +154,8 @@ pub struct Stream {
     pub name: String,
     /// In the order declared.
     pub columns: Vec<Column>,
+    /// The Kafka topic that it copies, if any.
+    pub topic: Option<crate::Topic>,
     /// The statement that created it.
     pub sql: String,
 }

@@ -222,3 +222,38 @@ fn insert_converts_values_to_their_columns() {
         assert_eq!(inserted(sql).unwrap_err().code, code, "{sql}");
     }
 }
+
+#[test]
+fn a_stream_on_a_topic_comes_and_goes_with_its_rejects() -> Result<(), SqlError> {
+    let mut catalog = Catalog::default();
+    let create = |options| format!("CREATE STREAM s (n INT) WITH ({options})");
+    let code = |catalog: &mut Catalog, sql: &str| catalog.apply(sql).err().map(|error| error.code);
+    for (options, expected) in [
+        ("kafka_brokers = 'a:1'", "22023"),
+        ("kafka_topic = 7", "22023"),
+        ("kafka_topic = '^.*'", "22023"),
+        ("kafka_topic = 'a', kafka_topic = 'b'", "0A000"),
+        ("kafka_topic = 'a', kafka_group = 'b'", "0A000"),
+    ] {
+        assert_eq!(code(&mut catalog, &create(options)), Some(expected.into()));
+    }
+    let create = create("kafka_topic = 't', kafka_brokers = 'a:1,b:2'");
+    catalog.apply("CREATE STREAM s_rejected (n INT)")?;
+    let before = catalog.clone();
+    assert_eq!(code(&mut catalog, &create), Some("42P07".into()));
+    assert_eq!(catalog, before);
+
+    catalog.apply("DROP STREAM s_rejected")?;
+    assert_eq!(
+        catalog.apply(&create)?.view.as_ref(),
+        catalog.view("s_rejected")
+    );
+    catalog.apply("CREATE MATERIALIZED VIEW faults AS SELECT COUNT(*) FROM s_rejects")?;
+    for sql in ["DROP STREAM s_rejects CASCADE", "DROP STREAM s"] {
+        assert_eq!(code(&mut catalog, sql), Some("2BP01".into()));
+    }
+    catalog.apply("DROP VIEW faults")?;
+    assert_eq!(catalog.apply("DROP STREAM s")?.dropped.len(), 3);
+    assert_eq!((catalog.streams().count(), catalog.views().count()), (0, 0));
+    Ok(())
+}

@@ -111,6 +111,17 @@ pub struct Args {
         default_value = "127.0.0.1:6876"
     )]
     http_listen: SocketAddr,
+    /// Where a gateway reads the topics of streams that name no brokers [default: --kafka].
+    #[arg(long, env = "SKEWPROOF_SOURCE_KAFKA", value_name = "HOST:PORT,...")]
+    source_kafka: Option<String>,
+    /// Like --kafka-settings, for those brokers.
+    #[arg(
+        long,
+        env = "SKEWPROOF_SOURCE_KAFKA_SETTINGS",
+        value_name = "FILE",
+        requires = "source_kafka"
+    )]
+    source_kafka_settings: Option<PathBuf>,
     #[command(flatten)]
     log: LogArgs,
     #[command(flatten)]
@@ -178,6 +189,15 @@ impl Args {
         addresses
             .iter()
             .try_for_each(|address| self.security.check_listening_on(address.ip()))
+    }
+
+    fn source_brokers(&self) -> Result<Option<Brokers>> {
+        let (addresses, settings) = match &self.source_kafka {
+            Some(_) => (&self.source_kafka, &self.source_kafka_settings),
+            None => (&self.log.kafka, &self.security.kafka_settings),
+        };
+        let brokers = |addresses| Brokers::new(addresses, settings.as_deref());
+        Ok(addresses.clone().map(brokers).transpose()?)
     }
 
     async fn open_log(&self, create: bool) -> Result<Arc<dyn Log>> {
@@ -283,7 +303,10 @@ async fn play(args: &Args) -> Result<()> {
                 .transpose()?;
             let (sql, http) = (bind(args.sql_listen)?, bind(args.http_listen)?);
             let client = run_client(args.config()?, args.open_log(false).await?).await?;
+            let copying =
+                skewproof_source::run(client.clone(), args.config()?.name, args.source_brokers()?);
             tokio::select! {
+                outcome = tokio::spawn(copying) => outcome??,
                 outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone(), gate.clone())) => outcome??,
                 outcome = tokio::spawn(skewproof_gateway::serve(http, client, gate)) => outcome??,
             }

@@ -69,6 +69,7 @@ impl Client {
                 stream,
                 producer: producer.clone(),
                 sequence,
+                skipped: 0,
                 batch,
             })
             .await;

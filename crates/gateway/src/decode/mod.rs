@@ -10,6 +10,8 @@ mod ipc;
 mod ndjson;
 mod table;
 
+use std::collections::BTreeMap;
+
 use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use skewproof_input::MAX_RECORDS_BYTES;
@@ -47,6 +49,30 @@ impl Format {
     }
 }
 
+/// Decodes JSON objects that were written for other readers too, so a field that matches no column
+/// is ignored. Returns the good ones, and what is wrong with each of the others, by its index.
+pub fn decode_objects(
+    stream: &Stream,
+    objects: &[&[u8]],
+) -> Result<(RecordBatch, BTreeMap<usize, String>), String> {
+    let decode = |objects: &[&[u8]]| {
+        let batch =
+            ndjson::decode_objects(stream, objects).and_then(|arrays| assemble(stream, arrays));
+        batch.map_err(Rejection::without_row)
+    };
+    if let Ok(batch) = decode(objects) {
+        return Ok((batch, BTreeMap::new()));
+    }
+    let (mut good, mut faults) = (Vec::new(), BTreeMap::new());
+    for (index, &object) in objects.iter().enumerate() {
+        match decode(&[object]) {
+            Ok(_) => good.push(object),
+            Err(fault) => drop(faults.insert(index, fault)),
+        }
+    }
+    Ok((decode(&good)?, faults))
+}
+
 fn assemble(stream: &Stream, arrays: Vec<ArrayRef>) -> Result<RecordBatch, Rejection> {
     for (column, array) in stream.columns.iter().zip(&arrays) {
         if !column.nullable
@@ -60,23 +86,15 @@ fn assemble(stream: &Stream, arrays: Vec<ArrayRef>) -> Result<RecordBatch, Rejec
 }
 
 /// The column called `name`. As in SQL, a name that matches none is tried in lower case.
-fn find_column(stream: &Stream, name: &str) -> Result<usize, Rejection> {
+fn column_named(stream: &Stream, name: &str) -> Option<usize> {
     let position = |name: &str| stream.columns.iter().position(|column| column.name == name);
-    position(name)
-        .or_else(|| position(&name.to_lowercase()))
-        .ok_or_else(|| {
-            let names: Vec<_> = stream
-                .columns
-                .iter()
-                .map(|column| column.name.as_str())
-                .collect();
-            let expected = format!(
-                "expected a column of {} ({})",
-                stream.name,
-                names.join(", ")
-            );
-            Rejection::invalid(expected).in_column(name)
-        })
+    position(name).or_else(|| position(&name.to_lowercase()))
+}
+
+fn unknown_column(stream: &Stream, name: &str) -> Rejection {
+    let names = stream.columns.iter().map(|column| column.name.as_str());
+    let names = names.collect::<Vec<_>>().join(", ");
+    Rejection::invalid(format!("expected a column of {} ({names})", stream.name)).in_column(name)
 }
 
 /// The column for each name in a header.
@@ -86,9 +104,10 @@ fn match_header(
 ) -> Result<Vec<usize>, Rejection> {
     let mut columns = Vec::new();
     for name in names {
-        let column = find_column(stream, name.as_ref())?;
+        let name = name.as_ref();
+        let column = column_named(stream, name).ok_or_else(|| unknown_column(stream, name))?;
         if columns.contains(&column) {
-            return Err(repeated(name.as_ref()));
+            return Err(repeated(name));
         }
         columns.push(column);
     }

@@ -9,8 +9,8 @@ use serde::de::{self, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use skewproof_query::{Stream, Type};
 
-use super::find_column;
 use super::table::Table;
+use super::{column_named, unknown_column};
 use crate::Rejection;
 
 pub fn decode(stream: &Stream, body: &[u8]) -> Result<Vec<ArrayRef>, Rejection> {
@@ -24,13 +24,37 @@ pub fn decode(stream: &Stream, body: &[u8]) -> Result<Vec<ArrayRef>, Rejection> 
         Rejection::invalid("expected UTF-8").at_row(row)
     })?;
     for line in text.lines().filter(|line| !line.trim_ascii().is_empty()) {
-        read_line(stream, line, &mut table).map_err(|error| error.at_row(table.rows()))?;
+        read_object(stream, line, OtherFields::Rejected, &mut table)
+            .map_err(|error| error.at_row(table.rows()))?;
         table.end_row()?;
     }
     Ok(table.finish())
 }
 
-fn read_line(stream: &Stream, line: &str, table: &mut Table) -> Result<(), Rejection> {
+/// Each of `objects` is one record, and may span lines.
+pub fn decode_objects(stream: &Stream, objects: &[&[u8]]) -> Result<Vec<ArrayRef>, Rejection> {
+    let mut table = Table::new(stream);
+    for object in objects {
+        let text = str::from_utf8(object).map_err(|_| Rejection::invalid("expected UTF-8"))?;
+        read_object(stream, text, OtherFields::Ignored, &mut table)?;
+        table.end_row()?;
+    }
+    Ok(table.finish())
+}
+
+/// What becomes of a field that matches no column.
+#[derive(Clone, Copy)]
+enum OtherFields {
+    Rejected,
+    Ignored,
+}
+
+fn read_object(
+    stream: &Stream,
+    line: &str,
+    others: OtherFields,
+    table: &mut Table,
+) -> Result<(), Rejection> {
     if !line.trim_ascii_start().starts_with('{') {
         return Err(Rejection::invalid("expected a JSON object"));
     }
@@ -38,6 +62,7 @@ fn read_line(stream: &Stream, line: &str, table: &mut Table) -> Result<(), Rejec
     let mut rejection = None;
     let record = Record {
         stream,
+        others,
         table,
         rejection: &mut rejection,
     };
@@ -64,6 +89,7 @@ struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct Record<'a, 'b> {
     stream: &'a Stream,
+    others: OtherFields,
     table: &'a mut Table<'b>,
     /// Carries our own reason past serde, whose errors are only text.
     rejection: &'a mut Option<Rejection>,
@@ -93,7 +119,11 @@ impl Record<'_, '_> {
     fn set(&mut self, guess: usize, name: &str, json: &str) -> Result<usize, Rejection> {
         let index = match self.stream.columns.get(guess) {
             Some(column) if column.name == name => guess,
-            _ => find_column(self.stream, name)?,
+            _ => match (column_named(self.stream, name), self.others) {
+                (Some(index), _) => index,
+                (None, OtherFields::Ignored) => return Ok(guess.saturating_sub(1)),
+                (None, OtherFields::Rejected) => return Err(unknown_column(self.stream, name)),
+            },
         };
         let column = &self.stream.columns[index];
         let mismatch = || Rejection::mismatch(column, json);

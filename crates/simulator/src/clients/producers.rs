@@ -96,6 +96,7 @@ impl Clients {
                 stream: stream.id,
                 producer,
                 sequence: sequences.start,
+                skipped: 0,
                 batch: RecordBatch::try_new(stream.schema(), columns).expect("they match"),
             };
             client.save(records).await.ok()

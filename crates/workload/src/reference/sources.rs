@@ -116,6 +116,8 @@ impl Filter {
                 continue;
             }
             let (first, producer) = (records.sequence, &records.producer);
+            let skipped = first - records.skipped..first;
+            self.seen.insert(&self.name, producer, skipped, drop);
             let carried = first..first + records.batch.num_rows() as u64;
             for held in self.prefix.within(&self.name, producer, carried) {
                 self.seen.insert(&self.name, producer, held, |new| {

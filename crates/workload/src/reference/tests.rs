@@ -124,6 +124,7 @@ async fn the_log_gives_each_record_of_a_prefix_once() -> Result<()> {
             stream,
             producer: "p0".into(),
             sequence,
+            skipped: 0,
             batch,
         }])?;
         log.append(Partition::input(1), entry).await?;

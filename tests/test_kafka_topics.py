@@ -1,0 +1,175 @@
+"""Streams that read existing topics, which a stock Kafka client writes."""
+
+import json
+import signal
+import threading
+import uuid
+
+import pytest
+from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
+
+from harness import PATIENCE, Cluster, eventually
+
+COUNTS = "SELECT * FROM counts"
+REJECTED = "SELECT kafka_partition, kafka_offset, error, record FROM s_rejected ORDER BY 1, 2"
+PROGRESS = "SELECT SUM(next_sequence)::BIGINT, MAX(beyond) FROM skewproof.producers WHERE stream = 's'"
+
+
+class Topic:
+    def __init__(self, kafka, partitions):
+        self.name, self.partitions = f"feed-{uuid.uuid4().hex}", partitions
+        self.connection = {"bootstrap.servers": kafka.bootstrap}
+        self.admin = AdminClient(self.connection)
+        self.create()
+
+    def create(self):
+        def is_created():
+            try:
+                wanted = NewTopic(self.name, self.partitions, 3)
+                return self.admin.create_topics([wanted])[self.name].result() is None
+            except KafkaException:
+                return False
+
+        eventually(is_created)
+        self.producer = Producer({**self.connection, "enable.idempotence": True})
+
+    def write(self, values, partition=0, producer=None):
+        """A number is written as a record. Anything else is written as it is."""
+        producer, outcomes = producer or self.producer, []
+        for value in values:
+            body = json.dumps({"n": value, "unused": [value]}) if isinstance(value, int) else value
+            note = lambda error, _: outcomes.append(error)
+            producer.produce(self.name, body, partition=partition, on_delivery=note)
+        assert producer.flush(PATIENCE) == 0 and not any(outcomes)
+
+    def delete_before(self, offset):
+        for done in self.admin.delete_records([TopicPartition(self.name, 0, offset)]).values():
+            done.result()
+
+    def read_into(self, cluster):
+        """The brokers are named only if they do not hold the cluster's log."""
+        brokers = "" if "--kafka" in cluster.flags else f", kafka_brokers = '{self.connection['bootstrap.servers']}'"
+        cluster.sql(f"CREATE STREAM s (n BIGINT NOT NULL) WITH (kafka_topic = '{self.name}'{brokers})")
+        cluster.sql("CREATE MATERIALIZED VIEW counts AS SELECT COUNT(*), COUNT(DISTINCT n) AS apart, SUM(n) FROM s")
+
+
+def once_each(numbers):
+    return [(len(numbers), len(numbers), sum(numbers))]
+
+
+def test_records_count_once_across_kills_and_a_restart(tmp_path, kafka, log):
+    topic, rounds, enough = Topic(kafka, partitions=3), [], threading.Event()
+
+    def keep_writing():
+        while not enough.wait(0.01):
+            first = 100 * len(rounds)
+            topic.write([*range(first, first + 50), "bad", *range(first + 50, first + 100)], len(rounds) % 3)
+            rounds.append(first)
+
+    def await_every_partition(gateway=0):
+        """Until each partition has been copied beyond where it ends now."""
+        passed = f"SELECT COUNT(*) FROM skewproof.producers WHERE stream = 's' AND next_sequence > {101 * (len(rounds) // 3 + 2)}"
+        cluster.await_rows(passed, [(3,)], gateway)
+
+    writer = threading.Thread(target=keep_writing)
+    with Cluster(tmp_path, "--gateways", 2, "--no-restart", kafka=log) as cluster:
+        writer.start()
+        try:
+            topic.read_into(cluster)
+            await_every_partition()
+            cluster.kill("gateway-1")
+            await_every_partition()
+            cluster.revive("gateway-1")
+            await_every_partition(gateway=1)
+            # A paused gateway wakes believing that its old partitions are still its own.
+            cluster.kill("gateway-0", signal.SIGSTOP)
+            await_every_partition(gateway=1)
+            cluster.kill("gateway-0", signal.SIGCONT)
+            await_every_partition()
+            cluster.crash()
+            cluster.start()
+            await_every_partition()
+        finally:
+            enough.set()
+            writer.join()
+        cluster.await_rows(PROGRESS, [(101 * len(rounds), "")])
+        assert cluster.sql(COUNTS) == once_each(range(100 * len(rounds)))
+        bad = [(n % 3, 101 * (n // 3) + 50, "expected a JSON object", "bad") for n in range(len(rounds))]
+        cluster.await_rows(REJECTED, sorted(bad))
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with Cluster(tmp_path, workers=2) as cluster:
+        yield cluster
+
+
+def test_bad_records_say_why_and_hold_nothing_back(own_cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    topic.write([1, '{"n": "two"}', "{}", b"\xff\0", None, '{\n  "n": 2\n}', '{"n": 3'])
+    topic.read_into(own_cluster)
+    own_cluster.await_rows(PROGRESS, [(7, "")])
+    assert own_cluster.sql(COUNTS) == once_each([1, 2])
+    expected = [
+        (0, 1, 'column "n": expected BIGINT NOT NULL, found "two"', '{"n": "two"}'),
+        (0, 2, 'column "n": expected BIGINT NOT NULL, found NULL or no value', "{}"),
+        (0, 3, "expected UTF-8", "\ufffd\ufffd"),
+        (0, 4, "expected a value, found a tombstone: a stream cannot delete", None),
+        (0, 6, "expected one whole JSON object, but it ends at byte 7", '{"n": 3'),
+    ]
+    own_cluster.await_rows(REJECTED, expected)
+    own_cluster.sql("DROP STREAM s CASCADE")
+    assert own_cluster.sql("SELECT * FROM skewproof.streams") == []
+
+
+def test_only_committed_transactions_count(own_cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    topic.read_into(own_cluster)
+    producer = Producer({**topic.connection, "transactional.id": topic.name})
+    producer.init_transactions(PATIENCE)
+    for first in range(0, 40, 10):
+        producer.begin_transaction()
+        topic.write(range(first, first + 10), producer=producer)
+        (producer.abort_transaction if first % 20 else producer.commit_transaction)(PATIENCE)
+    own_cluster.await_rows(PROGRESS, [(44, "")])
+    assert own_cluster.sql(COUNTS) == once_each([*range(10), *range(20, 30)])
+    assert own_cluster.sql(REJECTED) == []
+
+
+def test_offsets_deleted_before_they_were_copied_are_reported(own_cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    topic.write(range(10))
+    topic.delete_before(4)
+    topic.read_into(own_cluster)
+    own_cluster.await_rows(COUNTS, once_each(range(4, 10)))
+    own_cluster.stop()
+    topic.write(range(10, 30))
+    topic.delete_before(25)
+    own_cluster.start()
+    own_cluster.await_rows(COUNTS, once_each([*range(4, 10), *range(25, 30)]))
+    own_cluster.await_rows(REJECTED, [(0, 24, "offsets 10 to 24 were deleted before they were copied", None)])
+    assert own_cluster.sql(PROGRESS) == [(30, "")]
+
+
+def test_a_topic_made_again_is_read_from_its_start(own_cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    topic.read_into(own_cluster)
+
+    def make_again(numbers):
+        topic.admin.delete_topics([topic.name])[topic.name].result()
+        topic.create()
+        topic.write(numbers)
+
+    topic.write(range(10))
+    own_cluster.await_rows(COUNTS, once_each(range(10)))
+    make_again(range(10, 30))
+    own_cluster.await_rows(COUNTS, once_each(range(30)))
+    # Nobody sees this one go, and it is soon longer than the last.
+    own_cluster.stop()
+    make_again(range(30, 70))
+    own_cluster.start()
+    own_cluster.await_rows(COUNTS, once_each(range(70)))
+    topic.admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+    topic.write([70], partition=1, producer=Producer(topic.connection))
+    own_cluster.await_rows(COUNTS, once_each(range(71)))

@@ -1,0 +1,72 @@
+"""The Rust library and the Python example, each through its `send_lines` program."""
+
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import pytest
+
+from harness import BINARY, PATIENCE, ROOT, Cluster, ndjson
+
+SCHEMA = """CREATE STREAM s (n BIGINT);
+            CREATE MATERIALIZED VIEW counts AS SELECT COUNT(*), COUNT(DISTINCT n) AS apart, SUM(n) FROM s"""
+
+
+@pytest.fixture(params=["rust", "python"])
+def send_lines(request):
+    if request.param == "python":
+        return [sys.executable, ROOT / "examples/send_lines.py"]
+    built = Path(BINARY).parent / "examples/send_lines"
+    return [built] if built.exists() else ["cargo", "run", "-qp", "skewproof-producer", "--example", "send_lines"]
+
+
+def lines(numbers):
+    return ndjson({"n": n} for n in numbers)
+
+
+def test_each_record_counts_once_through_killed_gateways_and_a_killed_producer(tmp_path, send_lines):
+    with Cluster(tmp_path, "--gateways", 2, "--no-restart") as cluster:
+        cluster.sql(SCHEMA)
+        command = [*send_lines, "s", "a name & more", *cluster.http_urls]
+        producer = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, cwd=ROOT)
+        written, enough = 0, threading.Event()
+
+        def keep_writing():
+            nonlocal written
+            while not enough.wait(0.01):
+                producer.stdin.write(lines(range(written, written + 300)))
+                written += 300
+
+        def await_more(gateway):
+            cluster.await_rows(f"SELECT count > {written} FROM counts", [(True,)], gateway)
+
+        writer = threading.Thread(target=keep_writing, daemon=True)
+        writer.start()
+        try:
+            await_more(gateway=0)
+            cluster.kill("gateway-0")
+            await_more(gateway=1)
+            cluster.kill("gateway-1")
+            cluster.revive("gateway-0")
+            await_more(gateway=0)
+            enough.set()
+            writer.join(PATIENCE)
+            [(count, apart, total)] = cluster.sql("SELECT * FROM counts")
+            assert (apart, total) == (count, sum(range(count)))
+        finally:
+            producer.kill()
+            producer.wait()
+
+        # Started again on the same input and a little more, it batches differently.
+        numbers = range(written + 1000)
+        again = subprocess.run(command, input=lines(numbers), stdout=subprocess.PIPE, timeout=PATIENCE, cwd=ROOT)
+        assert (again.returncode, again.stdout.decode()) == (0, f"saved {len(numbers)} records\n")
+        cluster.await_rows("SELECT * FROM counts", [(len(numbers), len(numbers), sum(numbers))])
+
+
+def test_a_bad_record_stops_the_producer_with_the_reason(cluster, send_lines):
+    cluster.sql("CREATE STREAM IF NOT EXISTS strict (n BIGINT)")
+    command = [*send_lines, "strict", "p", *cluster.http_urls]
+    ended = subprocess.run(command, input=lines(["one"]), capture_output=True, timeout=PATIENCE, cwd=ROOT)
+    assert ended.returncode != 0 and b"expected BIGINT" in ended.stderr
