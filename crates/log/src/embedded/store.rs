@@ -25,6 +25,9 @@ use crate::{LogError, Partition, Partitions};
 
 const WAITING_APPENDS: usize = 1024;
 
+/// Starts the label's file, and gives the version of the directory's layout.
+const LABEL_MAGIC: &[u8] = b"SKEWDIR1";
+
 /// What never changes about a log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Label {
@@ -45,8 +48,11 @@ impl Store {
         let ownership = Arc::new(take_ownership(dir)?);
         let path = dir.join("label");
         let label = match fs::read(&path) {
-            Ok(bytes) => postcard::from_bytes(&bytes)
-                .map_err(|_| segment::damaged(&path, "it is unreadable"))?,
+            Ok(bytes) => (bytes.strip_prefix(LABEL_MAGIC))
+                .and_then(|body| postcard::from_bytes(body).ok())
+                .ok_or_else(|| {
+                    segment::damaged(&path, "it is unreadable, or of another version")
+                })?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => create(dir, partitions)?,
             Err(error) => return Err(error.into()),
         };
@@ -121,7 +127,7 @@ fn create(dir: &Path, partitions: Partitions) -> Result<Label, LogError> {
         identity: rand::random(),
         partitions,
     };
-    let bytes = postcard::to_stdvec(&label).map_err(io::Error::other)?;
+    let bytes = postcard::to_extend(&label, LABEL_MAGIC.to_vec()).map_err(io::Error::other)?;
     File::open(dir)?.sync_all()?;
     segment::create_atomically(&dir.join("label"), &bytes)?;
     segment::sync_parent(dir)?;
