@@ -190,11 +190,16 @@ async fn the_last_leader_never_returns() {
 /// The log is made while one node is down, so only two controllers know of it. Then both die, and
 /// one of them forgets it. Returns the nodes: forgetful, whole and behind.
 ///
-/// The whole one was the active controller. Otherwise plain Kafka may crash instead of losing data.
-async fn with_a_forgetful_controller(returns: Returns) -> (Kafka, [usize; 3]) {
+/// The active controller was the whole one, or else the forgetful one.
+async fn with_a_forgetful_controller(returns: Returns, was_active: bool) -> (Kafka, [usize; 3]) {
     let kafka = Kafka::start();
-    let whole = kafka.controller();
-    let (forgetful, behind) = (whole % 3 + 1, (whole + 1) % 3 + 1);
+    let active = kafka.controller();
+    let (other, behind) = (active % 3 + 1, (active + 1) % 3 + 1);
+    let (forgetful, whole) = if was_active {
+        (active, other)
+    } else {
+        (other, active)
+    };
     let old = kafka.copy_disk(forgetful);
     kafka.script("wait");
     kafka.script(&format!("stop {behind}"));
@@ -204,8 +209,9 @@ async fn with_a_forgetful_controller(returns: Returns) -> (Kafka, [usize; 3]) {
     (kafka, [forgetful, whole, behind])
 }
 
+/// The forgetful controller was not the active one, or plain Kafka might crash before losing data.
 async fn controller_return(returns: Returns) {
-    let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns).await;
+    let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns, false).await;
     kafka.script(&format!("start {forgetful} {behind} --unguarded"));
     sleep(SETTLE).await;
     kafka.script(&format!("start {whole} --unguarded --no-wait"));
@@ -215,8 +221,12 @@ async fn controller_return(returns: Returns) {
     let copy = kafka.data(whole).join(format!("{PREFIX}-control-0"));
     println!("the good copy is still in place: {}", copy.exists());
     drop(kafka);
+    guarded_controller_return(returns, false).await;
+}
 
-    let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns).await;
+async fn guarded_controller_return(returns: Returns, was_active: bool) {
+    let (kafka, [forgetful, whole, behind]) =
+        with_a_forgetful_controller(returns, was_active).await;
     kafka.script(&format!("start {forgetful} {behind} --no-wait"));
     kafka.await_hold(forgetful, &format!("node {whole}")).await;
     sleep(SETTLE).await;
@@ -276,6 +286,13 @@ async fn a_controller_returns_with_an_old_disk() {
 #[ignore = "needs Java and Maven"]
 async fn a_controller_returns_with_an_empty_disk() {
     controller_return(Returns::Empty).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn the_active_controller_returns_first_with_a_bad_disk() {
+    guarded_controller_return(Returns::Old, true).await;
+    guarded_controller_return(Returns::Empty, true).await;
 }
 
 /// Each broker has a file system of its own, and all three lose power at once.
