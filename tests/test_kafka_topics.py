@@ -3,10 +3,11 @@
 import json
 import signal
 import threading
+import time
 import uuid
 
 import pytest
-from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewPartitions, NewTopic
 
 from harness import PATIENCE, Cluster, eventually
@@ -17,8 +18,9 @@ PROGRESS = "SELECT SUM(next_sequence)::BIGINT, MAX(beyond) FROM skewproof.produc
 
 
 class Topic:
-    def __init__(self, kafka, partitions):
+    def __init__(self, kafka, partitions, settings=None):
         self.name, self.partitions = f"feed-{uuid.uuid4().hex}", partitions
+        self.settings = settings or {}
         self.connection = {"bootstrap.servers": kafka.bootstrap}
         self.admin = AdminClient(self.connection)
         self.create()
@@ -26,7 +28,7 @@ class Topic:
     def create(self):
         def is_created():
             try:
-                wanted = NewTopic(self.name, self.partitions, 3)
+                wanted = NewTopic(self.name, self.partitions, 3, config=self.settings)
                 return self.admin.create_topics([wanted])[self.name].result() is None
             except KafkaException:
                 return False
@@ -34,13 +36,13 @@ class Topic:
         eventually(is_created)
         self.producer = Producer({**self.connection, "enable.idempotence": True})
 
-    def write(self, values, partition=0, producer=None):
+    def write(self, values, partition=0, producer=None, key=lambda value: None):
         """A number is written as a record. Anything else is written as it is."""
         producer, outcomes = producer or self.producer, []
         for value in values:
             body = json.dumps({"n": value, "unused": [value]}) if isinstance(value, int) else value
             note = lambda error, _: outcomes.append(error)
-            producer.produce(self.name, body, partition=partition, on_delivery=note)
+            producer.produce(self.name, body, key(value), partition=partition, on_delivery=note)
         assert producer.flush(PATIENCE) == 0 and not any(outcomes)
 
     def delete_before(self, offset):
@@ -135,6 +137,26 @@ def test_only_committed_transactions_count(own_cluster, kafka):
     own_cluster.await_rows(PROGRESS, [(44, "")])
     assert own_cluster.sql(COUNTS) == once_each([*range(10), *range(20, 30)])
     assert own_cluster.sql(REJECTED) == []
+
+
+def test_a_compacted_topic_leaves_no_gaps(own_cluster, kafka):
+    settings = {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0"}
+    topic = Topic(kafka, partitions=1, settings=settings)
+    topic.write(range(100), key=lambda n: "replaced" if n % 3 else str(n))
+    time.sleep(0.2)
+    topic.write([100], key=str)  # It starts a new segment, so that the first can be cleaned.
+
+    def is_compacted():
+        consumer = Consumer({**topic.connection, "group.id": "probe"})
+        consumer.assign([TopicPartition(topic.name, 0, 1)])
+        offset = consumer.poll(PATIENCE).offset()
+        consumer.close()
+        return offset == 3
+
+    eventually(is_compacted)
+    topic.read_into(own_cluster)
+    own_cluster.await_rows(PROGRESS, [(101, "")])
+    assert own_cluster.sql(COUNTS) == once_each([*range(0, 100, 3), 98, 100])
 
 
 def test_offsets_deleted_before_they_were_copied_are_reported(own_cluster, kafka):
