@@ -2,6 +2,7 @@
 
 mod credentials;
 mod demo;
+mod deploy;
 mod node;
 mod process;
 mod tuning;
@@ -31,6 +32,8 @@ enum Command {
     /// Make the certificates and users that secure a cluster.
     #[command(subcommand)]
     Credentials(credentials::Command),
+    /// Write the systemd units of a cluster on several machines.
+    Deploy(deploy::Args),
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
@@ -65,6 +68,7 @@ fn run(command: Command) -> Result<()> {
         Command::Up(args) => process::block_on(None, up::run(args)),
         Command::Node(args) => process::block_on(args.threads(), node::run(args)),
         Command::Credentials(command) => credentials::run(command),
+        Command::Deploy(args) => deploy::run(args),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(args) => process::block_on(Some(cores), reference::run(args)),
         Command::Bench(args) => process::block_on(Some(cores), bench::run(args)),

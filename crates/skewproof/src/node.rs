@@ -18,6 +18,8 @@ use crate::credentials::Security;
 use crate::process;
 use crate::tuning::Tuning;
 
+pub const SQL_PORT: u16 = 6875;
+pub const HTTP_PORT: u16 = 6876;
 /// Connections that may wait to be accepted. Thousands of clients can reconnect at once.
 const BACKLOG: u32 = 4096;
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
@@ -48,7 +50,7 @@ impl Role {
         }
     }
 
-    fn default_port(self) -> u16 {
+    pub fn default_port(self) -> u16 {
         match self {
             Self::Coordinator => 6870,
             Self::Log => 6871,
@@ -100,7 +102,7 @@ pub struct Args {
         long,
         env = "SKEWPROOF_SQL_LISTEN",
         value_name = "IP:PORT",
-        default_value = "127.0.0.1:6875"
+        default_value_t = ([127, 0, 0, 1], SQL_PORT).into()
     )]
     sql_listen: SocketAddr,
     /// Where a gateway serves HTTP.
@@ -108,7 +110,7 @@ pub struct Args {
         long,
         env = "SKEWPROOF_HTTP_LISTEN",
         value_name = "IP:PORT",
-        default_value = "127.0.0.1:6876"
+        default_value_t = ([127, 0, 0, 1], HTTP_PORT).into()
     )]
     http_listen: SocketAddr,
     /// Where a gateway reads the topics of streams that name no brokers [default: --kafka].
