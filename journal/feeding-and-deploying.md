@@ -43,6 +43,10 @@ the coordinator lists, and copies every nth partition. Disagreement only repeats
 pauses and wakes a gateway to cause some. The weak spot is a gateway that is healthy but cannot reach
 the topic's brokers: nobody takes its share.
 
+One thread copies each stream on each gateway. It took 6.7, 5.9 and 6.3 s over a backlog of 2 million
+five-field records, for 2.7 to 3.0 s of the gateway's CPU. That was a development build on a shared
+32-core host at a load of about 160, and we have not tuned it.
+
 ## The producer library
 
 The benchmark's producers and the library were twins only in one request and the meaning of its answer,

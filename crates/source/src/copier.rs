@@ -165,8 +165,11 @@ impl Copier {
         consumer: &BaseConsumer,
         topic: Description,
     ) -> Result<BTreeMap<i32, Stretch>> {
-        let held = async { self.client.snapshot().await?.producers().await };
-        let held = self.runtime.block_on(held)?;
+        let snapshot = self.runtime.block_on(self.client.snapshot())?;
+        // Producers are listed by stream name, and another stream's progress would leave a gap.
+        let named = snapshot.catalog().stream(&self.stream.name).map(|s| s.id);
+        ensure!(named == Some(self.stream.id), "the name is another's now");
+        let held = self.runtime.block_on(snapshot.producers())?;
         let (mut stretches, mut starts) = (BTreeMap::new(), TopicPartitionList::new());
         for partition in (0..topic.partitions).filter(|&p| self.share.holds(self.stream.id, p)) {
             let producer = format!("kafka-{:032x}-{partition}", topic.id);
