@@ -48,6 +48,7 @@ def test_systemd_accepts_the_units_of_the_example(tmp_path):
         ("input-partitions = 12", "input-partitions = 0", "invalid value '0'"),
         ("input-partitions = 12", 'kafka-prefix = "a%b"', "unusual character"),
         ("workers = 20", "worker = 20", "unknown field `worker`"),
+        ('credentials = "/etc/skewproof"', "", "without authentication"),
         ("gateway = true", "", "no machine has a gateway"),
         ('"w2"', '"w1"', "w1 has worker-0 twice"),
         ('"w2"', '"../w2"', "neither a host's name nor an IP address"),

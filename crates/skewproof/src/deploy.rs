@@ -9,10 +9,11 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use serde::Deserialize;
 
+use crate::Command;
 use crate::node::{HTTP_PORT, Role, SQL_PORT};
 
 const SERVICE: &str = include_str!("../../../deploy/systemd/node.service");
@@ -187,10 +188,13 @@ impl Node<'_> {
         if let Some(word) = words.iter().find(|word| !word.chars().all(is_plain)) {
             bail!("{word:?} has a space or an unusual character");
         }
-        if let Err(error) = crate::Command::try_parse_from(words) {
+        let parsed = Command::try_parse_from(words).map_err(|error| {
             let text = error.to_string();
-            let reason = text.lines().next().unwrap_or_default();
-            bail!("{}", reason.trim_start_matches("error: "));
+            let reason = text.split("\n\n").next().unwrap_or_default();
+            anyhow!("{}", reason.trim_start_matches("error: "))
+        });
+        if let Command::Node(args) = parsed? {
+            args.check_addresses()?;
         }
         Ok(format!("{} {}", start.join(" "), flags.join(" \\\n    ")))
     }

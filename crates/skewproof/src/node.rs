@@ -183,7 +183,7 @@ impl Args {
             .transpose()
     }
 
-    fn check_addresses(&self) -> Result<()> {
+    pub fn check_addresses(&self) -> Result<()> {
         let mut addresses = vec![self.listen()];
         if self.role == Role::Gateway {
             addresses.extend([self.sql_listen, self.http_listen]);
