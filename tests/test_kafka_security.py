@@ -7,6 +7,8 @@ from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
+from confluent_kafka import Producer
+from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, ndjson
 from secured import Credentials
@@ -80,3 +82,19 @@ def test_a_cluster_logs_in_to_kafka(brokers, listener, tmp_path):
         cluster.start()
         cluster.await_rows("SELECT * FROM v", [(499_500,)])
         assert "sesame" not in (cluster.directory / "cluster.json").read_text()
+
+
+def test_a_gateway_logs_in_to_read_a_topic(brokers, tmp_path, monkeypatch):
+    bootstrap, protocol = brokers["clear"]
+    settings = f"{protocol}\nsasl.username=ann\nsasl.password=sesame"
+    connection = {"bootstrap.servers": bootstrap, **dict(line.split("=") for line in settings.splitlines())}
+    admin, producer = AdminClient(connection), Producer(connection)
+    admin.create_topics([NewTopic("feed", 1, 3)])["feed"].result()
+    producer.produce("feed", '{"n": 7}')
+    assert producer.flush(PATIENCE) == 0
+    (tmp_path / "source.properties").write_text(settings)
+    monkeypatch.setenv("SKEWPROOF_SOURCE_KAFKA", bootstrap)
+    monkeypatch.setenv("SKEWPROOF_SOURCE_KAFKA_SETTINGS", str(tmp_path / "source.properties"))
+    with Cluster(tmp_path / "up") as cluster:
+        cluster.sql("CREATE STREAM s (n INT) WITH (kafka_topic = 'feed'); CREATE MATERIALIZED VIEW v AS SELECT n FROM s")
+        cluster.await_rows("SELECT * FROM v", [(7,)])
