@@ -95,9 +95,8 @@ Two million edges with 16 hubs cost 16,300 ns each. In a profile of a smaller gr
 was in following a hub's chain, one cache miss after another. Listing long chains side by side
 (5fa584c) made it 7,400.
 
-I believe the rest is the algorithm. An edge between two hubs must intersect two lists of some
-12,000 neighbours, and the feed repeats nearly all 256 such edges in every version. The cure is to
-keep the intersection's sum for pairs of heavy values, as IVM^ε does. It has not been built.
+The rest was the algorithm: an edge between two hubs intersected their neighbours again each time
+it was repeated. [join-speed.md](join-speed.md) has the cure, and later work on inserts.
 
 ## How it is checked
 

@@ -23,6 +23,7 @@ use crate::outcome::timed;
 use crate::workload::Workload;
 
 type Edge = (i64, i64);
+type End = fn(&Edge) -> i64;
 type Time = AltNeu<u64>;
 type Arrangement<'scope, K, V> = Arranged<'scope, TraceAgent<ValSpine<K, V, Time, isize>>>;
 
@@ -50,7 +51,7 @@ fn close<'scope>(
     onward: &Index<'scope>,
     back: &Index<'scope>,
 ) -> VecCollection<'scope, Time, (Edge, i64)> {
-    let ends: [(_, fn(&Edge) -> i64); 2] = [(onward, |edge| edge.1), (back, |edge| edge.0)];
+    let ends: [(_, End); 2] = [(onward, |edge| edge.1), (back, |edge| edge.0)];
     let mut counted = edges.map(|edge| (edge, usize::MAX, 0));
     for (number, (index, end)) in ends.into_iter().enumerate() {
         counted = count(counted, index.degrees.clone(), end, number);
