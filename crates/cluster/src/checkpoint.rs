@@ -16,6 +16,7 @@ use skewproof_input::Seen;
 use skewproof_log::{Log, LogError, Partition, Reader};
 
 use crate::control::{CellId, GridId, Position, ViewId};
+use crate::greatest::Greatest;
 use crate::reading::{next_entry, pause_for_log};
 use crate::{Version, wire};
 
@@ -23,6 +24,17 @@ use crate::{Version, wire};
 const MOST_ENTRIES_SKIPPED: u64 = 64;
 /// No compressor makes data this many times smaller; a blob that says so is damaged.
 const MOST_EXPANSION: usize = 256;
+
+/// Lanes have a partition to themselves, so that an old one can be kept without the cells' pages.
+pub const LANE_PARTITION: u32 = 0;
+
+/// The partition for a cell's blobs, in a log with this many.
+pub fn cell_partition(cell: usize, partitions: u32) -> u32 {
+    let others = partitions.saturating_sub(1);
+    (cell as u32)
+        .checked_rem(others)
+        .map_or(LANE_PARTITION, |other| other + 1)
+}
 
 /// The index of one checkpoint, kept in the control log.
 #[derive(Serialize, Deserialize)]
@@ -68,6 +80,7 @@ pub struct LaneState {
     /// The CRC-32 of the prefix's last entry, by which a reader that starts here knows the prefix.
     pub last_entry: u32,
     pub seen: Seen,
+    pub greatest: Greatest,
 }
 
 impl LaneState {

@@ -3,10 +3,12 @@
 //! Each cell has one numbered piece in flight, sent again until the cell has applied it. So memory
 //! is bounded, a slow cell slows its sources, and every row is applied exactly once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use skewproof_query::View;
 use tokio::time::Instant;
 
 use crate::Endpoint;
@@ -26,6 +28,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub struct Courier {
     endpoint: Endpoint,
     source: usize,
+    view: Arc<View>,
+    /// The new cells get only the rows that are in range at this time.
+    time_micros: i64,
     /// By cell index; `None` for a cell that needs no history.
     parcels: Vec<Option<Parcel>>,
     sent_bytes: u64,
@@ -41,7 +46,13 @@ struct Parcel {
 }
 
 impl Courier {
-    pub fn new(endpoint: Endpoint, layout: &Layout, build: &Build, source: usize) -> Self {
+    pub fn new(
+        endpoint: Endpoint,
+        layout: &Layout,
+        view: Arc<View>,
+        build: &Build,
+        source: usize,
+    ) -> Self {
         let parcels = build.grid.cells.iter().map(|cell| {
             // A build is given up in the same change that evicts one of its workers.
             let member = layout
@@ -61,6 +72,8 @@ impl Courier {
             parcels: parcels.collect(),
             endpoint,
             source,
+            view,
+            time_micros: build.grid.span.start,
             sent_bytes: 0,
         }
     }
@@ -71,7 +84,7 @@ impl Courier {
 
     /// Takes the new cells' rows from `split`, and sends the parcels that are full.
     pub async fn carry(&mut self, split: Split<'_>) {
-        let mut buffered = 0;
+        let (split, mut buffered) = (split.in_range(&self.view, self.time_micros), 0);
         for (index, parcel) in self.parcels.iter_mut().enumerate() {
             let Some(parcel) = parcel else { continue };
             if let Some(rows) = split.encode(index) {

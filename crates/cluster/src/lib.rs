@@ -19,6 +19,7 @@ mod control;
 pub mod coordinator;
 mod courier;
 mod endpoint;
+mod greatest;
 mod host;
 mod message;
 mod node;

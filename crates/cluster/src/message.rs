@@ -159,6 +159,8 @@ pub enum Outcome {
     Delivered { bytes: u64 },
     /// The checkpoint at this version cannot be read.
     Damaged { checkpoint: Version, why: String },
+    /// The input that the view needs has been trimmed, so no build can succeed.
+    Impossible(String),
     /// Something else went wrong; a new build may succeed.
     Failed(String),
 }

@@ -3,24 +3,17 @@
 use bytes::Bytes;
 use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Transfer};
 use skewproof_join::Inputs;
-use skewproof_query::View;
+use skewproof_query::{Value, Variable, View};
 
 /// The part of a view that planning and routing need.
 pub fn join_graph(view: &View) -> JoinGraph {
     JoinGraph {
-        variables: view
-            .variables
+        variables: view.variables[..routed_variables(view)]
             .iter()
             .map(|variable| variable.name.clone())
             .collect(),
-        aliases: (view.aliases.iter())
-            .map(|alias| {
-                alias
-                    .bindings
-                    .iter()
-                    .map(|(variable, _)| *variable)
-                    .collect()
-            })
+        aliases: (0..view.aliases.len())
+            .map(|alias| routed_by(view, alias).collect())
             .collect(),
         grouped: view
             .keys
@@ -31,19 +24,30 @@ pub fn join_graph(view: &View) -> JoinGraph {
     }
 }
 
+/// The ranges' variables, which come last, would spread no load: live records all share one step.
+fn routed_variables(view: &View) -> usize {
+    view.variables.len() - view.ranges.len()
+}
+
+fn routed_by(view: &View, alias: usize) -> impl Iterator<Item = Variable> {
+    let variables = view.aliases[alias]
+        .bindings
+        .iter()
+        .map(|(variable, _)| *variable);
+    variables.filter(|variable| *variable < routed_variables(view))
+}
+
 /// Inputs with the fingerprints by which they are routed.
 pub struct Routable {
     pub inputs: Inputs,
-    /// One column for each variable that the alias binds.
+    /// One column for each variable of the alias in the join graph.
     pub fingerprints: Vec<Vec<u64>>,
 }
 
 impl Routable {
     pub fn new(view: &View, inputs: Inputs) -> Self {
-        let bindings = &view.aliases[inputs.alias()].bindings;
-        let fingerprints = bindings
-            .iter()
-            .map(|(variable, _)| inputs.fingerprints(*variable));
+        let fingerprints =
+            routed_by(view, inputs.alias()).map(|variable| inputs.fingerprints(variable));
         Self {
             fingerprints: fingerprints.collect(),
             inputs,
@@ -90,6 +94,27 @@ pub struct Split<'a> {
 impl Split<'_> {
     pub fn alias(&self) -> usize {
         self.inputs.alias()
+    }
+
+    /// Leaves out the rows that are not in `view`'s ranges at `time_micros`. A failure stays.
+    #[must_use]
+    pub fn in_range(mut self, view: &View, time_micros: i64) -> Self {
+        let inputs = self.inputs;
+        for range in view
+            .ranges
+            .iter()
+            .filter(|range| range.alias == inputs.alias())
+        {
+            let bound = range.bound(time_micros);
+            let stays = |row: usize| match inputs.value(row, range.variable) {
+                Value::Timestamp(step) => step >= bound,
+                _ => inputs.is_failure(row),
+            };
+            for rows in &mut self.rows {
+                rows.retain(|row| stays(*row as usize));
+            }
+        }
+        self
     }
 
     /// How many rows there are in all, counting each copy.

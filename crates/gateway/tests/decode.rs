@@ -50,6 +50,7 @@ fn stream() -> Stream {
         name: "s".into(),
         columns: columns.into(),
         topic: None,
+        retention_micros: None,
         sql: String::new(),
     }
 }

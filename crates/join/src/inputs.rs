@@ -47,6 +47,11 @@ impl Inputs {
         self.len() == 0
     }
 
+    /// Whether this is the row that carries a failure.
+    pub fn is_failure(&self, row: usize) -> bool {
+        row >= self.rows.len() as usize
+    }
+
     /// [`Value::fingerprint`] of [`Inputs::value`] for every row.
     pub fn fingerprints(&self, variable: Variable) -> Vec<u64> {
         let mut prints = Vec::with_capacity(self.len());
@@ -74,11 +79,10 @@ impl Inputs {
         let Ok(column) = self.relation.keys.binary_search(&variable) else {
             return Value::Null;
         };
-        let is_stored = row < self.rows.len() as usize;
-        let word = if is_stored {
-            self.rows.words(row as u32)[column]
-        } else {
+        let word = if self.is_failure(row) {
             NULL
+        } else {
+            self.rows.words(row as u32)[column]
         };
         self.boxes.value(word, self.relation.types[column])
     }

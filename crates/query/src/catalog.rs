@@ -159,6 +159,7 @@ impl Catalog {
                 if_not_exists,
                 columns,
                 topic,
+                retention_micros,
             } => {
                 defined.tag = "CREATE STREAM".into();
                 if self.is_free(&name, if_not_exists)? {
@@ -168,6 +169,7 @@ impl Catalog {
                         name,
                         topic: topic.topic_of(id),
                         columns,
+                        retention_micros,
                         sql,
                     });
                     defined.view = self.add_stream(&stream)?;
@@ -224,7 +226,7 @@ impl Catalog {
         grown.streams.insert(stream.name.clone(), stream.clone());
         grown.last_id = stream.id;
         if stream.topic.is_some() {
-            for (name, sql) in topic::companions(&stream.name) {
+            for (name, sql) in topic::companions(stream) {
                 grown.is_free(&name, false)?;
                 view = grown.apply(&sql)?.view;
             }

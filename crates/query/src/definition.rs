@@ -6,9 +6,10 @@ use sqlparser::ast::{self, ColumnOption};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser};
 
+use crate::bind::Binder;
 use crate::tokens::parse_word;
 use crate::topic::TopicOptions;
-use crate::{Column, SqlError, syntax};
+use crate::{Column, SqlError, Value, syntax};
 
 pub(crate) enum Definition {
     Stream {
@@ -16,6 +17,7 @@ pub(crate) enum Definition {
         if_not_exists: bool,
         columns: Vec<Column>,
         topic: TopicOptions,
+        retention_micros: Option<i64>,
     },
     View {
         name: String,
@@ -89,15 +91,27 @@ fn stream(parser: &mut Parser) -> Result<Definition, SqlError> {
     syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
     let mut options = parser.parse_options(Keyword::WITH)?;
     let topic = TopicOptions::take(&mut options)?;
-    if let Some(option) = options.first() {
-        return Err(SqlError::unsupported(option));
-    }
     Ok(Definition::Stream {
         name,
         topic,
         if_not_exists,
         columns: columns.iter().map(column).collect::<Result<_, _>>()?,
+        retention_micros: retention(&options)?,
     })
+}
+
+/// Reads `retention = '2 hours'`, which must be the only option left.
+fn retention(options: &[ast::SqlOption]) -> Result<Option<i64>, SqlError> {
+    match options {
+        [] => Ok(None),
+        [ast::SqlOption::KeyValue { key, value }] if syntax::name(key) == "retention" => {
+            match Binder::duration(value, "retention")? {
+                Value::Int(micros @ 1..) => Ok(Some(micros)),
+                _ => Err(SqlError::new("22023", "retention must be longer than zero")),
+            }
+        }
+        [.., other] => Err(SqlError::unsupported(other)),
+    }
 }
 
 fn column(written: &ast::ColumnDef) -> Result<Column, SqlError> {

@@ -13,6 +13,7 @@ mod dialect;
 mod error;
 mod expr;
 mod insert;
+mod range;
 mod selection;
 mod statement;
 mod syntax;
@@ -31,6 +32,7 @@ pub use expr::{
     TimeUnit,
 };
 pub use insert::{insert_rows, inserted_stream};
+pub use range::RecentRange;
 pub use selection::{Selection, SortKey};
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use sqlparser::ast;
 
-use crate::SqlError;
+use crate::{SqlError, Stream};
 
 /// The Kafka topic whose records a stream copies.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -86,7 +86,11 @@ impl Topic {
 
 /// The names and definitions of the relations that come with `stream`. They say IF NOT EXISTS so
 /// that a dump of every definition can be run again.
-pub(crate) fn companions(stream: &str) -> [(String, String); 2] {
+pub(crate) fn companions(stream: &Stream) -> [(String, String); 2] {
+    // Bad records that were kept for ever would keep all input with them.
+    let retention = |micros| format!(" WITH (retention = '{micros} microseconds')");
+    let options = stream.retention_micros.map(retention).unwrap_or_default();
+    let stream = &stream.name;
     let (rejects, rejected) = (format!("{stream}_rejects"), format!("{stream}_rejected"));
     let [from, view] = [&rejects, &rejected].map(|name| name.replace('"', "\"\""));
     let columns =
@@ -94,7 +98,7 @@ pub(crate) fn companions(stream: &str) -> [(String, String); 2] {
     [
         (
             rejects,
-            format!("CREATE STREAM IF NOT EXISTS \"{from}\" ({columns})"),
+            format!("CREATE STREAM IF NOT EXISTS \"{from}\" ({columns}){options}"),
         ),
         (
             rejected,

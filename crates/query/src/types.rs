@@ -156,6 +156,8 @@ pub struct Stream {
     pub columns: Vec<Column>,
     /// The Kafka topic that it copies, if any.
     pub topic: Option<crate::Topic>,
+    /// For how many microseconds, at least, the log keeps its records; `None` is for ever.
+    pub retention_micros: Option<i64>,
     /// The statement that created it.
     pub sql: String,
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::expr::{MAX_PRECISION, QUOTIENT_SCALE};
-use crate::{Column, Expr, Stream, Type};
+use crate::{Column, Expr, RecentRange, Stream, Type};
 
 /// An index into [`View::variables`].
 pub type Variable = usize;
@@ -23,12 +23,14 @@ pub struct View {
     /// The statement that created it.
     pub sql: String,
     /// The joined variables, then each value of one alias that a key, a condition or an aggregate
-    /// across aliases needs. Nothing else.
+    /// across aliases needs, then one for each range. Nothing else.
     pub variables: Vec<VariableInfo>,
     /// The streams of the FROM clause, in order.
     pub aliases: Vec<Alias>,
     /// Conditions across aliases, over variables. All must be true; evaluate them in order.
     pub conditions: Vec<Expr>,
+    /// The conditions on `now()`. They are in no filter: whoever feeds the view must apply them.
+    pub ranges: Vec<RecentRange>,
     /// Over variables, and a bare column unless it spans aliases or is constant. First the GROUP BY
     /// keys (the outputs, if nothing is aggregated), then the arguments of DISTINCT aggregates.
     pub keys: Vec<Expr>,

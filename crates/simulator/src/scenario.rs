@@ -34,6 +34,8 @@ pub enum Scenario {
     Elastic,
     /// Any fault, several at a time.
     Faults,
+    /// Any fault, while views keep recent ranges and the input may be trimmed.
+    Expiry,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
     /// The log loses something that a cut names, with the nodes running or all stopped. The cluster must halt.
@@ -63,6 +65,10 @@ impl Run {
                 _ => {}
             }
         }
+        if scenario == Scenario::Expiry {
+            setup.ranges = true;
+            setup.retention = dice.chance(0.7).then(|| dice.millis(1..3000));
+        }
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
         let world = World::new(&setup, &dice, verdict.clone(), fuzzing);
@@ -76,7 +82,7 @@ impl Run {
         let oracle = Oracle::new(producers::scripts(&setup, &dice), truth, judge);
         let expects_faults = !matches!(scenario, Scenario::Calm | Scenario::Elastic);
         Self {
-            clients: Clients::new(world.clone(), oracle, dice.fork(), expects_faults),
+            clients: Clients::new(world.clone(), oracle, dice.fork(), &setup, expects_faults),
             scenario,
             setup,
             dice,
@@ -101,7 +107,7 @@ impl Run {
         match self.scenario {
             Scenario::Calm => nemesis.run(Fault::HARMLESS).await,
             Scenario::Elastic => self.grow_and_shrink().await?,
-            Scenario::Faults => nemesis.run(Fault::ALL).await,
+            Scenario::Faults | Scenario::Expiry => nemesis.run(Fault::ALL).await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::ShortenedLog => return self.shorten_log().await,
             Scenario::Fuzz => {
@@ -116,16 +122,50 @@ impl Run {
             work.await.expect("the clients do not panic");
             self.converge(&mut trouble).await;
         };
-        if timeout_at(deadline, converging).await.is_err() {
-            return Err(self.halted().unwrap_or((Promise::Converges, trouble)));
+        let fresh = match timeout_at(deadline, converging).await {
+            Ok(()) => self.until_fresh(deadline).await,
+            Err(_) => Err((Promise::Converges, trouble)),
+        };
+        if self.admits_loss() {
+            self.world.verdict.count("losses admitted", 1);
+            return Ok(Duration::ZERO);
         }
-        let fresh = self.until_fresh(deadline).await;
         self.tally();
-        self.halted().map_or(fresh, Err).map(|at| at - healed)
+        let fresh = self.halted().map_or(fresh, Err)?;
+        self.until_time_catches_up().await?;
+        Ok(fresh - healed)
+    }
+
+    /// Once input is trimmed, checkpoints are its only copy. If they are harmed, all that the cluster
+    /// can do is say so.
+    fn admits_loss(&self) -> bool {
+        let truth = self.clients.oracle.truth();
+        let says_so = truth.audit.has_lost_a_view()
+            || (truth.audit.halted())
+                .is_some_and(|why| why.contains("no checkpoint of it can be read"));
+        says_so
+            && self
+                .world
+                .verdict
+                .counts()
+                .contains_key("harmed checkpoints")
+    }
+
+    /// Versions may be held short of a step for a while, but not for good.
+    async fn until_time_catches_up(&self) -> Outcome<()> {
+        let (_, clock) = self.clients.oracle.truth().audit.times_micros();
+        let catching_up = async {
+            while self.clients.oracle.truth().audit.times_micros().0 < clock {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        (timeout(STALENESS_LIMIT, catching_up).await)
+            .map_err(|_| (Promise::Fresh, "the versions' time trails the clock".into()))
     }
 
     async fn define(&self) {
-        join_all(STREAMS.map(|name| self.clients.define(stream_sql(name)))).await;
+        join_all(STREAMS.map(|name| self.clients.define(stream_sql(name, self.setup.retention))))
+            .await;
         let views = (0..self.dice.within(1..4)).map(|n| self.clients.create_view(format!("v{n}")));
         join_all(views).await;
     }
@@ -149,6 +189,8 @@ impl Run {
         }
         let trimmed = self.world.storage.bounds(Partition::CONTROL).start > 0;
         verdict.count("runs with a trimmed control log", trimmed.into());
+        let trimmed = self.world.storage.bounds(Partition::input(0)).start > 0;
+        verdict.count("runs with trimmed input", trimmed.into());
         verdict.count("runs with several pages to a cell", self.setup.bulky.into());
     }
 

@@ -17,6 +17,10 @@ pub struct Setup {
     pub duration: Duration,
     /// Whether one stream has enough keys to fill several pages of a cell.
     pub bulky: bool,
+    /// Whether views keep recent ranges.
+    pub ranges: bool,
+    /// How long the streams' input is kept.
+    pub retention: Option<Duration>,
 }
 
 impl Setup {
@@ -46,6 +50,8 @@ impl Setup {
             // A few runs outlast the cluster's longest timeouts.
             duration: dice.millis(6000..14_000) * if dice.chance(0.05) { 8 } else { 1 },
             bulky: dice.chance(0.02),
+            ranges: false,
+            retention: None,
         }
     }
 }

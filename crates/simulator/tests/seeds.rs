@@ -87,3 +87,18 @@ fn altered_messages_and_control_entries_cause_no_panic() {
     let counts = run(Scenario::Fuzz, 0..200);
     assert_covers(&counts, &["altered messages", "altered control entries"]);
 }
+
+#[test]
+fn recent_ranges_are_exact_under_faults_while_the_input_is_trimmed() {
+    let events = [
+        "clock jumps",
+        "crashes of everything",
+        "losses admitted",
+        "migrations",
+        "recoveries",
+        "runs with trimmed input",
+        "views built from a trimmed log",
+        "views refused",
+    ];
+    assert_covers(&run(Scenario::Expiry, 0..400), &events);
+}

@@ -156,7 +156,7 @@ struct LogArgs {
     #[arg(long, env = "SKEWPROOF_INPUT_PARTITIONS", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=1024))]
     input_partitions: u32,
     /// Partitions of a new log's checkpoints.
-    #[arg(long, env = "SKEWPROOF_CHECKPOINT_PARTITIONS", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    #[arg(long, env = "SKEWPROOF_CHECKPOINT_PARTITIONS", default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=1024))]
     checkpoint_partitions: u32,
 }
 

@@ -76,12 +76,14 @@ fn halted(state: &ControlState) -> Result<(), SqlError> {
 fn readable(state: &ControlState, view: &View) -> Result<(), SqlError> {
     halted(state)?;
     let dropped = || SqlError::new("42P01", format!("view \"{}\" has been dropped", view.name));
-    state
-        .layout
-        .views
-        .get(&view.id)
-        .map(drop)
-        .ok_or_else(dropped)
+    let deployment = state.layout.views.get(&view.id).ok_or_else(dropped)?;
+    let lost = |why| {
+        SqlError::new(
+            "55000",
+            format!("view \"{}\" cannot be built: {why}", view.name),
+        )
+    };
+    deployment.lost.as_ref().map(lost).map_or(Ok(()), Err)
 }
 
 fn unavailable(why: impl std::fmt::Display) -> SqlError {
@@ -204,7 +206,8 @@ impl Client {
         Ok(self.fresh_state().await?.catalog.clone())
     }
 
-    /// Runs one CREATE or DROP. For a new view, returns once it has been backfilled.
+    /// Runs one CREATE or DROP. For a new view, returns once it has been backfilled; one that
+    /// turns out to need trimmed input is dropped again.
     pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
         // Trying it here first keeps mistakes out of the log.
         Catalog::clone(&*self.fresh_catalog().await?).apply(sql)?;
@@ -217,9 +220,19 @@ impl Client {
             let settled = |state: &ControlState| {
                 let deployment = state.layout.views.get(&view.id);
                 state.halted.is_some()
-                    || deployment.is_none_or(|d| d.grid_at(state.head()).is_some())
+                    || deployment
+                        .is_none_or(|d| d.lost.is_some() || d.grid_at(state.head()).is_some())
             };
-            halted(&*self.0.control.until(settled).await)?;
+            let state = self.0.control.until(settled).await;
+            halted(&state)?;
+            if state.layout.views.contains_key(&view.id)
+                && let Err(refusal) = readable(&state, view)
+            {
+                let name = view.name.replace('"', "\"\"");
+                let removal = format!("DROP MATERIALIZED VIEW IF EXISTS \"{name}\"");
+                self.order(Order::Define(removal)).await?;
+                return Err(refusal);
+            }
         }
         Ok(defined)
     }

@@ -68,7 +68,7 @@ impl Pin {
 
     /// The version's logged time.
     pub fn time_micros(&self) -> i64 {
-        self.state.cuts.back().map_or(0, |cut| cut.time_micros)
+        self.state.time_micros()
     }
 
     /// How long ago the version was cut, as far as two machines' clocks can tell.

@@ -33,6 +33,25 @@ impl Audit {
         self.state.halted.as_deref()
     }
 
+    /// The newest version's time, and the latest that any coordinator's clock has shown.
+    pub fn times_micros(&self) -> (i64, i64) {
+        (self.state.time_micros(), self.state.clock_micros)
+    }
+
+    /// Whether the log has been allowed to forget any input.
+    pub fn has_given_up_input(&self) -> bool {
+        self.state.retention.origin.is_some()
+    }
+
+    /// Whether a view has been given up, because the input that it needs is gone.
+    pub fn has_lost_a_view(&self) -> bool {
+        self.state
+            .layout
+            .views
+            .values()
+            .any(|view| view.lost.is_some())
+    }
+
     /// Whether any cells are waiting for their history.
     pub fn is_building(&self) -> bool {
         self.state.layout.builds().next().is_some()

@@ -66,14 +66,21 @@ pub enum Change {
         /// For each cell of the plan, its new worker; `None` keeps the cell that is serving.
         workers: Vec<Option<WorkerId>>,
         sources: Vec<Source>,
+        /// Whether the cells, which must all be new, are for the view's next span of time.
+        steps: bool,
         reason: String,
     },
-    /// All history has arrived: the new cells answer for every later version.
+    /// All history has arrived: the new cells answer for every later version in their span.
     FinishBuild {
         view: ViewId,
         bytes: u64,
     },
     AbortBuild {
+        view: ViewId,
+        why: String,
+    },
+    /// The input that the view needs is gone.
+    LoseView {
         view: ViewId,
         why: String,
     },
@@ -88,7 +95,7 @@ pub enum Change {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Cut {
     pub version: Version,
-    /// Never falls.
+    /// Never falls. It is set as the cut is read back, from the decision's time and the views' spans.
     pub time_micros: i64,
     pub positions: Vec<Position>,
     /// Every worker has applied this version, so no frame up to it is needed again.

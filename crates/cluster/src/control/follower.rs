@@ -118,6 +118,20 @@ impl Control {
         }
     }
 
+    /// Whether the entry that `error` could not read has been given up on purpose. A node that has
+    /// fallen behind must ask this before it takes a missing entry for a loss.
+    pub async fn was_trimmed(&self, error: &LogError) -> bool {
+        let LogError::Missing {
+            partition, offset, ..
+        } = error
+        else {
+            return false;
+        };
+        // A marker is never refused.
+        let _ = self.order(Order::Marker).await;
+        *offset < self.state().retention.first_kept(partition.index)
+    }
+
     /// Stops the cluster for good, because the log lacks something that a cut names.
     pub async fn halt(&self, why: String) {
         tracing::error!("halting the cluster: {why}");

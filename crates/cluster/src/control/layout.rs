@@ -4,6 +4,7 @@
 //! serves for every version that is still in flight or held, and a node needs only the newest.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub struct Deployment {
     /// Oldest first. Each answers from its own `from` until the next one's; the last is serving.
     pub grids: Vec<Grid>,
     pub build: Option<Build>,
+    /// Why it has no cells and will get none.
+    pub lost: Option<String>,
 }
 
 /// A plan with a cell for each of its places. Grids with the same plan may share cells.
@@ -59,6 +62,8 @@ pub struct Grid {
     pub from: Version,
     /// The last version that it is fed and answers for; `Version::MAX` until it is replaced.
     pub until: Version,
+    /// The times of the versions that it can answer for. It holds the records then in range.
+    pub span: Range<i64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -77,6 +82,8 @@ pub struct Build {
     pub at: Version,
     /// Between them, these deliver each stored input of the new cells, as of `at`, exactly once.
     pub sources: Vec<Source>,
+    /// The bytes delivered, once all have been and the grid only waits for its span.
+    pub delivered: Option<u64>,
 }
 
 /// One part of a build's history, and who delivers it. It is delivered by one run of one process or
@@ -96,9 +103,19 @@ pub enum Source {
     Replay {
         router: Node,
         partition: u32,
-        from: Option<(Version, Blob)>,
+        from: Start,
         to: Position,
     },
+}
+
+/// Where a replay starts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Start {
+    Beginning,
+    /// At a checkpoint whose cells supply all that came before.
+    Checkpoint(Version, Blob),
+    /// Where the log has been trimmed. That serves only a view that needs nothing older.
+    Origin(Blob),
 }
 
 impl Source {
@@ -163,6 +180,11 @@ impl Deployment {
 }
 
 impl Build {
+    /// Whether it takes over at a cut of this time.
+    pub(super) fn is_due(&self, time_micros: i64) -> bool {
+        self.delivered.is_some() && self.grid.span.start <= time_micros
+    }
+
     /// Whether `cell` is one of the new ones. Ids rise, and a grid gets its id before its new cells.
     pub fn is_new(&self, cell: &Placement) -> bool {
         cell.id > self.grid.id

@@ -8,13 +8,16 @@ mod entry;
 mod follower;
 mod latest;
 mod layout;
+mod retention;
 mod soundness;
 mod state;
+mod steps;
 
 pub use audit::Audit;
 pub use entry::{Change, Cut, Decision, Entry, Hold, Mark, Order, Position, Round};
 pub use follower::{Control, Follower};
 pub use layout::{
-    Build, CellId, Deployment, Grid, GridId, Layout, Member, Placement, Source, ViewId, WorkerId,
+    Build, CellId, Deployment, Grid, GridId, Layout, Member, Placement, Source, Start, ViewId,
+    WorkerId,
 };
 pub use state::ControlState;

@@ -20,6 +20,10 @@ impl ControlState {
         (self.cuts.iter()).all(|cut| cut.floor < cut.version && cut.version < COUNTER_LIMIT)
             && steps.all(|(earlier, later)| later.follows(earlier))
             && (self.checkpoints.iter()).all(|checkpoint| checkpoint.lanes.len() == lanes)
+            && self
+                .retention
+                .all()
+                .all(|landmark| landmark.lanes.len() == lanes)
             && self.mark.offset.max(self.last_id) < COUNTER_LIMIT
             && (Arc::ptr_eq(&self.catalog, &known.catalog) || self.catalog.is_genuine())
             && (Arc::ptr_eq(&self.layout, &known.layout) || self.layout.is_sound(&known.layout))

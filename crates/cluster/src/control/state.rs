@@ -12,6 +12,7 @@ use skewproof_hypercube::Plan;
 use skewproof_query::{Catalog, Defined, SqlError};
 
 use super::entry::extend_checksum;
+use super::retention::Retention;
 use super::{
     Build, Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Placement,
     Source, ViewId, WorkerId,
@@ -47,9 +48,11 @@ pub struct ControlState {
     pub round: Option<(Arc<Cut>, Arc<Layout>)>,
     /// Oldest first.
     pub checkpoints: Vec<Arc<Checkpoint>>,
+    pub retention: Retention,
     pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
     obeyed: Arc<VecDeque<u64>>,
-    time_micros: i64,
+    /// The latest time that any decision has given.
+    pub clock_micros: i64,
     pub(super) last_id: u64,
 }
 
@@ -57,6 +60,11 @@ impl ControlState {
     /// The newest version.
     pub fn head(&self) -> Version {
         self.cuts.back().map_or(0, |cut| cut.version)
+    }
+
+    /// The newest version's time. It trails the clock while a view's next grid is late.
+    pub fn time_micros(&self) -> i64 {
+        self.cuts.back().map_or(0, |cut| cut.time_micros)
     }
 
     /// The newest version that every worker is known to have applied.
@@ -101,7 +109,7 @@ impl ControlState {
     /// The state that `decision` leads to, if that is sound.
     fn after(&self, decision: Decision) -> Option<Self> {
         let mut next = self.clone();
-        next.time_micros = self.time_micros.max(decision.time_micros);
+        next.clock_micros = self.clock_micros.max(decision.time_micros);
         for change in decision.changes {
             if let Change::Cut(cut) = &change
                 && !(next.cuts.back()).map_or(cut.version == 1, |last| cut.follows(last))
@@ -158,6 +166,7 @@ impl ControlState {
                     view: view.clone(),
                     grids: Vec::new(),
                     build: None,
+                    lost: None,
                 };
                 self.edit_layout().views.insert(view.id, deployment);
             }
@@ -215,21 +224,38 @@ impl ControlState {
                 plan,
                 workers,
                 sources,
+                steps,
                 reason,
             } => {
-                self.start_build(view, plan, &workers, sources, reason);
+                self.start_build(view, plan, &workers, sources, steps, reason);
             }
-            Change::FinishBuild { view, bytes } => self.finish_build(view, bytes),
+            Change::FinishBuild { view, bytes } => {
+                let deployment = self.edit_layout().views.get_mut(&view);
+                if let Some(build) = deployment.and_then(|view| view.build.as_mut()) {
+                    build.delivered = Some(bytes);
+                }
+                self.finish_builds(self.time_micros());
+            }
+            Change::LoseView { view, why } => {
+                self.abort_build(view, &why);
+                self.round = None;
+                if let Some(deployment) = self.edit_layout().views.get_mut(&view) {
+                    (deployment.grids, deployment.lost) = (Vec::new(), Some(why));
+                }
+            }
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
             Change::Cut(cut) => self.cut(cut),
             Change::Checkpointed(checkpoint) => {
                 self.round = None;
+                self.retention
+                    .note(&checkpoint, &self.catalog, self.clock_micros);
                 self.checkpoints.push(Arc::new(checkpoint));
                 self.checkpoints
                     .drain(..self.checkpoints.len().saturating_sub(CHECKPOINTS_KEPT));
             }
             Change::DiscardCheckpoint(version) => {
                 self.round = None;
+                self.retention.discard(version);
                 self.checkpoints
                     .retain(|checkpoint| checkpoint.version != version);
             }
@@ -270,11 +296,24 @@ impl ControlState {
         plan: Option<Arc<Plan>>,
         workers: &[Option<WorkerId>],
         sources: Vec<Source>,
+        steps: bool,
         reason: String,
     ) -> Option<()> {
         let layout = self.layout.clone();
         let deployment = layout.views.get(&view)?;
         let (id, at, serving) = (self.next_id(), self.head(), deployment.serving());
+        let span = match serving {
+            None => deployment.view.span_at(self.time_micros()),
+            Some(grid) if steps => {
+                layout.next_span(deployment, grid, self.time_micros(), self.clock_micros)
+            }
+            Some(grid) => grid.span.clone(),
+        };
+        // A view's first cells take no state from anywhere, and a mere step leaves it where it is.
+        let is_migration = serving.is_some_and(|grid| {
+            let in_place = grid.cells.iter().map(|cell| Some(cell.worker));
+            plan.is_some() || !in_place.eq(workers.iter().copied())
+        });
         let (plan_id, plan) = match plan {
             Some(plan) => (id, plan),
             None => (serving?.plan_id, serving?.plan.clone()),
@@ -299,20 +338,36 @@ impl ControlState {
             cells,
             from: Version::MAX,
             until: Version::MAX,
+            span,
         };
-        self.edit_layout().views.get_mut(&view)?.build = Some(Build { grid, at, sources });
+        self.edit_layout().views.get_mut(&view)?.build = Some(Build {
+            grid,
+            at,
+            sources,
+            delivered: None,
+        });
         let migration = Migration {
             view: deployment.view.name.clone(),
-            started_at: self.time_micros,
+            started_at: self.clock_micros,
             finished_at: None,
             bytes: 0,
             reason,
         };
-        // A view's first cells take no state from anywhere, so they are not a migration.
-        serving.map(|_| push_bounded(&mut self.migrations, (view, migration), MIGRATIONS_KEPT))
+        is_migration.then(|| push_bounded(&mut self.migrations, (view, migration), MIGRATIONS_KEPT))
     }
 
-    fn finish_build(&mut self, view: ViewId, bytes: u64) {
+    /// Hands over to the grids that have their history and can answer for `time_micros`.
+    fn finish_builds(&mut self, time_micros: i64) {
+        let due = self
+            .layout
+            .builds()
+            .filter(|(_, build)| build.is_due(time_micros));
+        for view in Vec::from_iter(due.map(|(deployment, _)| deployment.view.id)) {
+            self.finish_build(view);
+        }
+    }
+
+    fn finish_build(&mut self, view: ViewId) {
         let head = self.head();
         let Some(deployment) = self.edit_layout().views.get_mut(&view) else {
             return;
@@ -329,7 +384,7 @@ impl ControlState {
             ..build.grid
         });
         if let Some(migration) = self.end_migration(view) {
-            migration.bytes = bytes;
+            migration.bytes = build.delivered.unwrap_or_default();
         }
     }
 
@@ -345,11 +400,19 @@ impl ControlState {
     fn end_migration(&mut self, view: ViewId) -> Option<&mut Migration> {
         let mut all = Arc::make_mut(&mut self.migrations).iter_mut();
         let (_, running) = all.rfind(|(id, move_)| *id == view && move_.finished_at.is_none())?;
-        running.finished_at = Some(self.time_micros);
+        running.finished_at = Some(self.clock_micros);
         Some(running)
     }
 
-    fn cut(&mut self, cut: Cut) {
+    fn cut(&mut self, mut cut: Cut) {
+        cut.time_micros = self.layout.reachable_time(self.clock_micros);
+        self.finish_builds(cut.time_micros);
+        self.retention.advance(
+            &self.catalog,
+            &self.layout,
+            &self.checkpoints,
+            cut.time_micros,
+        );
         let spent = |grid: &Grid| Deployment::is_spent(grid, cut.floor, &cut.hold);
         if self
             .layout

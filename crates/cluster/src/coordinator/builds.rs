@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skewproof_hypercube::Plan;
+use skewproof_hypercube::{Plan, Proposal};
 
 use super::placement::Loads;
 use super::roster::Roster;
 use crate::Node;
 use crate::control::{
-    Build, Change, ControlState, Deployment, Grid, GridId, Source, ViewId, WorkerId,
+    Build, Change, ControlState, Deployment, Grid, GridId, Source, Start, ViewId, WorkerId,
 };
 use crate::message::Outcome;
 
@@ -26,6 +26,9 @@ pub fn conclude(
         view,
         why: why.into(),
     };
+    if build.delivered.is_some() {
+        return Vec::new();
+    }
     let mut total = Some(0);
     for (index, source) in build.sources.iter().enumerate() {
         let node = match source {
@@ -43,6 +46,10 @@ pub fn conclude(
             }
             Some(Outcome::Damaged { checkpoint, why }) => {
                 return vec![Change::DiscardCheckpoint(*checkpoint), abort(why)];
+            }
+            Some(Outcome::Impossible(why)) => {
+                let why = why.clone();
+                return vec![Change::LoseView { view, why }];
             }
             Some(Outcome::Failed(why)) => return vec![abort(why)],
             None => match source.router().filter(|router| !roster.is_fit(router)) {
@@ -76,6 +83,7 @@ pub fn backfill(
         plan,
         workers,
         sources,
+        steps: false,
         reason,
     })
 }
@@ -102,29 +110,35 @@ pub fn recover(
         plan: None,
         workers,
         sources,
+        steps: false,
         reason,
     })
 }
 
-/// New cells for a new plan, filled from the old ones.
-pub fn replan(
+/// New cells for a new plan, the next span of time or both, filled from the old ones.
+pub fn rebuild(
     loads: &mut Loads,
     view: ViewId,
     old: &Grid,
-    plan: Plan,
-    reason: String,
+    proposal: Option<Proposal>,
+    steps: bool,
 ) -> Option<Change> {
+    let (plan, reason) = match proposal {
+        Some(Proposal { plan, reason }) => (Some(Arc::new(plan)), reason),
+        None => (None, "evening out the workers at a step".into()),
+    };
     let workers = loads
-        .spread(plan.cells(), Some(old))?
+        .spread(plan.as_ref().unwrap_or(&old.plan).cells(), Some(old))?
         .into_iter()
         .map(Some)
         .collect();
     let sources = (0..old.cells.len()).map(Source::Cell).collect();
     Some(Change::StartBuild {
         view,
-        plan: Some(Arc::new(plan)),
+        plan,
         workers,
         sources,
+        steps,
         reason,
     })
 }
@@ -143,6 +157,7 @@ pub fn even_out(loads: &mut Loads, view: ViewId, grid: &Grid) -> Option<Change> 
         plan: None,
         workers,
         sources,
+        steps: false,
         reason,
     })
 }
@@ -177,7 +192,11 @@ fn from_log(
     let replay = |(partition, router): (u32, &&Node)| Source::Replay {
         router: (*router).clone(),
         partition,
-        from: checkpoint.map(|saved| (saved.version, saved.lanes[partition as usize])),
+        from: match (checkpoint, &state.retention.origin) {
+            (Some(saved), _) => Start::Checkpoint(saved.version, saved.lanes[partition as usize]),
+            (None, Some(origin)) => Start::Origin(origin.lanes[partition as usize]),
+            (None, None) => Start::Beginning,
+        },
         to: cut.position(partition),
     };
     let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();

@@ -48,12 +48,7 @@ pub fn interval(state: &ControlState, reported: &[Position], busy: Duration) -> 
 }
 
 /// The next cut, unless too many are in flight.
-pub fn next(
-    state: &ControlState,
-    roster: &Roster,
-    reported: &[Position],
-    time_micros: i64,
-) -> Option<Cut> {
+pub fn next(state: &ControlState, roster: &Roster, reported: &[Position]) -> Option<Cut> {
     let first = Cut {
         positions: vec![Position::default(); reported.len()],
         ..Cut::default()
@@ -72,11 +67,10 @@ pub fn next(
         |(new, old): (&Position, &Position)| if new.offset > old.offset { *new } else { *old };
     (last.version - floor < MOST_VERSIONS_IN_FLIGHT).then(|| Cut {
         version: last.version + 1,
-        time_micros: time_micros.max(last.time_micros),
         positions: reported.iter().zip(&last.positions).map(further).collect(),
         floor,
         hold: hold(&last.hold, roster, floor),
-        round: None,
+        ..Cut::default()
     })
 }
 

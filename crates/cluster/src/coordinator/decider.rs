@@ -132,8 +132,7 @@ impl Decider {
         let mut changes = if review { self.review() } else { Vec::new() };
         if now >= self.next_cut_at()
             && self.hears_a_router()
-            && let Some(mut cut) =
-                cuts::next(&self.state, &self.roster, &self.positions, time_micros)
+            && let Some(mut cut) = cuts::next(&self.state, &self.roster, &self.positions)
         {
             if changes.is_empty() {
                 let (since, interval) = (now - self.last.round, self.policy.checkpoint_interval);

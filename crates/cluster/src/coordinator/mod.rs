@@ -194,8 +194,9 @@ impl Coordinator {
             }
         }
         let newest = |state: &ControlState| state.checkpoints.last().map(|saved| saved.version);
-        if leads && newest(&old) != newest(&state) {
-            self.collect_checkpoints(&state);
+        let has_moved = old.retention.origin_version() != state.retention.origin_version();
+        if leads && (has_moved || newest(&old) != newest(&state)) {
+            self.collect(&state);
         }
         let interval = self.decider.policy.entries_between_snapshots;
         if leads && state.mark.offset >= self.snapshot_offset + interval {
@@ -220,12 +221,20 @@ impl Coordinator {
         });
     }
 
-    fn collect_checkpoints(&mut self, state: &ControlState) {
-        let (log, garbage) = (self.log.clone(), rounds::garbage(state));
+    /// Trims the checkpoints and the input that `state`, which has been read back, no longer needs.
+    fn collect(&mut self, state: &ControlState) {
+        let log = self.log.clone();
+        let checkpoints = rounds::garbage(state).into_iter();
+        let checkpoints =
+            checkpoints.map(|(index, before)| (Partition::checkpoints(index), before));
+        let input = (0..log.partitions(Topic::Input))
+            .map(|index| (Partition::input(index), state.retention.first_kept(index)))
+            .filter(|(_, before)| *before > 0);
+        let garbage: Vec<_> = checkpoints.chain(input).collect();
         self.jobs.start(Job::Collect, async move {
             for (partition, before) in garbage {
-                if let Err(error) = log.trim(Partition::checkpoints(partition), before).await {
-                    tracing::warn!("old checkpoints stay for now: {error}");
+                if let Err(error) = log.trim(partition, before).await {
+                    tracing::warn!("{partition} stays untrimmed for now: {error}");
                 }
             }
         });

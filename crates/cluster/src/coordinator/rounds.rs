@@ -90,8 +90,8 @@ pub fn complete(state: &ControlState, roster: &Roster) -> Option<Checkpoint> {
     })
 }
 
-/// For each checkpoint partition, the offset before which no kept checkpoint looks. A later round
-/// refers only to its base, which is kept, and to entries that it appends itself.
+/// For each checkpoint partition, the offset before which no kept checkpoint or landmark looks. A
+/// later round refers only to its base, which is kept, and to entries that it appends itself.
 pub fn garbage(state: &ControlState) -> BTreeMap<u32, u64> {
     let mut garbage = BTreeMap::new();
     for (partition, oldest) in state
@@ -101,6 +101,12 @@ pub fn garbage(state: &ControlState) -> BTreeMap<u32, u64> {
     {
         let before = garbage.entry(*partition).or_insert(*oldest);
         *before = (*oldest).min(*before);
+    }
+    for blob in state.retention.all().flat_map(|landmark| &landmark.lanes) {
+        let before = garbage.get_mut(&blob.partition);
+        before
+            .into_iter()
+            .for_each(|before| *before = blob.offset.min(*before));
     }
     garbage
 }

@@ -22,6 +22,9 @@ const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
 /// A build that was given up is not started again at once, in case it always will be.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
+/// A step's build starts this much earlier than the last build's length calls for.
+const STEP_MARGIN: Duration = Duration::from_millis(250);
+
 #[derive(Default)]
 pub struct Views(BTreeMap<ViewId, Steward>);
 
@@ -31,6 +34,9 @@ struct Steward {
     planner: Planner,
     next_planning: Duration,
     next_build: Duration,
+    /// When it last had no build, and how long its last build took.
+    idle_at: Duration,
+    build_took: Duration,
     sampled_at: Duration,
     /// Each worker's total time spent applying at `sampled_at`, and its rate before then.
     busy: BTreeMap<WorkerId, (f64, f64)>,
@@ -48,6 +54,8 @@ impl Views {
                     graph,
                     next_planning: Duration::ZERO,
                     next_build: Duration::ZERO,
+                    idle_at: Duration::ZERO,
+                    build_took: Duration::ZERO,
                     sampled_at: Duration::ZERO,
                     busy: BTreeMap::new(),
                 }
@@ -75,11 +83,16 @@ impl Views {
         for (steward, deployment) in self.0.values_mut().zip(state.layout.views.values()) {
             if let Some(build) = &deployment.build {
                 let ending = builds::conclude(state, roster, deployment, build);
-                if let Some(Change::AbortBuild { .. }) = ending.last() {
-                    steward.next_build = roster.now + PAUSE_AFTER_FAILURE;
+                match ending.last() {
+                    Some(Change::FinishBuild { .. }) => {
+                        steward.build_took = roster.now - steward.idle_at
+                    }
+                    Some(_) => steward.next_build = roster.now + PAUSE_AFTER_FAILURE,
+                    None => {}
                 }
                 changes.extend(ending);
-            } else if may_build && roster.now >= steward.next_build {
+            } else if may_build && roster.now >= steward.next_build && deployment.lost.is_none() {
+                steward.idle_at = roster.now;
                 changes.extend(match deployment.serving() {
                     None => {
                         let plan = steward.planner.initial(loads.workers());
@@ -88,7 +101,7 @@ impl Views {
                     Some(grid) if !state.layout.is_whole(grid) => {
                         builds::recover(state, &mut loads, steward.view, grid)
                     }
-                    Some(grid) if calm >= CALM_BEFORE_PLANNING && grid.from <= state.head() => {
+                    Some(grid) if grid.from <= state.head() => {
                         steward.improve(state, roster, policy, calm, &mut loads, grid)
                     }
                     Some(_) => None,
@@ -122,8 +135,9 @@ impl Steward {
         loads: &mut Loads,
         grid: &Grid,
     ) -> Option<Change> {
-        if roster.now < self.next_planning {
-            return None;
+        let steps = self.is_step_due(state, grid);
+        if calm < CALM_BEFORE_PLANNING || roster.now < self.next_planning {
+            return steps.then(|| builds::rebuild(loads, self.view, grid, None, steps))?;
         }
         self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
         let draining = state.layout.workers.len() > loads.workers();
@@ -148,10 +162,19 @@ impl Steward {
             self.planner
                 .propose(roster.now.as_millis() as u64, &situation)
         };
-        match proposal {
-            Some(Proposal { plan, reason }) => builds::replan(loads, self.view, grid, plan, reason),
-            None => builds::even_out(loads, self.view, grid),
+        if steps || proposal.is_some() {
+            builds::rebuild(loads, self.view, grid, proposal, steps)
+        } else {
+            builds::even_out(loads, self.view, grid)
         }
+    }
+
+    /// Whether to start on the grid for the next span. One that is ready early doubles the work of
+    /// each version and keeps a migration waiting, so it starts no sooner than it seems to need to.
+    fn is_step_due(&self, state: &ControlState, grid: &Grid) -> bool {
+        let lead = (self.build_took * 3 / 2 + STEP_MARGIN).as_micros() as i64;
+        let half_span = grid.span.end.saturating_sub(grid.span.start) / 2;
+        state.clock_micros >= grid.span.end.saturating_sub(lead.min(half_span))
     }
 
     fn cell_loads(&mut self, layout: &Layout, roster: &Roster, grid: &Grid) -> Vec<CellLoad> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use skewproof_log::{Log, Topic};
+use skewproof_log::Log;
 
 use super::history::History;
 use super::lane::Lane;
@@ -71,7 +71,13 @@ impl Errands {
                     continue;
                 }
                 let endpoint = self.endpoint.clone();
-                let courier = Courier::new(endpoint.clone(), layout, build, index);
+                let courier = Courier::new(
+                    endpoint.clone(),
+                    layout,
+                    deployment.view.clone(),
+                    build,
+                    index,
+                );
                 let history = History::new(
                     self.log.clone(),
                     self.pace.clone(),
@@ -99,7 +105,7 @@ impl Errands {
         let (version, state) = (lane.version(), lane.closed().clone());
         let (log, endpoint) = (self.log.clone(), self.endpoint.clone());
         self.jobs.start(Job::SaveLane(index), async move {
-            let partition = index % log.partitions(Topic::Checkpoints);
+            let partition = checkpoint::LANE_PARTITION;
             let (bytes, checksum) = checkpoint::pack(&state);
             let offset = loop {
                 match checkpoint::append(&*log, partition, bytes.clone()).await {

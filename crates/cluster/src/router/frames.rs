@@ -114,8 +114,8 @@ impl Framer {
     }
 }
 
-/// The cells that take a version, by plan: the plan's size, and each cell with its place.
-type FedCells = BTreeMap<GridId, (usize, Vec<(usize, Placement)>)>;
+/// The cells that take a version, by plan and start of span: the plan's size, and each cell with its place.
+type FedCells = BTreeMap<(GridId, i64), (usize, Vec<(usize, Placement)>)>;
 
 fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
     let mut fed = FedCells::new();
@@ -124,7 +124,7 @@ fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
         for (index, cell) in grid.cells.iter().enumerate() {
             if cell.born < version && listed.insert(cell.id) {
                 let (_, cells) = fed
-                    .entry(grid.plan_id)
+                    .entry((grid.plan_id, grid.span.start))
                     .or_insert((grid.cells.len(), Vec::new()));
                 cells.push((index, *cell));
             }
@@ -148,8 +148,9 @@ impl CompiledView {
             let label = |row, variable| inputs.value(row, variable).to_string();
             self.traffic
                 .observe(inputs.alias(), inputs.len(), fingerprints, &label);
-            for (plan, (size, cells)) in fed {
+            for ((plan, time), (size, cells)) in fed {
                 let split = routable.split(*size, &self.routes[plan]);
+                let split = split.in_range(self.program.view(), *time);
                 for (index, cell) in cells {
                     if let Some(rows) = split.encode(*index) {
                         send(

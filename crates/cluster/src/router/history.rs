@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use skewproof_hypercube::Routes;
 use skewproof_join::Program;
-use skewproof_log::Log;
+use skewproof_log::{Log, LogError};
 
 use super::frames::project;
 use super::lane::Batches;
 use crate::Version;
 use crate::checkpoint::{Blob, BlobReader, LaneState, Manifest, PageName, Pages};
-use crate::control::{Build, Control, Deployment, Position, Source};
+use crate::control::{Build, Control, Deployment, Position, Source, Start};
 use crate::courier::Courier;
 use crate::message::Outcome;
 use crate::pace::Pace;
@@ -31,12 +31,17 @@ pub struct History {
     program: Arc<Program>,
     routes: Routes,
     courier: Courier,
+    /// The start of the new cells' span.
+    time_micros: i64,
 }
 
 enum Fault {
     Checkpoint(Version, String),
     /// The input that a cut names is gone.
     Lost(String),
+    Missing(LogError),
+    /// The input that the view needs has been trimmed.
+    Trimmed(String),
     Unreadable(String),
 }
 
@@ -55,6 +60,7 @@ impl History {
             program: Program::new(deployment.view.clone()),
             routes,
             courier,
+            time_micros: build.grid.span.start,
         }
     }
 
@@ -74,15 +80,20 @@ impl History {
             } => self.replay(partition, from, to).await,
             Source::Cell(_) => Err(Fault::Unreadable("a router holds no cells".into())),
         };
-        match delivered {
-            Ok(()) => self.courier.finish().await,
-            Err(Fault::Checkpoint(checkpoint, why)) => Outcome::Damaged { checkpoint, why },
-            Err(Fault::Unreadable(why)) => Outcome::Failed(why),
-            Err(Fault::Lost(why)) => {
-                control.halt(why.clone()).await;
-                Outcome::Failed(why)
+        let why = match delivered {
+            Ok(()) => return self.courier.finish().await,
+            Err(Fault::Checkpoint(checkpoint, why)) => return Outcome::Damaged { checkpoint, why },
+            Err(Fault::Trimmed(why)) => return Outcome::Impossible(why),
+            Err(Fault::Unreadable(why)) => return Outcome::Failed(why),
+            // Nothing is trimmed under a running replay, so this one's build has ended.
+            Err(Fault::Missing(error)) if control.was_trimmed(&error).await => {
+                return Outcome::Failed(error.to_string());
             }
-        }
+            Err(Fault::Missing(error)) => error.to_string(),
+            Err(Fault::Lost(why)) => why,
+        };
+        control.halt(why.clone()).await;
+        Outcome::Failed(why)
     }
 
     async fn restore(&mut self, mut manifests: Vec<(Blob, bool)>) -> anyhow::Result<()> {
@@ -111,15 +122,11 @@ impl History {
         Ok(())
     }
 
-    async fn replay(
-        &mut self,
-        partition: u32,
-        from: Option<(Version, Blob)>,
-        to: Position,
-    ) -> Result<(), Fault> {
+    async fn replay(&mut self, partition: u32, from: Start, to: Position) -> Result<(), Fault> {
         let mut state = match from {
-            None => LaneState::default(),
-            Some((version, blob)) => (BlobReader::new(&*self.log).read(blob).await)
+            Start::Beginning => LaneState::default(),
+            Start::Origin(blob) => self.origin(blob).await.map_err(Fault::Trimmed)?,
+            Start::Checkpoint(version, blob) => (BlobReader::new(&*self.log).read(blob).await)
                 .map_err(|why| Fault::Checkpoint(version, why.to_string()))?,
         };
         let mut reader = InputReader::new(self.log.clone(), partition, &state);
@@ -128,7 +135,7 @@ impl History {
             let (mut batches, mut records) = (Batches::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
                 let entry = reader.next(|| to.offset).await;
-                let entry = entry.map_err(|why| Fault::Lost(why.to_string()))?;
+                let entry = entry.map_err(Fault::Missing)?;
                 state.pass(&entry);
                 let fresh = state.seen.admit(&entry);
                 let fresh = fresh.map_err(|why| Fault::Unreadable(why.to_string()))?;
@@ -149,6 +156,23 @@ impl History {
             )));
         }
         Ok(())
+    }
+
+    /// The lane where the log now starts, if the view can do without all that came before.
+    async fn origin(&self, blob: Blob) -> Result<LaneState, String> {
+        let origin: LaneState = (BlobReader::new(&*self.log).read(blob).await).map_err(|why| {
+            format!("the log has been trimmed, and its new start is unreadable: {why}")
+        })?;
+        match origin
+            .greatest
+            .needed_by(self.program.view(), self.time_micros)
+        {
+            Some(stream) => Err(format!(
+                "it may need records of \"{stream}\" that have been trimmed from the log; \
+                 only a recent range within the stream's retention can do without them"
+            )),
+            None => Ok(origin),
+        }
     }
 
     async fn carry(&mut self, routable: Routable) {

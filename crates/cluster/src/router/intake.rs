@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::stream::{self, LocalBoxStream, StreamExt};
-use skewproof_log::{Log, LogError};
+use skewproof_log::Log;
 
 use super::lane::Lane;
 use crate::checkpoint::{BlobReader, LaneState};
@@ -26,7 +26,7 @@ pub struct Intake {
 pub enum Arrival {
     Start(Version, LaneState),
     Entry(Bytes),
-    Lost(LogError),
+    Lost(String),
 }
 
 impl Intake {
@@ -40,8 +40,16 @@ impl Intake {
     ) {
         for (partition, router) in (0..).zip(&state.layout.lanes) {
             if router.as_ref() == Some(node) {
-                let start = || feed(partition, state.clone(), log.clone(), control.clone());
-                self.feeds.entry(partition).or_insert_with(start);
+                let feed = || Feed {
+                    partition,
+                    log: log.clone(),
+                    control: control.clone(),
+                    state: state.clone(),
+                    reader: None,
+                };
+                self.feeds
+                    .entry(partition)
+                    .or_insert_with(|| feed().into_stream());
             } else {
                 self.feeds.remove(&partition);
                 self.lanes.remove(&partition);
@@ -71,49 +79,72 @@ impl Intake {
     }
 }
 
-fn feed(
+/// A partition's arrivals. If the log is trimmed past a router that has fallen behind, they start anew.
+struct Feed {
     partition: u32,
-    state: Arc<ControlState>,
     log: Arc<dyn Log>,
     control: Control,
-) -> LocalBoxStream<'static, Arrival> {
-    let opening = async move {
-        let (version, start) = starting_point(partition, &*log, &state).await;
-        let reader = InputReader::new(log, partition, &start);
-        let entries = stream::unfold(Some((reader, control)), move |reading| async move {
-            let (mut reader, control) = reading?;
+    /// The state from which the starting point is chosen.
+    state: Arc<ControlState>,
+    reader: Option<InputReader>,
+}
+
+impl Feed {
+    fn into_stream(self) -> LocalBoxStream<'static, Arrival> {
+        let arrivals = stream::unfold(Some(self), |feed| async move {
+            let mut feed = feed?;
+            let arrival = feed.next().await;
+            let goes_on = !matches!(arrival, Arrival::Lost(_));
+            Some((arrival, goes_on.then_some(feed)))
+        });
+        arrivals.fuse().boxed_local()
+    }
+
+    async fn next(&mut self) -> Arrival {
+        let (partition, control) = (self.partition, &self.control);
+        if let Some(reader) = &mut self.reader {
             let known_end = || {
-                control
-                    .state()
+                let state = control.state();
+                state
                     .cuts
                     .back()
                     .map_or(0, |cut| cut.position(partition).offset)
             };
-            Some(match reader.next(known_end).await {
-                Ok(entry) => (Arrival::Entry(entry), Some((reader, control))),
-                Err(error) => (Arrival::Lost(error), None),
-            })
-        });
-        stream::iter([Arrival::Start(version, start)]).chain(entries)
-    };
-    stream::once(opening).flatten().fuse().boxed_local()
-}
-
-/// The newest checkpoint that can be read, or else the start of the partition. A checkpoint is
-/// logged only once the floor has passed it, so every frame still needed comes after.
-async fn starting_point(
-    partition: u32,
-    log: &dyn Log,
-    state: &ControlState,
-) -> (Version, LaneState) {
-    for checkpoint in state.checkpoints.iter().rev() {
-        let Some(blob) = checkpoint.lanes.get(partition as usize) else {
-            continue;
-        };
-        match BlobReader::new(log).read(*blob).await {
-            Ok(lane) => return (checkpoint.version, lane),
-            Err(damage) => tracing::warn!("passing over a checkpoint: {damage}"),
+            let error = match reader.next(known_end).await {
+                Ok(entry) => return Arrival::Entry(entry),
+                Err(error) => error,
+            };
+            if !control.was_trimmed(&error).await {
+                return Arrival::Lost(error.to_string());
+            }
+            let before = std::mem::replace(&mut self.state, control.state());
+            if before.retention.origin_version() == self.state.retention.origin_version() {
+                return Arrival::Lost(format!(
+                    "input partition {partition} has been trimmed, and no checkpoint of it can be read"
+                ));
+            }
         }
+        let (version, start) = self.starting_point().await;
+        self.reader = Some(InputReader::new(self.log.clone(), partition, &start));
+        Arrival::Start(version, start)
     }
-    (0, LaneState::default())
+
+    /// The newest checkpoint that can be read, or else the origin or the start of the partition. A
+    /// checkpoint is logged only once the floor has passed it, so every frame still needed comes after.
+    async fn starting_point(&self) -> (Version, LaneState) {
+        let checkpoints = self.state.checkpoints.iter().rev();
+        let origin = self.state.retention.origin.iter();
+        let points = (checkpoints.map(|checkpoint| (checkpoint.version, &checkpoint.lanes)))
+            .chain(origin.map(|origin| (origin.version, &origin.lanes)));
+        for (version, lanes) in points {
+            let Some(blob) = lanes.get(self.partition as usize) else {
+                continue;
+            };
+            match BlobReader::new(&*self.log).read(*blob).await {
+                Ok(lane) => return (version, lane),
+                Err(damage) => tracing::warn!("passing over a checkpoint: {damage}"),
+            }
+        }
+        (0, LaneState::default())
+    }
 }

@@ -99,14 +99,20 @@ impl Lane {
     pub fn read(&mut self, entry: &[u8], control: &ControlState) -> Result<(), Malformed> {
         let mut after = self.newest().clone();
         after.pass(entry);
-        let batches = if after.position.offset <= control.applied_offset(self.partition) {
-            // Every worker has these records already; only the filter needs them.
+        let is_applied = after.position.offset <= control.applied_offset(self.partition);
+        let mut streams = control.catalog.streams();
+        let mut batches = Batches::new();
+        if is_applied && streams.all(|stream| stream.retention_micros.is_none()) {
             after.seen.skip(entry)?;
-            self.uncut.clear();
-            Batches::new()
         } else {
-            after.seen.admit(entry)?
-        };
+            batches = after.seen.admit(entry)?;
+            after.greatest.note(&batches, &control.catalog);
+        }
+        if is_applied {
+            // Every worker has these records already; only the lane's own state needed them.
+            batches.clear();
+            self.uncut.clear();
+        }
         let records = batches.iter().map(|(_, batch)| batch.num_rows()).sum();
         let bytes = batches
             .iter()

@@ -150,7 +150,7 @@ impl Router {
                     .get_or_insert_with(|| Instant::now() + POSITION_DELAY);
             }
             (Arrival::Entry(_), None) => {}
-            (Arrival::Lost(error), _) => self.errands.halt(error.to_string()),
+            (Arrival::Lost(why), _) => self.errands.halt(why),
         }
         Ok(())
     }

@@ -251,7 +251,13 @@ impl Worker {
                     continue;
                 };
                 let transfer = export::transfer(&deployment.view, old, &build.grid, index);
-                let courier = Courier::new(self.endpoint.clone(), &layout, build, source);
+                let courier = Courier::new(
+                    self.endpoint.clone(),
+                    &layout,
+                    deployment.view.clone(),
+                    build,
+                    source,
+                );
                 let pace = self.pace.clone();
                 self.jobs.start(job, async move {
                     let outcome =

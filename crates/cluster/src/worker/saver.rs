@@ -114,7 +114,7 @@ impl Saver {
 
     /// Tries the routers in turn, until one succeeds or the round is replaced by another.
     async fn store(&self, content: &impl Serialize) -> Blob {
-        let partition = self.index as u32 % self.round.partitions.max(1);
+        let partition = checkpoint::cell_partition(self.index, self.round.partitions);
         let (bytes, checksum) = checkpoint::pack(content);
         for router in self.routers.iter().cycle().skip(self.index) {
             let call = Call::Store {

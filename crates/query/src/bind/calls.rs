@@ -6,8 +6,8 @@ use sqlparser::ast::{
 
 use super::aggregates::{AggregateCall, FIRST_AGGREGATE, without_aggregates};
 use super::term::Term;
-use super::{Binder, functions};
-use crate::{Expr, SqlError, Value, syntax};
+use super::{Binder, NOW, functions};
+use crate::{Expr, SqlError, Type, Value, syntax};
 
 const WHOLE: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
 
@@ -95,7 +95,10 @@ impl Binder<'_> {
             }
             _ => Err(SqlError::unsupported(call)),
         });
-        let args = args.collect::<Result<_, _>>()?;
+        let args: Vec<_> = args.collect::<Result<_, _>>()?;
+        if name == "now" && self.allows_now && args.is_empty() && call.filter.is_none() {
+            return Ok(Expr::Column(NOW, Type::Timestamp).into());
+        }
         let Some(function) = AggregateCall::function(&name) else {
             let term = functions::call(&name, args)?;
             if distinct || call.filter.is_some() {

@@ -31,11 +31,15 @@ const MAX_DEPTH: usize = 100;
 /// The most nodes in a query's clauses, each counted once for every expression that it is part of.
 const MAX_WORK: usize = 200_000;
 
+/// The binder writes `now()` as this column, beyond any real one.
+pub(crate) const NOW: usize = FIRST_AGGREGATE - 1;
+
 /// Binds the expressions of one query.
 pub(crate) struct Binder<'a> {
     scope: &'a Scope,
     params: &'a [Value],
     aggregates: Vec<AggregateCall>,
+    allows_now: bool,
     depth: usize,
     work: usize,
 }
@@ -46,9 +50,24 @@ impl<'a> Binder<'a> {
             scope,
             params,
             aggregates: Vec::new(),
+            allows_now: false,
             depth: 0,
             work: 0,
         }
+    }
+
+    /// A binder for the conditions of a view's join, the only place for `now()`.
+    pub fn with_now(scope: &'a Scope) -> Self {
+        Self {
+            allows_now: true,
+            ..Self::new(scope, &[])
+        }
+    }
+
+    /// The microseconds of a constant interval.
+    pub fn duration(written: &ast::Expr, place: &str) -> Result<Value, SqlError> {
+        let term = Binder::new(&Scope::default(), &[]).term(written)?;
+        without_aggregates(term.interval()?.length(), place)?.eval(&[])
     }
 
     /// The value of an expression without columns, converted for storing in `place`.

@@ -99,7 +99,7 @@ impl<'a> Join<'a> {
         clause: &str,
     ) -> Result<(), SqlError> {
         self.predicates.extend(
-            Binder::new(scope, &[])
+            Binder::with_now(scope)
                 .predicate(predicate, clause)?
                 .flatten(Operator::And),
         );

@@ -1,10 +1,12 @@
 //! Compiles a SELECT into a [`View`].
 //!
 //! `from` lists the streams and predicates, `predicates` finds the join among them, and `variables`
-//! decides what each record must carry. This module does the grouping.
+//! decides what each record must carry. `ranges` takes the conditions on `now()`. This module does
+//! the grouping.
 
 mod from;
 mod predicates;
+mod ranges;
 mod variables;
 
 use sqlparser::ast;
@@ -40,11 +42,12 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         .transpose()?;
     let (shape, grouped_by) = grouping(select, &scope, &mut binder, &items)?;
 
+    let (timed, predicates): (Vec<_>, _) = join.predicates.into_iter().partition(ranges::reads_now);
     let Predicates {
         filters,
         classes,
         conditions,
-    } = Predicates::sort(sources, join.predicates);
+    } = Predicates::sort(sources, predicates);
     let mut variables = Variables::new(sources, classes);
     let mut keys = Vec::new();
     let grouped_by = grouped_by
@@ -78,18 +81,19 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         .map(|condition| variables.across(condition))
         .collect();
     let (variables, aliases) = variables.finish(filters);
-    if variables.len() > MAX_VARIABLES {
+    if variables.len() + timed.len() > MAX_VARIABLES {
         return Err(SqlError::unsupported(format_args!(
             "joining, grouping or listing more than {MAX_VARIABLES} values"
         )));
     }
-    Ok(View {
+    let mut view = View {
         id: 0,
         name: String::new(),
         sql: String::new(),
         variables,
         aliases,
         conditions,
+        ranges: Vec::new(),
         keys,
         group_keys: group.keys,
         aggregates,
@@ -100,7 +104,11 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
             .collect::<Result<_, _>>()?,
         columns: items.iter().map(Named::column).collect(),
         shape,
-    })
+    };
+    for predicate in &timed {
+        ranges::add(&mut view, sources, predicate)?;
+    }
+    Ok(view)
 }
 
 /// The view's shape, and what it groups by, over the wide row.

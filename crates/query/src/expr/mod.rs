@@ -20,6 +20,7 @@ pub use number::Arithmetic;
 pub(crate) use number::{MAX_PRECISION, QUOTIENT_SCALE};
 pub use operator::{Comparison, Operator};
 pub use string::TextFunction;
+pub(crate) use time::A_MONDAY;
 pub use time::{TimeFunction, TimeUnit};
 
 pub(crate) use cast::{is_lossless, parse_decimal};

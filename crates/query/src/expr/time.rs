@@ -9,6 +9,8 @@ use crate::{SqlError, Type, Value};
 
 const SECOND: i64 = 1_000_000;
 const DAY: i64 = 86_400 * SECOND;
+/// Weeks, and so all shorter units, start here.
+pub(crate) const A_MONDAY: i64 = 4 * DAY;
 
 /// A function of dates and timestamps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -128,7 +130,6 @@ impl TimeUnit {
     }
 
     fn truncate(self, micros: i64) -> Option<i64> {
-        const A_MONDAY: i64 = 4 * DAY;
         if let Some(width) = self.micros() {
             return bin(width, micros, A_MONDAY);
         }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::dice::Dice;
 use crate::oracle::model::{Model, Query};
 use crate::oracle::{Oracle, Subject};
+use crate::setup::Setup;
 use crate::verdict::Promise;
 use crate::world::World;
 
@@ -27,32 +28,45 @@ pub struct Clients {
     pub oracle: Rc<Oracle>,
     dice: Dice,
     pub expects_faults: bool,
+    setup: Rc<Setup>,
     /// The views whose CREATE has returned, and whose DROP has not begun.
     views: Rc<RefCell<Vec<Rc<Model>>>>,
     subscribers: Rc<RefCell<Vec<Subscriber>>>,
 }
 
 impl Clients {
-    pub fn new(world: World, oracle: Oracle, dice: Dice, expects_faults: bool) -> Self {
+    pub fn new(
+        world: World,
+        oracle: Oracle,
+        dice: Dice,
+        setup: &Setup,
+        expects_faults: bool,
+    ) -> Self {
         Self {
             world,
             oracle: Rc::new(oracle),
             dice,
             expects_faults,
+            setup: Rc::new(setup.clone()),
             views: Rc::default(),
             subscribers: Rc::default(),
         }
     }
 
-    /// Runs a statement that may safely run twice, until a gateway says that it has.
-    pub async fn define(&self, sql: String) {
+    /// Runs a statement that may safely run twice, until a gateway says that it has. Returns false if
+    /// it is refused because input has been trimmed.
+    pub async fn define(&self, sql: String) -> bool {
         tracing::info!("{sql}");
         loop {
             let (gateway, statement) = (self.world.any_gateway(), sql.clone());
             let define =
                 |client: skewproof_cluster::Client| async move { client.define(&statement).await };
             match self.world.ask(&gateway, define).await {
-                Some(Ok(_)) => return,
+                Some(Ok(_)) => return true,
+                Some(Err(error)) if error.code == "55000" && self.has_trimmed_input() => {
+                    self.world.verdict.count("views refused", 1);
+                    return false;
+                }
                 Some(Err(error)) if !["57P03", "XX001"].contains(&error.code.as_str()) => {
                     self.oracle
                         .verdict
@@ -64,16 +78,26 @@ impl Clients {
         }
     }
 
+    /// Whether any input may be gone by now.
+    pub fn has_trimmed_input(&self) -> bool {
+        self.oracle.truth().audit.has_given_up_input()
+    }
+
     /// Creates a random view, and subscribes to it.
-    pub async fn create_view(&self, name: String) -> Rc<Model> {
-        let view = Rc::new(Model::draw(name, &self.dice));
-        self.define(view.sql()).await;
+    pub async fn create_view(&self, name: String) -> Option<Rc<Model>> {
+        let mut view = Model::draw(name, &self.dice);
+        if self.setup.ranges {
+            view.limit(&self.dice);
+        }
+        let (view, is_after_trimming) = (Rc::new(view), self.has_trimmed_input());
+        self.define(view.sql()).await.then_some(())?;
+        (self.world.verdict).count("views built from a trimmed log", is_after_trimming.into());
         self.views.borrow_mut().push(view.clone());
         for _ in 0..self.dice.within(1..3) {
             let subject = Subject::View(view.clone(), Query::draw(&self.dice));
             spawn_local(self.clone().keep_subscribed(subject));
         }
-        view
+        Some(view)
     }
 
     /// Creates a view at some time within `duration`, and perhaps drops it before that is over.
@@ -81,7 +105,9 @@ impl Clients {
         let end = Instant::now() + duration;
         let quarter = duration.as_millis() as u64 / 4;
         sleep(self.dice.millis(0..3 * quarter)).await;
-        let view = self.create_view(name).await;
+        let Some(view) = self.create_view(name).await else {
+            return;
+        };
         self.world.verdict.count("views created late", 1);
         if self.dice.chance(0.4) {
             sleep_until(end.min(Instant::now() + self.dice.millis(0..quarter))).await;

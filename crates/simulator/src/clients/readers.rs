@@ -155,6 +155,7 @@ impl Clients {
         let is_excused = match error.code.as_str() {
             "42P01" => true,
             "40001" | "57P03" | "XX001" => self.expects_faults,
+            "55000" => self.expects_faults && self.has_trimmed_input(),
             _ => false,
         };
         if !is_excused {

@@ -1,6 +1,7 @@
 //! Judges each thing that a client is told, at the moment that it is told.
 
 pub mod model;
+mod range;
 pub mod truth;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -33,9 +34,12 @@ pub struct Oracle {
     newest_returned: Cell<Version>,
     /// The shortest prefix that holds every acknowledged record.
     acknowledged: RefCell<Prefix>,
-    /// The rows of each view, by its name and a prefix.
-    evaluated: RefCell<BTreeMap<(String, Prefix), Vec<Row>>>,
+    /// The rows of each view, once they have been worked out.
+    evaluated: RefCell<BTreeMap<Case, Vec<Row>>>,
 }
+
+/// A view's name, a prefix, and where the view's ranges start.
+type Case = (String, Prefix, Vec<i64>);
 
 impl Subject {
     pub fn sql(&self) -> String {
@@ -140,10 +144,13 @@ impl Oracle {
         let prefix = truth.prefix(version).ok_or("is of no logged prefix")?;
         let producers;
         let expected = match subject {
-            Subject::View(view, query) => query.answer(
-                (evaluated.entry((view.name.clone(), prefix.clone())))
-                    .or_insert_with(|| view.evaluate(&truth.records(&self.scripts, prefix))),
-            ),
+            Subject::View(view, query) => {
+                let bounds = view.bounds(truth.time_micros(version));
+                let rows = evaluated.entry((view.name.clone(), prefix.clone(), bounds.clone()));
+                query.answer(rows.or_insert_with(|| {
+                    view.evaluate(&truth.records(&self.scripts, prefix), &bounds)
+                }))
+            }
             Subject::Producers => {
                 producers = truth.producers(&self.scripts, prefix);
                 producers.iter().collect()

@@ -3,9 +3,11 @@
 //! Nothing here comes from the engine but the type of a row.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use skewproof_query::{Row, Value};
 
+use super::range::Recent;
 use crate::dice::Dice;
 
 pub const STREAMS: [&str; 3] = ["r", "s", "t"];
@@ -18,8 +20,10 @@ pub type Record = [Option<i64>; 3];
 /// An alias, and a column of its stream.
 type Column = (usize, usize);
 
-pub fn stream_sql(name: &str) -> String {
-    format!("CREATE STREAM IF NOT EXISTS {name} (a BIGINT, b BIGINT, v INT)")
+pub fn stream_sql(name: &str, retention: Option<Duration>) -> String {
+    let with = |retention: Duration| format!(" WITH (retention = '{} ms')", retention.as_millis());
+    let options = retention.map(with).unwrap_or_default();
+    format!("CREATE STREAM IF NOT EXISTS {name} (a BIGINT, b BIGINT, v INT){options}")
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +45,7 @@ pub struct Model {
     equalities: Vec<(Column, Column)>,
     /// The first must be at most the second.
     ordered: Option<(Column, Column)>,
+    ranges: Vec<Recent>,
     keys: Vec<Column>,
     /// With none, the view is a bag.
     aggregates: Vec<Aggregate>,
@@ -87,9 +92,25 @@ impl Model {
             aliases: (0..size).map(|_| dice.within(0..STREAMS.len())).collect(),
             equalities,
             ordered: dice.chance(0.15).then(|| (measure(), measure())),
+            ranges: Vec::new(),
             keys,
             aggregates,
         }
+    }
+
+    /// Limits some aliases to recent ranges, perhaps one of them twice.
+    pub fn limit(&mut self, dice: &Dice) {
+        let ranges =
+            (0..dice.pick(&[0, 1, 1, 2, 4])).map(|_| Recent::draw(self.aliases.len(), dice));
+        self.ranges = ranges.collect();
+    }
+
+    /// Where each range starts at this time.
+    pub fn bounds(&self, now_micros: i64) -> Vec<i64> {
+        self.ranges
+            .iter()
+            .map(|range| range.bound(now_micros))
+            .collect()
     }
 
     pub fn sql(&self) -> String {
@@ -110,6 +131,7 @@ impl Model {
             |(left, right), operator| format!("{} {operator} {}", name(left), name(right));
         let conditions: Vec<_> = (self.equalities.iter().map(|pair| compare(*pair, "=")))
             .chain(self.ordered.map(|pair| compare(pair, "<=")))
+            .chain(self.ranges.iter().map(Recent::sql))
             .collect();
         let mut sql = format!(
             "CREATE MATERIALIZED VIEW IF NOT EXISTS {} AS SELECT {} FROM {}",
@@ -131,12 +153,12 @@ impl Model {
     }
 
     /// The view's rows over these records of each stream, sorted.
-    pub fn evaluate(&self, streams: &[Vec<Record>]) -> Vec<Row> {
+    pub fn evaluate(&self, streams: &[Vec<Record>], bounds: &[i64]) -> Vec<Row> {
         let mut groups: BTreeMap<Vec<Option<i64>>, Vec<Vec<&Record>>> = BTreeMap::new();
         if self.keys.is_empty() {
             groups.insert(Vec::new(), Vec::new());
         }
-        for combination in self.join(streams) {
+        for combination in self.join(streams, bounds) {
             let key = self.keys.iter().map(|key| value(&combination, *key));
             groups.entry(key.collect()).or_default().push(combination);
         }
@@ -155,12 +177,18 @@ impl Model {
         rows
     }
 
-    fn join<'a>(&self, streams: &'a [Vec<Record>]) -> Vec<Vec<&'a Record>> {
+    fn join<'a>(&self, streams: &'a [Vec<Record>], bounds: &[i64]) -> Vec<Vec<&'a Record>> {
         let mut combinations = vec![Vec::new()];
         for (alias, stream) in self.aliases.iter().enumerate() {
             let links = self.equalities.iter().filter(|(own, _)| own.0 == alias);
             let mut index: BTreeMap<Vec<i64>, Vec<&Record>> = BTreeMap::new();
-            for record in &streams[*stream] {
+            let is_recent = |record: &&Record| {
+                let mut ranges = self.ranges.iter().zip(bounds);
+                ranges.all(|(range, bound)| {
+                    range.alias != alias || range.keeps(record[MEASURE], *bound)
+                })
+            };
+            for record in streams[*stream].iter().filter(is_recent) {
                 if let Some(key) = links.clone().map(|(own, _)| record[own.1]).collect() {
                     index.entry(key).or_default().push(record);
                 }

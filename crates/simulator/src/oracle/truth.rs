@@ -31,6 +31,7 @@ pub struct Truth {
     control_entries: usize,
     /// Version 1 comes first.
     prefixes: Vec<Prefix>,
+    times_micros: Vec<i64>,
     /// How many entries of each input partition have been taken in.
     input_entries: Vec<usize>,
     /// By producer and sequence number, the partition and offset where a record first landed.
@@ -47,6 +48,7 @@ impl Truth {
             audit: Audit::default(),
             control_entries: 0,
             prefixes: Vec::new(),
+            times_micros: Vec::new(),
             input_entries: vec![0; input_partitions as usize],
             landings: BTreeMap::new(),
             shortened: None,
@@ -91,7 +93,18 @@ impl Truth {
             let evidence = format!("version {version}, {prefix:?}, follows {newest}, {last:?}");
             self.verdict.broken(Promise::Exact, evidence);
         }
+        let (time, _) = self.audit.times_micros();
+        if self.times_micros.last().is_some_and(|last| time < *last) {
+            let evidence = format!("time falls at version {version}");
+            self.verdict.broken(Promise::Forward, evidence);
+        }
         self.prefixes.push(prefix);
+        self.times_micros.push(time);
+    }
+
+    /// The time of a version that has a prefix.
+    pub fn time_micros(&self, version: Version) -> i64 {
+        self.times_micros[version as usize - 1]
     }
 
     /// Notes that `partition` is about to lose its tail.

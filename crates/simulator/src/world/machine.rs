@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::network::Network;
 use crate::dice::{Dice, lock};
 
-const FIRST_WALL_MICROS: i64 = 1_800_000_000_000_000;
+pub const FIRST_WALL_MICROS: i64 = 1_800_000_000_000_000;
 
 pub struct Machine {
     /// The node's name, and its address too.

@@ -1,6 +1,6 @@
 //! The simulated machines, network and log, with the real nodes running on them.
 
-mod machine;
+pub mod machine;
 pub mod network;
 mod process;
 pub mod storage;

@@ -1,0 +1,50 @@
+//! How the time of the versions passes the steps of views with a recent range.
+//!
+//! Cells never delete. A grid keeps the records that are in range during one *span* of time, and the
+//! next span gets a grid of its own, copied from it without the records that leave. A version's time
+//! always lies in the span of every grid that answers for it: the next grid takes over at the very
+//! cut that enters its span, and until it is ready, cuts go on with their time held just short.
+
+use std::ops::Range;
+
+use super::{Deployment, Grid, Layout};
+
+impl Layout {
+    /// The latest time, up to `wanted`, for which every view has cells.
+    pub(super) fn reachable_time(&self, mut wanted: i64) -> i64 {
+        loop {
+            let views = self.views.values().map(|view| view.reachable_time(wanted));
+            match views.min() {
+                Some(earlier) if earlier < wanted => wanted = earlier,
+                _ => return wanted,
+            }
+        }
+    }
+
+    /// The span that `grid`'s successor should have, when versions are at `time` and the clock shows
+    /// `clock`. A view that has fallen behind skips steps, and time must then jump over them in all
+    /// views at once. So it skips no further than another view is already building for.
+    pub(super) fn next_span(
+        &self,
+        deployment: &Deployment,
+        grid: &Grid,
+        time: i64,
+        clock: i64,
+    ) -> Range<i64> {
+        let starts = self.builds().map(|(_, build)| build.grid.span.start);
+        let goal = starts.filter(|start| *start > time).fold(clock, i64::min);
+        deployment.view.span_at(goal.max(grid.span.end))
+    }
+}
+
+impl Deployment {
+    /// A view's first cells hold time too, since they would otherwise be born out of date.
+    fn reachable_time(&self, wanted: i64) -> i64 {
+        let build = self.build.as_ref();
+        let next = build.filter(|build| build.is_due(wanted));
+        let grid = (next.map(|build| &build.grid))
+            .or(self.serving())
+            .or(build.map(|build| &build.grid));
+        grid.map_or(wanted, |grid| wanted.min(grid.span.end.saturating_sub(1)))
+    }
+}
