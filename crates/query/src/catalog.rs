@@ -21,7 +21,7 @@ pub struct Catalog {
     last_id: u64,
 }
 
-/// What a definition changed. Only the tag is set if `IF [NOT] EXISTS` made it do nothing.
+/// What a definition changed. `IF [NOT] EXISTS` may have made it change nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Defined {
     /// The command tag for the client, such as `CREATE STREAM`.
@@ -30,6 +30,8 @@ pub struct Defined {
     pub stream: Option<Arc<Stream>>,
     /// The view that it created.
     pub view: Option<Arc<View>>,
+    /// The view that `IF NOT EXISTS` found in its place.
+    pub existing_view: Option<Arc<View>>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
 }
@@ -183,6 +185,7 @@ impl Catalog {
                 query,
             } => {
                 defined.tag = "CREATE MATERIALIZED VIEW".into();
+                defined.existing_view = self.view(&name).cloned();
                 if self.is_free(&name, if_not_exists)? {
                     let mut view = View {
                         id,

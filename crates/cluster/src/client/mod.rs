@@ -215,7 +215,7 @@ impl Client {
             .order(Order::Define(sql.into()))
             .await?
             .unwrap_or_default();
-        if let Some(view) = &defined.view {
+        if let Some(view) = defined.view.as_ref().or(defined.existing_view.as_ref()) {
             self.fresh_state().await?;
             let settled = |state: &ControlState| {
                 let deployment = state.layout.views.get(&view.id);
@@ -230,7 +230,9 @@ impl Client {
             {
                 let name = view.name.replace('"', "\"\"");
                 let removal = format!("DROP MATERIALIZED VIEW IF EXISTS \"{name}\"");
-                self.order(Order::Define(removal)).await?;
+                if defined.view.is_some() {
+                    self.order(Order::Define(removal)).await?;
+                }
                 return Err(refusal);
             }
         }

@@ -82,6 +82,8 @@ pub struct Build {
     pub at: Version,
     /// Between them, these deliver each stored input of the new cells, as of `at`, exactly once.
     pub sources: Vec<Source>,
+    /// The time that it is built for, which lies in its span.
+    pub goal_micros: i64,
     /// The bytes delivered, once all have been and the grid only waits for its span.
     pub delivered: Option<u64>,
 }

@@ -302,12 +302,9 @@ impl ControlState {
         let layout = self.layout.clone();
         let deployment = layout.views.get(&view)?;
         let (id, at, serving) = (self.next_id(), self.head(), deployment.serving());
-        let span = match serving {
-            None => deployment.view.span_at(self.time_micros()),
-            Some(grid) if steps => {
-                layout.next_span(deployment, grid, self.time_micros(), self.clock_micros)
-            }
-            Some(grid) => grid.span.clone(),
+        let goal_micros = match serving.filter(|_| steps) {
+            Some(grid) => layout.next_goal(grid, self.time_micros(), self.clock_micros),
+            None => self.time_micros(),
         };
         // A view's first cells take no state from anywhere, and a mere step leaves it where it is.
         let is_migration = serving.is_some_and(|grid| {
@@ -338,12 +335,13 @@ impl ControlState {
             cells,
             from: Version::MAX,
             until: Version::MAX,
-            span,
+            span: deployment.view.span_at(goal_micros),
         };
         self.edit_layout().views.get_mut(&view)?.build = Some(Build {
             grid,
             at,
             sources,
+            goal_micros,
             delivered: None,
         });
         let migration = Migration {

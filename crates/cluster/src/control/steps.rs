@@ -5,8 +5,6 @@
 //! always lies in the span of every grid that answers for it: the next grid takes over at the very
 //! cut that enters its span, and until it is ready, cuts go on with their time held just short.
 
-use std::ops::Range;
-
 use super::{Deployment, Grid, Layout};
 
 impl Layout {
@@ -21,19 +19,13 @@ impl Layout {
         }
     }
 
-    /// The span that `grid`'s successor should have, when versions are at `time` and the clock shows
+    /// The time for which to build `grid`'s successor, when versions are at `time` and the clock shows
     /// `clock`. A view that has fallen behind skips steps, and time must then jump over them in all
     /// views at once. So it skips no further than another view is already building for.
-    pub(super) fn next_span(
-        &self,
-        deployment: &Deployment,
-        grid: &Grid,
-        time: i64,
-        clock: i64,
-    ) -> Range<i64> {
-        let starts = self.builds().map(|(_, build)| build.grid.span.start);
-        let goal = starts.filter(|start| *start > time).fold(clock, i64::min);
-        deployment.view.span_at(goal.max(grid.span.end))
+    pub(super) fn next_goal(&self, grid: &Grid, time: i64, clock: i64) -> i64 {
+        let goals = self.builds().map(|(_, build)| build.goal_micros);
+        let goal = goals.filter(|goal| *goal > time).fold(clock, i64::min);
+        goal.max(grid.span.end)
     }
 }
 

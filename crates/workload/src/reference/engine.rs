@@ -8,10 +8,11 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::streaming::StreamingTable;
-use datafusion::common::TableReference;
+use datafusion::common::{ScalarValue, TableReference};
 use datafusion::datasource::MemTable;
 use datafusion::error::DataFusionError;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use datafusion::prelude::{SessionConfig, SessionContext};
@@ -54,6 +55,15 @@ impl Engine {
         let mut config = SessionConfig::new();
         config.options_mut().sql_parser.parse_float_as_decimal = true;
         Self(SessionContext::new_with_config(config))
+    }
+
+    /// Makes `now()` this time, as it is in a version of a view.
+    pub fn set_now(&self, micros: i64) {
+        let now = ScalarValue::TimestampMicrosecond(Some(micros), None);
+        let ty = now.data_type();
+        let value = Arc::new(move |_: &[_]| Ok(ColumnarValue::Scalar(now.clone())));
+        self.0
+            .register_udf(create_udf("now", vec![], ty, Volatility::Stable, value));
     }
 
     /// How many parts of a stream can be read at once.

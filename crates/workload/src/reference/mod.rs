@@ -56,6 +56,7 @@ pub struct Args {
 /// One version of a cluster's view, and what it takes to compute it again.
 struct Published {
     version: u64,
+    time_micros: i64,
     prefix: Prefix,
     rows: Table,
     definitions: Catalog,
@@ -82,6 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let cluster = Endpoints::read(path)?;
     let published = Published::read(&*cluster.connect(0).await?, &args.view).await?;
+    engine.set_now(published.time_micros);
     let streams = streams_of(&published.definitions, &args.view)?;
     if let Some(dir) = &args.files {
         streams
@@ -162,11 +164,16 @@ impl Published {
         {
             definitions.apply(definition)?;
         }
+        let time = Table::read(client, "SELECT current_version_time()").await?;
+        let [time] = time.rows().next().context("the version has no time")?;
+        let time_micros =
+            arrow::compute::kernels::cast_utils::string_to_timestamp_nanos(time)? / 1000;
         let prefix = Prefix::read(client).await?;
         let rows = Table::read(client, &select_all(view)).await?;
         client.batch_execute("COMMIT").await?;
         Ok(Self {
             version,
+            time_micros,
             prefix,
             rows,
             definitions,

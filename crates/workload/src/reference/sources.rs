@@ -99,7 +99,10 @@ struct Filter {
 impl Filter {
     async fn read(mut self, log: Arc<dyn Log>, partition: Partition) -> Result<Batches> {
         let bounds = log.bounds(partition).await?;
-        ensure!(bounds.start == 0, "the start of the log has been trimmed");
+        ensure!(
+            bounds.start == 0,
+            "{partition} has been trimmed, so the log no longer holds every record: give --files"
+        );
         let entries = stream::try_unfold(log.read(partition, 0).await?, async |mut reader| {
             anyhow::Ok(Some((reader.next().await?, reader)))
         });
