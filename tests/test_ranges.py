@@ -184,7 +184,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
         versions = sampled.result()
         reasons = [reason for (reason,) in cluster.sql("SELECT reason FROM skewproof.migrations")]
 
-        # What the log has lost is refused, and what it still holds makes an exact view.
+        # What the log has lost is refused.
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match='"task_usage" that have been trimmed'):
             cluster.sql("CREATE MATERIALIZED VIEW ever AS SELECT count(*) FROM task_usage")
         assert cluster.sql("SELECT view FROM skewproof.views") == [("peaks",)]
