@@ -169,7 +169,17 @@ fn parse_boolean(text: &str) -> Option<bool> {
 }
 
 /// The nearest double. One division is correctly rounded when both its operands are exact.
-fn decimal_to_double(digits: i128, scale: u8) -> Result<Value, SqlError> {
+fn decimal_to_double(mut digits: i128, mut scale: u8) -> Result<Value, SqlError> {
+    // A quotient such as `ts / 1e6` ends in zeros, without which it need not go through text.
+    for zeros in [8, 4, 2, 1] {
+        let factor = 10i128.pow(zeros.into());
+        if scale >= zeros
+            && digits.unsigned_abs() >= 1 << f64::MANTISSA_DIGITS
+            && digits % factor == 0
+        {
+            (digits, scale) = (digits / factor, scale - zeros);
+        }
+    }
     if digits.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && scale <= 18 {
         return Ok(Value::Double(
             digits as f64 / 10u64.pow(scale.into()) as f64,
