@@ -207,6 +207,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     # The embedded log frees whole segments, in each of its partitions.
     assert all(late[2:] <= 1.25 * early[2:] + [SEGMENT_BYTES / 2, 2 * SEGMENT_BYTES])
 
+    # What a dead worker costs is not what a step costs, so the seconds around the kill are left out.
     ticks = [t for t in range(SECONDS * TICKS_PER_SECOND) if not -1 <= t / TICKS_PER_SECOND - KILL_AT < 10]
     waits = {tick: staleness.of(feed, tick) for tick in ticks}
     at_steps = [wait for tick, wait in waits.items() if (feed.due(tick) + 0.3) % STEP < 0.6]

@@ -81,11 +81,7 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         .map(|condition| variables.across(condition))
         .collect();
     let (variables, aliases) = variables.finish(filters);
-    if variables.len() + timed.len() > MAX_VARIABLES {
-        return Err(SqlError::unsupported(format_args!(
-            "joining, grouping or listing more than {MAX_VARIABLES} values"
-        )));
-    }
+    check_width(variables.len() + timed.len())?;
     let mut view = View {
         id: 0,
         name: String::new(),
@@ -109,6 +105,15 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         ranges::add(&mut view, sources, predicate)?;
     }
     Ok(view)
+}
+
+fn check_width(variables: usize) -> Result<(), SqlError> {
+    if variables > MAX_VARIABLES {
+        return Err(SqlError::unsupported(format_args!(
+            "joining, grouping or listing more than {MAX_VARIABLES} values"
+        )));
+    }
+    Ok(())
 }
 
 /// The view's shape, and what it groups by, over the wide row.
