@@ -120,3 +120,13 @@ fn a_stream_may_declare_its_retention() {
     assert_eq!(retention("WITH (retention = 'long')"), Err("22007".into()));
     assert_eq!(retention("WITH (colour = 'red')"), Err("0A000".into()));
 }
+
+#[test]
+fn a_topics_bad_records_are_kept_as_long_as_its_good_ones() {
+    let mut catalog = Catalog::default();
+    let sql = "CREATE STREAM s (n INT) WITH (retention = '1 day', kafka_topic = 't')";
+    catalog.apply(sql).expect("it is valid");
+    let retentions = catalog.streams().map(|stream| stream.retention_micros);
+    assert_eq!(Vec::from_iter(retentions), [Some(86_400 * SECOND); 2]);
+    assert!(catalog.is_genuine());
+}
