@@ -42,6 +42,9 @@ class Host:
         self.inside = ["ip", "netns", "exec", self.name]
         self.command, self.process = [], None
         (self.home if role == "broker" else self.disk).mkdir(parents=True)
+        if role == "log":  # A disk of its own, which can be filled.
+            (self.home / "log").mkdir()
+            run("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", self.home / "log")
         run("ip", "netns", "add", self.name)
         run("ip", "link", "add", self.name, "up", "master", "bridge0", "type", "veth", "peer", "eth0", "netns", self.name)
         run("ip", "-n", self.name, "-batch", "-", input=f"addr add {address}/24 dev eth0\nlink set eth0 up\nlink set lo up")
@@ -91,6 +94,15 @@ class Host:
         yield
         run(*self.inside, "nft", "delete table ip cut")
 
+    @contextlib.contextmanager
+    def disk_full(self):
+        filler = self.home / "log" / "filler"
+        with open(filler, "wb", buffering=0) as file, contextlib.suppress(OSError):
+            while True:
+                file.write(bytes(1 << 20))
+        yield
+        filler.unlink()
+
     def copy_disk(self):
         """Keeps the disk as a crash would leave it now."""
         shutil.rmtree(self.home / "old", ignore_errors=True)
@@ -131,7 +143,7 @@ class Rig:
                 *("--listen", f"{host.address}:{NODE_PORT}", "--coordinators", self.addresses("coordinator", NODE_PORT)),
                 *("--sql-listen", f"{host.address}:{SQL_PORT}", "--http-listen", f"{host.address}:{HTTP_PORT}"),
                 *("--input-partitions", 4, "--checkpoint-partitions", 2, "--checkpoint-interval-ms", 4000, *tuning),
-                *("--log-dir", host.home / "log", *log, "--allow-unauthenticated-network"),
+                *("--log-dir", host.home / "log" / "data", *log, "--allow-unauthenticated-network"),
             ]
         self.create_brokers()
 

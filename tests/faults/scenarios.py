@@ -7,12 +7,13 @@ import random
 import time
 from collections import Counter
 
+from history import journal
 from history.recorder import wait_until
 
 from .overload import overload
-from .rig import CUTS
+from .rig import CUTS, run
 from .shortened import shortened
-from .trial import Trial, describe, fault
+from .trial import OUTAGE, Trial, describe, fault
 
 ROLES = ("broker", "coordinator", "router", "gateway", "worker")
 CRASHES = ("killed", "paused", "empty disk", "old disk")
@@ -74,6 +75,53 @@ def during_migration(directory, name):
     trial.finish()
 
 
+def during_backfill(directory):
+    trial = Trial(directory)
+    trial.clients.keep_defining_views()
+    time.sleep(OUTAGE)
+    for role, name in zip(ROLES * 2, itertools.cycle(["killed", "paused"])):
+        host = trial.victim(role)
+        trial.suffer(f"{host.name} {describe(name)} while views are created", fault(host, name), seconds=3)
+    trial.finish()
+    assert sum(event.get("client") == "definer" and event["kind"] == "read" for event in journal.load(trial.path)) > 3
+
+
+def log_cannot_save(directory, kafka):
+    """With one broker left, or the embedded log's disk full, nothing more is acknowledged."""
+    trial = Trial(directory, kafka=kafka)
+    faults = [host.killed() for host in trial.rig.all("broker")[:2]] + [h.disk_full() for h in trial.rig.all("log")]
+    period = []
+
+    @contextlib.contextmanager
+    def timed():
+        # A small entry may still fit in the log's last block.
+        time.sleep(0 if kafka else OUTAGE)
+        period.append(trial.clients.journal.now())
+        yield
+        period.append(trial.clients.journal.now())
+
+    trial.suffer("the log cannot save", *faults, timed(), seconds=2 * OUTAGE)
+    trial.finish()
+    posts = [event for event in journal.load(trial.path) if event["kind"] == "post" and event["stream"] == "samples"]
+    statuses = Counter(post["status"] for post in posts if period[0] < post["began"] and post["ended"] < period[1])
+    print(statuses)
+    assert statuses and not statuses[200]
+
+
+def broker_gone_for_good(directory):
+    """After a full outage the last active controller never returns."""
+    trial = Trial(directory, tuning=SHUFFLE)
+    rig, gone = trial.rig, trial.victim("broker")
+    trial.clients.fault(f"everything killed, and {gone.name} is gone")
+    with _blackout(rig.hosts, lambda: rig.hosts.remove(gone)):
+        pass
+    survivor = rig.all("broker")[0]
+    assert wait_until(lambda: all("gone for good" in host.output.read_text()[-2000:] for host in rig.all("broker")))
+    run(*survivor.inside, *survivor.kafka("recover", "--without", gone.number))
+    assert trial.clients.progresses()
+    trial.finish()
+
+
 @contextlib.contextmanager
 def _blackout(hosts, meanwhile):
     for host in hosts:
@@ -121,6 +169,10 @@ SCENARIOS = {
     "migration-killed": _with(during_migration, name="killed"),
     "migration-paused": _with(during_migration, name="paused"),
     "migration-cut-off": _with(during_migration, name="both ways"),
+    "backfill": during_backfill,
+    "two-brokers-down": _with(log_cannot_save, kafka=True),
+    "broker-gone-for-good": broker_gone_for_good,
+    "embedded-disk-full": _with(log_cannot_save, kafka=False),
     "embedded-log": _with(single, role="log", faults=(*CRASHES, *CUTS)),
     "embedded-everything-killed": _with(everything_killed, kafka=False),
     **{f"shortened-log-{role}": _with(shortened, witness=role) for role in ("coordinator", "router", "gateway")},

@@ -78,6 +78,22 @@ class Reader:
             self._note(question, began, answers[question], *version)
         return version[0], answers[model.PRODUCERS]
 
+    def define(self, other_url, leftovers):
+        """Creates a copy of a view, at once reads it through another gateway, and drops it."""
+        with connect(self.url) as connection, connect(other_url) as other:
+            while not self.stopping.wait(2):
+                while leftovers:
+                    connection.execute(f"DROP MATERIALIZED VIEW IF EXISTS {leftovers[-1]}")
+                    leftovers.pop()
+                view, name = random.choice(list(model.VIEWS)), f"copy_{next(_ids)}"
+                leftovers.append(name)
+                connection.execute(f"CREATE MATERIALIZED VIEW {name} AS {model.VIEWS[view]}")
+                began = self.journal.now()
+                other.execute("BEGIN READ ONLY")
+                rows = other.execute(f"SELECT * FROM {name}").fetchall()
+                self._note(view, began, rows, *other.execute(f"SELECT {VERSION}").fetchone())
+                other.execute("COMMIT")
+
     def subscribe(self, question):
         began = self.journal.now()
         with contextlib.closing(connect(self.url)) as connection:

@@ -86,6 +86,10 @@ class Recorder:
             self.subscribers.append(self._read(f"events-{n}", http, Reader.listen, "one_task" if n else "few_jobs"))
         return self
 
+    def keep_defining_views(self):
+        """Each new view reads the log from its start, so this is for short runs."""
+        self._read("definer", self.sql_urls[0], Reader.define, self.sql_urls[-1], [])
+
     def _read(self, name, url, *way):
         reader = Reader(self.journal, name, url, self.over)
         _spawn(reader.keep, *way)
