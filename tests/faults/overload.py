@@ -51,7 +51,8 @@ def overload(directory):
 
     # On a shared machine the capacity wanders, so the load follows the most that has got through.
     clients.fault(f"three times {shown[0]:.0f} records a second")
-    for _ in range(SECONDS // STEP):
+    end = time.monotonic() + SECONDS
+    while time.monotonic() < end or len(memory) < 4:
         clients.rate = 3 * max(shown)
         shown.append(_rate_shown(trial, STEP))
         memory.append([node.memory_mib() for node in nodes])
@@ -67,5 +68,5 @@ def overload(directory):
     assert figures["status 429"] > 100
     for node, mib in zip(nodes, zip(*memory)):
         early, late = max(mib[: len(mib) // 2]), max(mib[len(mib) // 2 :])
-        print(f"{node.name}: at most {early} MiB in the first minute, {late} in the second")
+        print(f"{node.name}: at most {early} MiB in the first half, {late} in the second")
         assert late < 1.3 * early + 64

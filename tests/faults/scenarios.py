@@ -61,7 +61,9 @@ def broken_links(directory):
     links = [("router", "worker"), ("gateway", "worker"), ("coordinator", "worker"), ("coordinator", "router")]
     for role, other in [*links, ("coordinator", "broker"), ("router", "broker"), ("gateway", "broker")]:
         host = trial.victim(role)
-        trial.suffer(f"{host.name} cut off from each {other}", host.cut_off(only=trial.rig.all(other)))
+        cut = host.cut_off(only=trial.rig.all(other))
+        # Nobody tells the coordinator which router the workers are waiting for.
+        trial.suffer(f"{host.name} cut off from each {other}", cut, survivable=(role, other) != ("router", "worker"))
     trial.finish()
 
 

@@ -82,8 +82,8 @@ class Trial:
             host.copy_disk()
         for name in faults:
             host = self.victim(role)
-            # Only the log has no stand-in. A one-way cut may leave a node that seems alive but is of no use.
-            survivable = role != "log" and (name not in CUTS or name == "both ways")
+            # The embedded log has no stand-in, and Kafka may keep a leader that is cut off only one way.
+            survivable = role != "log" and not (role == "broker" and name.startswith("from"))
             self.suffer(f"{host.name} {describe(name)}", fault(host, name), survivable=survivable)
 
     def migrations(self):
