@@ -14,7 +14,7 @@ from .rig import CUTS, Rig, run
 
 CORES = len(os.sched_getaffinity(0))
 RATE = min(20_000, 2_000 * CORES)
-# Longer than any of the engine's or Kafka's limits on silence, so that the node is given up for dead.
+# Long enough for the engine, and for Kafka, to give a node up for dead.
 OUTAGE = 5
 
 
@@ -57,11 +57,9 @@ class Trial:
         with contextlib.ExitStack() as healing:
             for fault in faults:
                 healing.enter_context(fault)
-            began = time.monotonic()
+            time.sleep(seconds)
             if survivable:
                 assert self.clients.progresses(any), f"no progress during: {what}; nodes are {self.states()}"
-                print(f"        going on after {time.monotonic() - began:.1f} s")
-            time.sleep(max(0, began + seconds - time.monotonic()))
         self.recover(what)
 
     def recover(self, what):
