@@ -114,6 +114,7 @@ DOCTORED = {
     "429 without Retry-After": ("statuses", lambda h: another(h, last_post(h), status=429)),
     "a subscriber that stalls": ("converges", lambda h: h.remove(find(h, "update", version=ROUNDS))),
     "no end": ("converges", lambda h: h.pop()),
+    "refusals when healthy": ("fresh", lambda h: another(h, last_post(h), end=9 * BATCH, status=429, retry_after="1")),
     "a slow subscriber": ("fresh", lambda h: find(h, "update", version=ROUNDS).update(ended=ROUNDS + 2)),
 }
 

@@ -19,7 +19,6 @@ if os.getppid() != 0:  # Not yet the first process of a namespace, and so still 
     subprocess.run([ROOT / "scripts/kafka", "fetch"], check=True, stdout=subprocess.DEVNULL)
     # Java names a file in /tmp after its process id, which is not unique across namespaces.
     os.environ["SKEWPROOF_KAFKA_JAVA"] = "-Xms256m -Xmx768m -XX:-UsePerfData -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-    os.environ["SKEWPROOF_ALLOW_UNAUTHENTICATED_NETWORK"] = "true"
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-u", "-m", "faults", *sys.argv[1:]])
 

@@ -3,6 +3,7 @@
 import os
 import statistics
 import time
+from collections import Counter
 
 from history.recorder import SAMPLES_SHARE
 
@@ -63,6 +64,7 @@ def overload(directory):
     time.sleep(30)
     with clients.calm():
         time.sleep(10)
+    print(*Counter(reason for *_, reason in trial.migrations()).items(), sep="\n")
     figures = trial.finish()
 
     assert figures["status 429"] > 100

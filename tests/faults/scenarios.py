@@ -62,8 +62,7 @@ def broken_links(directory):
     for role, other in [*links, ("coordinator", "broker"), ("router", "broker"), ("gateway", "broker")]:
         host = trial.victim(role)
         cut = host.cut_off(only=trial.rig.all(other))
-        # Nobody tells the coordinator which router the workers are waiting for.
-        trial.suffer(f"{host.name} cut off from each {other}", cut, survivable=(role, other) != ("router", "worker"))
+        trial.suffer(f"{host.name} cut off from each {other}", cut, survivable=True)
     trial.finish()
 
 

@@ -233,11 +233,11 @@ class Check:
         for period in self.events["calm"]:
             began, ended = period["began"], period["ended"]
             posts = [post for post in self.events["post"] if post["due"] and began <= post["due"] <= ended]
-            if delays := staleness(posts, self.sights, self.versions, self.prefixes):
-                p99 = delays[int(0.99 * (len(delays) - 1))]
-                self.figures[f"p99 staleness from {began:.0f} to {ended:.0f} s"] = round(p99, 3)
-                if p99 > limit:
-                    self.broke("fresh", f"p99 staleness was {p99:.2f} s from {began:.0f} to {ended:.0f} s")
+            delays = staleness(posts, self.sights, self.versions, self.prefixes) or [math.inf]
+            p99 = delays[int(0.99 * (len(delays) - 1))]
+            self.figures[f"p99 staleness from {began:.0f} to {ended:.0f} s"] = round(p99, 3)
+            if p99 > limit:
+                self.broke("fresh", f"p99 staleness was {p99:.2f} s from {began:.0f} to {ended:.0f} s")
 
     def report(self):
         lines = [f"{name}: {value}" for name, value in sorted(self.figures.items())]

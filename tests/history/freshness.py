@@ -10,7 +10,7 @@ from . import model, ranges
 def staleness(posts, sights, versions, prefixes):
     """Sorted seconds, for each request and subscriber, from when its oldest record fell due.
 
-    A request that never shows whole was given up, or was lost and is reported as such.
+    A request that never shows whole, because it was refused and given up, is stale for ever.
     """
     arrivals = defaultdict(list)
     for sight in sights:
@@ -20,8 +20,7 @@ def staleness(posts, sights, versions, prefixes):
     for post in posts:
         producer, wanted = (post["stream"], post["producer"]), ((post["first"], post["end"]),)
         shown = bisect.bisect(versions, False, key=lambda v: not ranges.minus(wanted, prefixes[v].get(producer, ())))
-        if shown < len(versions):
-            for times in arrivals.values():
-                position = bisect.bisect(times, (versions[shown], 0))
-                delays.append(times[position][1] - post["due"] if position < len(times) else math.inf)
+        for times in arrivals.values():
+            position = bisect.bisect(times, (versions[shown], 0)) if shown < len(versions) else len(times)
+            delays.append(times[position][1] - post["due"] if position < len(times) else math.inf)
     return sorted(delays)

@@ -39,6 +39,8 @@ struct Moments {
     /// The log showed a claim or a decision that counted.
     decision: Duration,
     membership_change: Duration,
+    /// The leader was new, or had workers, or there were none to be had.
+    staffed: Duration,
     /// A checkpoint round started or ended.
     round: Duration,
 }
@@ -69,6 +71,9 @@ impl Decider {
         );
         if old.chain != state.chain {
             self.last.decision = now;
+        }
+        if old.leader != state.leader {
+            self.last.staffed = now;
         }
         let round = |state: &ControlState| state.round.as_ref().map(|(cut, _)| cut.version);
         if round(&old) != round(&state) {
@@ -119,6 +124,11 @@ impl Decider {
         if review {
             self.last.review = now;
             self.roster.review(&self.state);
+            if !self.state.layout.workers.is_empty()
+                || self.roster.available(Role::Worker).next().is_none()
+            {
+                self.last.staffed = now;
+            }
         }
         let Some(term) = self.term() else {
             return (review && self.should_claim()).then(|| Entry::Claim {
@@ -189,7 +199,9 @@ impl Decider {
             .leader
             .as_ref()
             .is_none_or(|(old, _)| old.address == self.node.address);
-        let abandoned = self.roster.now >= self.last.decision + TAKEOVER_AFTER
+        // A leader that is cut off from every worker evicts them all, and goes on logging.
+        let last_of_use = self.last.decision.min(self.last.staffed);
+        let abandoned = self.roster.now >= last_of_use + TAKEOVER_AFTER
             && self.roster.available(Role::Router).next().is_some();
         self.roster.now >= LISTEN_FIRST && (vacant || abandoned)
     }

@@ -11,6 +11,7 @@ use skewproof_serve::{Request, Responder, Response};
 use tokio::time::Instant;
 
 use super::assembly::Parts;
+use super::loader::{Loader, Loading};
 use crate::Version;
 use crate::control::{CellId, Layout, ViewId, WorkerId};
 use crate::message::{Load, ViewWork};
@@ -31,8 +32,7 @@ struct Hosted {
     born: Version,
     from: Version,
     until: Version,
-    /// The number of the next piece of history from each source.
-    next_load: BTreeMap<usize, u64>,
+    history: Loader,
     readers: BTreeMap<u64, (Responder, Instant)>,
 }
 
@@ -72,7 +72,7 @@ impl Cells {
                         born: placement.born,
                         from: grid.from,
                         until: grid.until,
-                        next_load: BTreeMap::new(),
+                        history: Loader::default(),
                         readers: BTreeMap::new(),
                     };
                     // Grids come oldest first: the first that has the cell sets `from`, the last `until`.
@@ -121,23 +121,16 @@ impl Cells {
         Ok(())
     }
 
-    /// Applies a piece of history unless it is a repeat. False if the cell is not here.
-    pub fn load(&mut self, load: &Load, from_afar: bool) -> anyhow::Result<bool> {
+    /// Applies a little more of a load, unless it is a repeat.
+    pub fn load(&mut self, load: &Load, from_afar: bool) -> anyhow::Result<Loading> {
         let Some(hosted) = self.cells.get_mut(&load.cell) else {
-            return Ok(false);
+            return Ok(Loading::Refused);
         };
-        let next = hosted.next_load.entry(load.source).or_default();
-        if load.number != *next {
-            return Ok(load.number < *next);
+        let (loading, bytes) = hosted.history.advance(&mut hosted.cell, load)?;
+        if from_afar {
+            self.work.entry(hosted.view).or_default().bytes += bytes as u64;
         }
-        *next += 1;
-        for (alias, rows) in &load.pieces {
-            hosted.insert(*alias, rows)?;
-            if from_afar {
-                self.work.entry(hosted.view).or_default().bytes += rows.len() as u64;
-            }
-        }
-        Ok(true)
+        Ok(loading)
     }
 
     /// `None` if the cell is not here or does not answer for `version`.

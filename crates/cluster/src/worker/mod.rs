@@ -7,6 +7,7 @@
 mod assembly;
 mod cells;
 mod export;
+mod loader;
 mod saver;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use self::assembly::Assembly;
 use self::cells::Cells;
+use self::loader::Loading;
 use self::saver::{Base, Saver};
 use crate::checkpoint::{Blob, Part, Saved};
 use crate::control::{CellId, GridId, Layout, Round, Source, WorkerId};
@@ -195,12 +197,15 @@ impl Worker {
         }
         let deadline = Instant::now() + started.elapsed() / 2;
         while let Some((caller, load)) = self.loads.pop_front() {
-            let loaded = self
-                .cells
-                .load(&load, caller.address != self.endpoint.node().address)?;
-            let refusal = || Reply::Refused("the cell is not here".into());
-            self.endpoint
-                .reply(&caller, if loaded { Reply::Loaded } else { refusal() });
+            let from_afar = caller.address != self.endpoint.node().address;
+            match self.cells.load(&load, from_afar)? {
+                Loading::Unfinished => self.loads.push_front((caller, load)),
+                Loading::Finished => self.endpoint.reply(&caller, Reply::Loaded),
+                Loading::Refused => {
+                    let refusal = Reply::Refused("the cell is not here".into());
+                    self.endpoint.reply(&caller, refusal);
+                }
+            }
             if Instant::now() >= deadline {
                 break;
             }
