@@ -234,7 +234,7 @@ class Check:
             began, ended = period["began"], period["ended"]
             posts = [post for post in self.events["post"] if post["due"] and began <= post["due"] <= ended]
             delays = staleness(posts, self.sights, self.versions, self.prefixes) or [math.inf]
-            p99 = delays[int(0.99 * (len(delays) - 1))]
+            p99 = delays[math.ceil(0.99 * len(delays)) - 1]
             self.figures[f"p99 staleness from {began:.0f} to {ended:.0f} s"] = round(p99, 3)
             if p99 > limit:
                 self.broke("fresh", f"p99 staleness was {p99:.2f} s from {began:.0f} to {ended:.0f} s")
