@@ -31,6 +31,10 @@ each new build aim at the earliest *start* among the spans being built. But a sp
 the time that it was built for, and a view that aimed there missed the others' spans: time stopped for
 good. The simulator found it in 9 of its first 356 seeds. Builds now log the time that they aim at.
 
+**And another**, at seed 3,371, after the first 1,000 had passed. Views whose steps fall at different
+moments kept following each other's builds, one step at a time, and so never skipped the hour that a
+clock had jumped. A late view now waits while another is building for a time that it can already serve.
+
 ## Trimming
 
 A reader needs the duplicate filter as it was at its starting point, so the log can start only where a

@@ -23,9 +23,14 @@ impl Layout {
     /// `clock`. A view that has fallen behind skips steps, and time must then jump over them in all
     /// views at once. So it skips no further than another view is already building for.
     pub(super) fn next_goal(&self, grid: &Grid, time: i64, clock: i64) -> i64 {
-        let goals = self.builds().map(|(_, build)| build.goal_micros);
-        let goal = goals.filter(|goal| *goal > time).fold(clock, i64::min);
+        let goal = self.goals_after(time).fold(clock, i64::min);
         goal.max(grid.span.end)
+    }
+
+    /// The times, later than `time`, for which grids are being built.
+    pub fn goals_after(&self, time: i64) -> impl Iterator<Item = i64> {
+        let goals = self.builds().map(|(_, build)| build.goal_micros);
+        goals.filter(move |goal| *goal > time)
     }
 }
 

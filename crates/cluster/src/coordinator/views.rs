@@ -172,6 +172,11 @@ impl Steward {
     /// Whether to start on the grid for the next span. One that is ready early doubles the work of
     /// each version and keeps a migration waiting, so it starts no sooner than it seems to need to.
     fn is_step_due(&self, state: &ControlState, grid: &Grid) -> bool {
+        if state.clock_micros >= grid.span.end {
+            // Late views would otherwise follow each other one step at a time, and never skip any.
+            let mut goals = state.layout.goals_after(state.time_micros());
+            return goals.all(|goal| goal >= grid.span.end);
+        }
         let lead = (self.build_took * 3 / 2 + STEP_MARGIN).as_micros() as i64;
         let half_span = grid.span.end.saturating_sub(grid.span.start) / 2;
         state.clock_micros >= grid.span.end.saturating_sub(lead.min(half_span))
