@@ -72,11 +72,16 @@ fn never_falls(expr: &Expr) -> bool {
         (Operator::Cast, [inner]) => {
             !matches!(ty, Type::Text | Type::Boolean) && never_falls(inner)
         }
-        (Operator::Arithmetic(Multiply | Divide), [inner, Expr::Literal(factor, _)]) => {
+        (Operator::Arithmetic(Multiply | Divide), [inner, Expr::Literal(factor, _)])
+        | (Operator::Arithmetic(Multiply), [Expr::Literal(factor, _), inner]) => {
             is_positive(factor) && never_falls(inner)
         }
         (Operator::Time(TimeFunction::FromEpoch | TimeFunction::Truncate(_)), [inner])
         | (Operator::Time(TimeFunction::Bin), [Expr::Literal(..), inner, Expr::Literal(..)])
+        | (
+            Operator::Arithmetic(Add) | Operator::Time(TimeFunction::Add),
+            [Expr::Literal(..), inner],
+        )
         | (
             Operator::Arithmetic(Add | Subtract) | Operator::Time(TimeFunction::Add),
             [inner, Expr::Literal(..)],

@@ -27,6 +27,7 @@ fn a_range_keeps_the_records_that_its_condition_would() {
     let conditions = [
         format!("at >= {BIN} - INTERVAL '7 seconds'"),
         format!("at > {BIN}"),
+        format!("TIMESTAMP '1970-01-01' + ts * INTERVAL '1 microsecond' >= {BIN}"),
         format!("{BIN} - INTERVAL '9 s' + INTERVAL '1 s' < at"),
         format!("to_timestamp(ts / 1e6) >= {BIN} - INTERVAL '10 seconds'"),
         "date_trunc('second', now()) - INTERVAL '1500 ms' <= at".into(),

@@ -98,10 +98,16 @@ impl Model {
         }
     }
 
-    /// Limits some aliases to recent ranges, perhaps one of them twice.
+    /// Limits some aliases to recent ranges, perhaps one of them twice. Only a view that limits them
+    /// all can be built from a trimmed log.
     pub fn limit(&mut self, dice: &Dice) {
-        let ranges =
-            (0..dice.pick(&[0, 1, 1, 2, 4])).map(|_| Recent::draw(self.aliases.len(), dice));
+        let aliases = 0..self.aliases.len();
+        let some = (0..dice.pick(&[0, 1, 1, 2, 4])).map(|_| dice.within(aliases.clone()));
+        let mut limited: Vec<_> = some.collect();
+        if dice.chance(0.4) {
+            limited = aliases.collect();
+        }
+        let ranges = limited.into_iter().map(|alias| Recent::draw(alias, dice));
         self.ranges = ranges.collect();
     }
 

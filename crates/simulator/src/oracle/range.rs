@@ -21,9 +21,9 @@ pub struct Recent {
 }
 
 impl Recent {
-    pub fn draw(aliases: usize, dice: &Dice) -> Self {
+    pub fn draw(alias: usize, dice: &Dice) -> Self {
         Self {
-            alias: dice.within(0..aliases),
+            alias,
             centre: 1000 * dice.within(-4..14),
             unit: dice.pick(&[50, 250, 250]),
             step: dice.pick(&[1000, 1000, 1500, 4000]),
