@@ -78,15 +78,18 @@ third of the time after the first 20 s:
 |---|---|---|---|---|---|
 | first (load about 115) | 267, 293, 144 | 602, 701, 568 | 53, 67, 69 | 119, 146, 136 | **5.5 s: failed** |
 | after that change (load about 75) | 139, 186, 173 | 546, 574, 543 | 47, 48, 48 | 136, 145, 139 | 0.25 s |
+| again, on later code (load 80 to 130) | 146, 188, 171 | 550, 586, 566 | 49, 50, 50 | 137, 145, 139 | 0.23 s |
 
-Both equalled DuckDB at seven versions. I do not credit the change with the difference, and the first
+All equalled DuckDB at seven versions. I do not credit the change with the difference, and the first
 run's 5.5 s is not explained for certain. In a traced run at load 100, staleness was at most 0.4 s for
 the first 40 s. It then reached 5.3 s at the kill and 2.9 s nine seconds later, while even saving a
 batch, which no step touches, took up to 1.4 s. That points at the host. It needs a quiet machine to settle.
 
-The simulator's `expiry` scenario passed 1,000 seeds (482,000 reads checked). Input was trimmed in 472;
-36 views were built from a trimmed log and 295 refused. In 32 runs, damaged checkpoints and trimmed
-input together left nothing to recover from, and the cluster said so.
+The simulator's `expiry` scenario passes 2,000 seeds (957,000 reads checked). Input was trimmed in 921;
+117 views were built from a trimmed log and 501 refused. In 60 runs, damaged checkpoints and trimmed
+input together left nothing to recover from, and the cluster said so. A planted bug that accepts any
+view with a range survived over 3,000 seeds at first: `constant + column` was not known to rise with the
+column, so the simulator's views were being refused for that alone. It is now caught at seed 10.
 
 ## What it costs, and what is left
 
