@@ -89,9 +89,13 @@ impl Lane {
         control.head() > self.version && self.ready_cut(control).is_none()
     }
 
+    pub fn uncut_records(&self) -> usize {
+        self.uncut.iter().map(|entry| entry.records).sum()
+    }
+
     pub fn has_room(&self) -> bool {
         self.uncut.len() < MOST_UNCUT_ENTRIES
-            && self.uncut.iter().map(|entry| entry.records).sum::<usize>() < MOST_UNCUT_RECORDS
+            && self.uncut_records() < MOST_UNCUT_RECORDS
             && self.uncut.iter().map(|entry| entry.bytes).sum::<usize>() < MOST_UNCUT_BYTES
     }
 

@@ -9,6 +9,7 @@ mod frames;
 mod history;
 mod intake;
 mod lane;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -25,7 +26,8 @@ use self::errands::Errands;
 use self::frames::Framer;
 use self::intake::{Arrival, Intake};
 use self::lane::{Batches, Lane};
-use crate::control::{Control, ControlState, Cut, WorkerId};
+use self::window::Window;
+use crate::control::{Control, ControlState, Cut};
 use crate::endpoint::{Caller, Incoming};
 use crate::message::{Call, Notice, Reply};
 use crate::{Endpoint, Version};
@@ -33,8 +35,6 @@ use crate::{Endpoint, Version};
 /// New positions wait at most this long, so that a busy partition sends few reports.
 const POSITION_DELAY: Duration = Duration::from_millis(1);
 const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
-/// With this much sent and not yet applied, a router stops reading ahead and versions stop growing.
-const MOST_RETAINED_BYTES: usize = 128 << 20;
 /// Counted in ticks and not in time, so that a router does not wake from a pause to think itself deaf.
 const QUIET_TICKS_WHEN_DEAF: u32 = 6;
 const PROBES_A_TICK: usize = 3;
@@ -55,8 +55,7 @@ pub async fn run(
         control,
         intake: Intake::default(),
         framer: Framer::default(),
-        retained: VecDeque::new(),
-        retained_bytes: 0,
+        window: Window::default(),
         parked: VecDeque::new(),
         report_at: None,
         quiet_ticks: 0,
@@ -76,9 +75,7 @@ struct Router {
     intake: Intake,
     framer: Framer,
     errands: Errands,
-    /// Frames above the floor, for workers that miss them.
-    retained: VecDeque<(Version, BTreeMap<WorkerId, Bytes>)>,
-    retained_bytes: usize,
+    window: Window,
     /// Questions about a version of a partition that its lane has not reached.
     parked: VecDeque<(Caller, Version, u32)>,
     /// When to report positions that have moved.
@@ -93,7 +90,9 @@ impl Router {
         let mut traffic = interval(TRAFFIC_INTERVAL);
         traffic.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let read_ahead = self.retained_bytes < MOST_RETAINED_BYTES;
+            let read_ahead = self
+                .window
+                .has_room(self.intake.lanes.values().map(Lane::uncut_records).sum());
             let report_at = self.report_at.unwrap_or_else(Instant::now);
             tokio::select! {
                 biased;
@@ -124,9 +123,7 @@ impl Router {
     fn adopt(&mut self, state: Arc<ControlState>) {
         let previous = std::mem::replace(&mut self.state, state.clone());
         self.endpoint.report().version = state.head();
-        while let Some((_, frames)) = self.retained.pop_front_if(|(v, _)| *v <= state.floor()) {
-            self.retained_bytes -= frames.values().map(Bytes::len).sum::<usize>();
-        }
+        self.window.advance(state.floor(), Instant::now());
         if previous.layout.epoch != state.layout.epoch {
             self.framer.adopt(&state.layout);
             self.intake
@@ -232,21 +229,18 @@ impl Router {
             self.endpoint
                 .host()
                 .send(&layout.workers[&worker].node.address, bytes.clone());
-            self.retained_bytes += bytes.len();
             sent.insert(worker, bytes);
         }
-        let at = self
-            .retained
-            .partition_point(|(version, _)| *version <= cut.version);
-        self.retained.insert(at, (cut.version, sent));
+        let batches = lanes.iter().flat_map(|(_, batches)| batches);
+        let records = batches.map(|(_, batch)| batch.num_rows()).sum();
+        self.window.send(cut.version, records, sent);
     }
 
     fn handle(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Notice(_, Notice::Probe) => self.quiet_ticks = 0,
             Incoming::Notice(from, Notice::Resend { worker, after }) => {
-                let missed = self.retained.iter().filter(|(version, _)| *version > after);
-                for frame in missed.filter_map(|(_, frames)| frames.get(&worker)) {
+                for frame in self.window.frames_after(worker, after) {
                     self.endpoint.host().send(&from, frame.clone());
                 }
             }
