@@ -87,13 +87,6 @@ pub async fn post(
     if count > 0 {
         ingest.client.save(records).await?;
     }
-    // The catalog may have been behind a DROP, and then a retry belongs to the name's new stream.
-    if find(&ingest.client.catalog(), &name).is_none_or(|now| now.id != stream.id) {
-        return Err(Rejection::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "the stream was dropped meanwhile",
-        ));
-    }
     Ok(Json(Saved {
         records: count,
         next_sequence,

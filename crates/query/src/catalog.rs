@@ -67,6 +67,11 @@ impl Catalog {
         self.views.values()
     }
 
+    /// Whether any stream or view has ever been dropped.
+    pub fn has_dropped(&self) -> bool {
+        self.last_id > (self.streams.len() + self.views.len()) as u64
+    }
+
     /// Applies one CREATE STREAM, CREATE MATERIALIZED VIEW or DROP. An error changes nothing.
     pub fn apply(&mut self, sql: &str) -> Result<Defined, SqlError> {
         let [source] = tokens::split(sql)?

@@ -15,6 +15,7 @@ mod clients;
 mod dice;
 mod nemesis;
 mod oracle;
+mod redefinition;
 mod scenario;
 mod setup;
 mod verdict;

@@ -14,6 +14,7 @@ use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::model::{STREAMS, stream_sql};
 use crate::oracle::truth::Truth;
 use crate::oracle::{Oracle, Subject};
+use crate::redefinition;
 use crate::setup::Setup;
 use crate::verdict::{Promise, Verdict};
 use crate::world::World;
@@ -40,6 +41,8 @@ pub enum Scenario {
     Loss,
     /// The log loses something that a cut names, with the nodes running or all stopped. The cluster must halt.
     ShortenedLog,
+    /// A stream is dropped and created again, while a gateway that takes its records hears of neither.
+    Redefinition,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
     Fuzz,
 }
@@ -52,7 +55,7 @@ pub struct Run {
     clients: Clients,
 }
 
-type Outcome<T> = Result<T, (Promise, String)>;
+pub type Outcome<T> = Result<T, (Promise, String)>;
 
 impl Run {
     pub fn new(scenario: Scenario, seed: u64, verdict: &Verdict) -> Self {
@@ -61,7 +64,7 @@ impl Run {
         for (role, count) in &mut setup.nodes {
             match scenario {
                 Scenario::Elastic if *role == Role::Worker => *count = 8,
-                Scenario::Loss => *count = 2.max(*count),
+                Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
                 _ => {}
             }
         }
@@ -96,6 +99,10 @@ impl Run {
         timeout(RECOVERY_LIMIT, self.define())
             .await
             .map_err(|_| (Promise::Answers, "the schema was never defined".into()))?;
+        if self.scenario == Scenario::Redefinition {
+            return (timeout(RECOVERY_LIMIT, redefinition::play(&self.world, dice)).await)
+                .unwrap_or(Err((Promise::Answers, "a request never ended".into())));
+        }
         spawn_local(clients.clone().keep_reading());
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
         let work = spawn_local(work(
@@ -110,6 +117,7 @@ impl Run {
             Scenario::Faults | Scenario::Expiry => nemesis.run(Fault::ALL).await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::ShortenedLog => return self.shorten_log().await,
+            Scenario::Redefinition => unreachable!("it has no other clients"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);

@@ -83,6 +83,11 @@ fn the_cluster_is_fresh_again_without_a_node_that_never_comes_back() {
 }
 
 #[test]
+fn a_gateway_that_missed_a_drop_acknowledges_nothing_into_the_dropped_stream() {
+    run(Scenario::Redefinition, 0..50);
+}
+
+#[test]
 fn altered_messages_and_control_entries_cause_no_panic() {
     let counts = run(Scenario::Fuzz, 0..200);
     assert_covers(&counts, &["altered messages", "altered control entries"]);

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use futures::future::try_join;
 use skewproof_input::{Progress, Records, Refusal, partition_of};
 use skewproof_query::SqlError;
 use tokio::time::timeout;
 
 use super::snapshot::Patience;
-use super::{Client, LOG_DEADLINE, halted};
+use super::{CATALOG_TRUSTED_FOR, Client, LOG_DEADLINE, halted};
 use crate::control::ControlState;
 use crate::endpoint::lock;
 
@@ -21,10 +22,12 @@ impl Client {
     pub async fn save(&self, records: Records) -> Result<(), Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
-        let count = records.batch.num_rows() as u64;
+        let (stream, count) = (records.stream, records.batch.num_rows() as u64);
         let outcome = match self.overload(&state) {
             Some(why) => Err(Refusal::Overloaded(why)),
-            None => self.0.appender.save(records).await,
+            None => try_join(self.0.appender.save(records), self.confirm(stream))
+                .await
+                .map(drop),
         };
         let mut report = self.0.endpoint.report();
         let admission = report.admission.get_or_insert_default();
@@ -34,6 +37,18 @@ impl Client {
             Err(Refusal::Unknown(_)) => admission.unconfirmed += count,
         }
         outcome
+    }
+
+    /// Fails if `stream` has been dropped, since a retry may then belong to a new one of its name.
+    async fn confirm(&self, stream: u64) -> Result<(), Refusal> {
+        let marked_at = *lock(&self.0.marked_at);
+        if marked_at.is_none_or(|at| at.elapsed() >= CATALOG_TRUSTED_FOR) {
+            (self.fresh_state().await).map_err(|error| Refusal::Unknown(error.message))?;
+        }
+        match self.catalog().streams().any(|known| known.id == stream) {
+            true => Ok(()),
+            false => Err(Refusal::Unknown("the stream was dropped meanwhile".into())),
+        }
     }
 
     /// Puts the backlog's age in the next heartbeat.

@@ -34,12 +34,15 @@ pub use self::snapshot::Snapshot;
 use self::subscriptions::Subscribe;
 pub use self::vitals::{GridVitals, ViewVitals, Vitals};
 use crate::control::{Control, ControlState, Follower, Order};
+use crate::endpoint::lock;
 use crate::message::{Call, Reply};
 use crate::{Endpoint, Status};
 
 const LOG_DEADLINE: Duration = Duration::from_secs(15);
 /// If the log was shortened while the cluster was down, a node that saw more needs a moment to say so.
 const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(300);
+/// A gateway acknowledges records only by a catalog that was the newest at most this long ago.
+const CATALOG_TRUSTED_FOR: Duration = Duration::from_millis(250);
 const READ_DEADLINE: Duration = Duration::from_secs(60);
 /// Each version held costs the workers up to another copy of a view's rows.
 const MOST_PINNED_VERSIONS: usize = 256;
@@ -59,6 +62,8 @@ struct Shared {
     appender: Appender,
     backlog: Arc<Backlog>,
     markers: mpsc::Sender<oneshot::Sender<()>>,
+    /// When the last marker that has been read back was started.
+    marked_at: Mutex<Option<Instant>>,
     subscribers: Vec<mpsc::Sender<Subscribe>>,
     /// The next sequence number of this process's INSERTs, by stream.
     inserted: Mutex<BTreeMap<u64, u64>>,
@@ -113,6 +118,7 @@ impl Client {
             appender,
             backlog,
             markers,
+            marked_at: Mutex::default(),
             subscribers,
             inserted,
         };
@@ -153,8 +159,10 @@ impl Client {
         sleep(WAIT_FOR_WITNESSES).await;
         let mut waiting = Vec::new();
         while requests.recv_many(&mut waiting, MOST_WAITING).await > 0 {
+            let started = Instant::now();
             // A marker is never refused, and a reader that has given up needs no answer.
             let _ = self.0.control.order(Order::Marker).await;
+            *lock(&self.0.marked_at) = Some(started);
             for reader in waiting.drain(..) {
                 let _ = reader.send(());
             }
@@ -215,6 +223,10 @@ impl Client {
             .order(Order::Define(sql.into()))
             .await?
             .unwrap_or_default();
+        if defined.tag == "CREATE STREAM" && self.catalog().has_dropped() {
+            // Until then a gateway may take the name for a dropped stream's. Clocks' rates differ a little.
+            sleep(CATALOG_TRUSTED_FOR + CATALOG_TRUSTED_FOR / 10).await;
+        }
         if let Some(view) = defined.view.as_ref().or(defined.existing_view.as_ref()) {
             self.fresh_state().await?;
             let settled = |state: &ControlState| {

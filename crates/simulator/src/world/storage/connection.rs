@@ -22,6 +22,10 @@ impl Connection {
         lock(&self.storage.state).cut_off.contains(&self.node)
     }
 
+    fn is_deaf(&self) -> bool {
+        self.is_cut_off() || lock(&self.storage.state).deaf.as_ref() == Some(&self.node)
+    }
+
     async fn reach(&self) -> Result<MemoryLog, LogError> {
         sleep(self.storage.latency()).await;
         if self.is_cut_off() {
@@ -143,7 +147,7 @@ impl Reader for LaggingReader {
         if arrival > Instant::now() {
             sleep_until(arrival).await;
         }
-        while self.connection.is_cut_off() {
+        while self.connection.is_deaf() {
             sleep(Duration::from_millis(100)).await;
         }
         self.coming = None;

@@ -52,6 +52,8 @@ struct State {
     landed: BTreeMap<Partition, Vec<Landed>>,
     /// Nodes that cannot reach the log, once for each reason.
     cut_off: Vec<String>,
+    /// A node that can append, but whose readers get nothing.
+    deaf: Option<String>,
     damaged: BTreeSet<(Partition, u64)>,
     /// The first entry of a lost tail, and where it was. A retry that put it back would undo the loss.
     lost: Option<(Partition, u64, Bytes)>,
@@ -89,6 +91,7 @@ impl Storage {
             health: Health::default(),
             landed: BTreeMap::new(),
             cut_off: Vec::new(),
+            deaf: None,
             damaged: BTreeSet::new(),
             lost: None,
             mutated: 0,
@@ -126,6 +129,11 @@ impl Storage {
                 cut_off.swap_remove(at);
             }
         }
+    }
+
+    /// Holds up this node's readers, and no other's.
+    pub fn set_deaf(&self, node: Option<&str>) {
+        lock(&self.state).deaf = node.map(String::from);
     }
 
     /// An entry, even if it has been trimmed.

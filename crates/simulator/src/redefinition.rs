@@ -1,0 +1,67 @@
+//! A stream is dropped and created again while one gateway can append to the log but not read it.
+//!
+//! Once the CREATE has returned, whatever that gateway acknowledges must be in the new stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Int64Array, RecordBatch};
+use futures::future::join;
+use skewproof_cluster::{Client, Role};
+use skewproof_input::Records;
+use tokio::time::sleep;
+
+use crate::dice::Dice;
+use crate::scenario::Outcome;
+use crate::verdict::Promise;
+use crate::world::World;
+
+const CREATE: &str = "CREATE STREAM twice (n BIGINT)";
+
+pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
+    let gateways = world.machines_of(Role::Gateway);
+    let (hearing, deaf) = (&gateways[0], &gateways[1]);
+    let define = async |gateway, sql: &'static str| {
+        let defining = |client: Client| async move { client.define(sql).await };
+        match world.ask(gateway, defining).await {
+            Some(Ok(defined)) => Ok(defined.stream.map(|stream| stream.id)),
+            other => Err((Promise::Answers, format!("{sql}: {other:?}"))),
+        }
+    };
+    define(deaf, CREATE).await?;
+    world.ask(deaf, send).await;
+
+    world.storage.set_deaf(Some(&deaf.name));
+    define(hearing, "DROP STREAM twice").await?;
+    let new = define(hearing, CREATE).await?;
+    let healing = async {
+        sleep(dice.millis(0..1000)).await;
+        world.storage.set_deaf(None);
+    };
+    let retrying = async {
+        loop {
+            match world.ask(deaf, send).await.flatten() {
+                None => sleep(Duration::from_millis(50)).await,
+                acknowledged => return acknowledged,
+            }
+        }
+    };
+    match join(retrying, healing).await.0 == new {
+        true => Ok(Duration::ZERO),
+        false => Err((Promise::Saved, "a dropped stream took a record".into())),
+    }
+}
+
+/// Sends a record. If it is acknowledged, returns the id of the stream that it went to.
+async fn send(client: Client) -> Option<u64> {
+    let stream = client.catalog().stream("twice")?.clone();
+    let column = Arc::new(Int64Array::from(vec![1]));
+    let records = Records {
+        stream: stream.id,
+        producer: "producer".into(),
+        sequence: 0,
+        skipped: 0,
+        batch: RecordBatch::try_new(stream.schema(), vec![column]).expect("they match"),
+    };
+    client.save(records).await.ok().map(|()| stream.id)
+}
