@@ -9,7 +9,6 @@ use skewproof_input::{Progress, Records, Refusal, partition_of};
 use skewproof_query::SqlError;
 use tokio::time::timeout;
 
-use super::snapshot::Patience;
 use super::{CATALOG_TRUSTED_FOR, Client, LOG_DEADLINE, halted};
 use crate::control::ControlState;
 use crate::endpoint::lock;
@@ -116,7 +115,7 @@ impl Client {
             let pin = self.0.pins.pin_newest();
             let partition =
                 partition_of(stream, producer, pin.state.layout.lanes.len().max(1) as u32);
-            let progress = self.remote(&pin, Patience::FIRST).progress(partition).await;
+            let progress = self.remote(&pin).progress(partition).await;
             if progress.is_ok_and(|progress| progress.iter().any(holds)) {
                 return;
             }

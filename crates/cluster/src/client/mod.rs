@@ -29,7 +29,6 @@ use tokio::time::{Instant, sleep, timeout};
 use self::backlog::Backlog;
 use self::pins::{Pin, Pins};
 use self::remote::Remote;
-use self::snapshot::Patience;
 pub use self::snapshot::Snapshot;
 use self::subscriptions::Subscribe;
 pub use self::vitals::{GridVitals, ViewVitals, Vitals};
@@ -44,6 +43,7 @@ const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(300);
 /// A gateway acknowledges records only by a catalog that was the newest at most this long ago.
 const CATALOG_TRUSTED_FOR: Duration = Duration::from_millis(250);
 const READ_DEADLINE: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Each version held costs the workers up to another copy of a view's rows.
 const MOST_PINNED_VERSIONS: usize = 256;
 const MOST_WAITING: usize = 4096;
@@ -195,12 +195,11 @@ impl Client {
             .map_err(|_| unavailable(unknown))?
     }
 
-    fn remote<'a>(&'a self, pin: &'a Pin, patience: Duration) -> Remote<'a> {
+    fn remote<'a>(&'a self, pin: &'a Pin) -> Remote<'a> {
         Remote {
             endpoint: &self.0.endpoint,
             control: &self.0.control,
             pin,
-            patience,
         }
     }
 
@@ -275,14 +274,9 @@ impl Client {
 
     /// Reads `selection` at the newest version or, if a fault ends that one, at a later one.
     pub async fn select(&self, selection: &Selection) -> Result<Vec<Row>, SqlError> {
-        let (mut patience, deadline) = (Patience::new(), Instant::now() + READ_DEADLINE);
+        let deadline = Instant::now() + READ_DEADLINE;
         loop {
-            match self
-                .snapshot()
-                .await?
-                .try_select(selection, patience.each)
-                .await
-            {
+            match self.snapshot().await?.try_select(selection).await {
                 Ok(rows) => return Ok(rows),
                 Err(ReadError::Sql(error)) => return Err(error),
                 Err(ReadError::Unavailable(Unavailable(why))) if Instant::now() > deadline => {
@@ -290,7 +284,7 @@ impl Client {
                 }
                 Err(ReadError::Unavailable(_)) => {}
             }
-            patience.after_failure().await;
+            sleep(RETRY_PAUSE).await;
         }
     }
 

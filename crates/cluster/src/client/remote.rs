@@ -1,7 +1,6 @@
 //! Asks workers and routers about one version.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use skewproof_hypercube::{CellIndex, Plan};
@@ -9,18 +8,19 @@ use skewproof_input::Progress;
 use skewproof_query::{Row, Value};
 use skewproof_serve::{Cells, Request, Response, Unavailable};
 
+use super::READ_DEADLINE;
 use super::pins::Pin;
 use crate::control::{Control, ControlState, Grid, ViewId, WorkerId};
 use crate::message::{Call, Reply};
 use crate::{Endpoint, Version};
 
-/// How a read reaches other nodes, and how long it waits for each round trip.
+/// How a read reaches other nodes. It waits long for each: a lost message or node shows by itself,
+/// and asking again would only have a busy worker work out a large answer twice.
 #[derive(Clone, Copy)]
 pub struct Remote<'a> {
     pub endpoint: &'a Endpoint,
     pub control: &'a Control,
     pub pin: &'a Pin,
-    pub patience: Duration,
 }
 
 /// A view's cells at the pinned version.
@@ -55,7 +55,7 @@ impl<'a> Remote<'a> {
         };
         tokio::select! {
             biased;
-            reply = self.endpoint.call(address, call, self.patience) => match reply {
+            reply = self.endpoint.call(address, call, READ_DEADLINE) => match reply {
                 Reply::Producers(progress) => Ok(progress),
                 other => Err(Unavailable(other.complaint())),
             },
@@ -95,12 +95,7 @@ impl RemoteCells<'_> {
         worker: WorkerId,
         requests: Vec<(usize, (CellIndex, Request))>,
     ) -> Result<Vec<(usize, Response)>, Unavailable> {
-        let Remote {
-            endpoint,
-            pin,
-            patience,
-            ..
-        } = self.remote;
+        let Remote { endpoint, pin, .. } = self.remote;
         let member = pin
             .state
             .layout
@@ -115,7 +110,10 @@ impl RemoteCells<'_> {
             reader: self.reader,
             requests,
         };
-        match endpoint.call(&member.node.address, call, patience).await {
+        match endpoint
+            .call(&member.node.address, call, READ_DEADLINE)
+            .await
+        {
             Reply::Read(responses) if responses.len() == places.len() => {
                 Ok(places.into_iter().zip(responses).collect())
             }

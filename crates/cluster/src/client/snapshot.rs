@@ -1,7 +1,6 @@
 //! Reads of one version, tried again through faults for as long as that can help.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::TryFutureExt;
 use skewproof_query::{Catalog, Row, Selection, SqlError};
@@ -9,11 +8,10 @@ use skewproof_serve::{ReadError, Unavailable};
 use tokio::time::{Instant, sleep};
 
 use super::pins::Pin;
-use super::{Client, READ_DEADLINE, readable};
+use super::{Client, READ_DEADLINE, RETRY_PAUSE, readable};
 use crate::Version;
 use crate::endpoint::INQUIRY_INTERVAL;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// A failure that comes this many times without any waiting is not going to pass.
 const REFUSALS_BELIEVED: u32 = 4;
 
@@ -22,36 +20,6 @@ const REFUSALS_BELIEVED: u32 = 4;
 pub struct Snapshot {
     pub(super) client: Client,
     pub(super) pin: Arc<Pin>,
-}
-
-/// How long to wait for a round trip. Silence may mean a dead node or a long answer, so the wait
-/// starts short and doubles each time that it runs out.
-pub(super) struct Patience {
-    pub each: Duration,
-    attempt_started: Instant,
-}
-
-impl Patience {
-    pub const FIRST: Duration = Duration::from_secs(2);
-    const MOST: Duration = Duration::from_secs(32);
-
-    pub fn new() -> Self {
-        Self {
-            each: Self::FIRST,
-            attempt_started: Instant::now(),
-        }
-    }
-
-    /// Pauses after a failed attempt. Returns whether that attempt had to wait.
-    pub async fn after_failure(&mut self) -> bool {
-        let waited = self.attempt_started.elapsed();
-        if waited >= self.each {
-            self.each = Self::MOST.min(self.each * 2);
-        }
-        sleep(RETRY_PAUSE).await;
-        self.attempt_started = Instant::now();
-        waited >= INQUIRY_INTERVAL
-    }
 }
 
 impl Snapshot {
@@ -72,48 +40,42 @@ impl Snapshot {
 
     /// The rows of `selection` at this version.
     pub async fn select(&self, selection: &Selection) -> Result<Vec<Row>, SqlError> {
-        self.persist(|patience| self.try_select(selection, patience))
-            .await
+        self.persist(|| self.try_select(selection)).await
     }
 
     /// The rows of `skewproof.producers` at this version.
     pub async fn producers(&self) -> Result<Vec<Row>, SqlError> {
-        let remote = |patience| self.client.remote(&self.pin, patience);
-        self.persist(|patience| remote(patience).producers().map_err(ReadError::Unavailable))
+        let remote = self.client.remote(&self.pin);
+        self.persist(|| remote.producers().map_err(ReadError::Unavailable))
             .await
     }
 
-    pub(super) async fn try_select(
-        &self,
-        selection: &Selection,
-        patience: Duration,
-    ) -> Result<Vec<Row>, ReadError> {
+    pub(super) async fn try_select(&self, selection: &Selection) -> Result<Vec<Row>, ReadError> {
         let Self { client, pin } = self;
         readable(&client.0.control.state(), &selection.view).map_err(ReadError::Sql)?;
         let reader = client.0.endpoint.node().incarnation;
-        let cells = client
-            .remote(pin, patience)
-            .cells(selection.view.id, reader);
+        let cells = client.remote(pin).cells(selection.view.id, reader);
         skewproof_serve::select(selection, &cells.map_err(ReadError::Unavailable)?).await
     }
 
-    async fn persist<T, F>(&self, attempt: impl Fn(Duration) -> F) -> Result<T, SqlError>
+    async fn persist<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, SqlError>
     where
         F: Future<Output = Result<T, ReadError>>,
     {
-        let (mut patience, mut refusals) = (Patience::new(), 0);
-        let deadline = Instant::now() + READ_DEADLINE;
+        let (mut refusals, deadline) = (0, Instant::now() + READ_DEADLINE);
         loop {
-            let why = match attempt(patience.each).await {
+            let started = Instant::now();
+            let why = match attempt().await {
                 Ok(answer) => return Ok(answer),
                 Err(ReadError::Sql(error)) => return Err(error),
                 Err(ReadError::Unavailable(Unavailable(why))) => why,
             };
-            refusals += u32::from(!patience.after_failure().await);
+            refusals += u32::from(started.elapsed() < INQUIRY_INTERVAL);
             if refusals == REFUSALS_BELIEVED || Instant::now() > deadline {
                 let message = format!("version {} cannot be read: {why}", self.version());
                 return Err(SqlError::new("40001", message));
             }
+            sleep(RETRY_PAUSE).await;
         }
     }
 }

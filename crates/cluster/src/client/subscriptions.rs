@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt};
@@ -13,10 +12,10 @@ use futures::stream::FuturesUnordered;
 use skewproof_query::{Selection, SqlError, View};
 use skewproof_serve::{Feed, Standing, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
 
 use super::pins::Pin;
-use super::snapshot::Patience;
-use super::{Client, MOST_WAITING, halted, readable};
+use super::{Client, MOST_WAITING, RETRY_PAUSE, halted, readable};
 use crate::Version;
 use crate::control::{ControlState, ViewId};
 
@@ -77,7 +76,6 @@ impl Subject {
     async fn follow(mut self, client: Client, mut requests: mpsc::Receiver<Subscribe>) {
         // The last version published. Cells keep it, so that they can say what has changed since.
         let mut published: Option<Pin> = None;
-        let mut patience = Patience::FIRST;
         let view_name = self.view().map(|view| view.name.clone());
         loop {
             let idle = self.is_idle();
@@ -100,31 +98,24 @@ impl Subject {
             if let Some(error) = ending(&state) {
                 return self.close(error);
             }
-            let (pin, mut attempt) = (client.0.pins.pin_newest(), Patience::new());
-            attempt.each = patience;
+            let pin = client.0.pins.pin_newest();
             let asked_ms = pin.age_ms();
-            match self.advance(&client, &pin, patience).await {
+            match self.advance(&client, &pin).await {
                 Ok(()) => {
                     let (version, published_ms) = (pin.version(), pin.age_ms());
                     tracing::debug!(version, ?view_name, asked_ms, published_ms, "a round");
-                    (published, patience) = (Some(pin), Patience::FIRST);
+                    published = Some(pin);
                 }
                 Err(Unavailable(why)) => {
                     tracing::debug!("subscriptions pass over version {}: {why}", pin.version());
-                    attempt.after_failure().await;
-                    patience = attempt.each;
+                    sleep(RETRY_PAUSE).await;
                 }
             }
         }
     }
 
-    async fn advance(
-        &mut self,
-        client: &Client,
-        pin: &Pin,
-        patience: Duration,
-    ) -> Result<(), Unavailable> {
-        let remote = client.remote(pin, patience);
+    async fn advance(&mut self, client: &Client, pin: &Pin) -> Result<(), Unavailable> {
+        let remote = client.remote(pin);
         match self {
             Self::View {
                 view,
