@@ -51,9 +51,9 @@ pub const MAX_ROWS: usize = 20_000_000;
 type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
 type Set<K> = hashbrown::HashSet<K, foldhash::fast::FixedState>;
 
-fn too_large() -> SqlError {
+fn too_large(most_rows: usize) -> SqlError {
     SqlError::new(
         "54000",
-        format!("a result may have at most {MAX_ROWS} rows; add a filter or a limit"),
+        format!("this result may have at most {most_rows} rows; add a filter or a limit"),
     )
 }

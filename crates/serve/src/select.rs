@@ -7,8 +7,11 @@ use crate::tracker::{Progress, Tracker};
 use crate::window::window;
 use crate::{Cells, MAX_ROWS, ReadError, Unavailable, too_large};
 
+/// A few records can join into millions of copies, and each copy takes memory for all its columns.
+const MAX_VALUES: usize = 100_000_000;
+
 /// The selection's rows, in order, with a bag's duplicates repeated. Rows that ORDER BY leaves
-/// tied come in order of their GROUP BY keys. It fails beyond [`MAX_ROWS`].
+/// tied come in order of their GROUP BY keys. It fails beyond [`MAX_ROWS`], or fewer wide rows.
 pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row>, ReadError> {
     let mut links = Links::new(&selection.view, cells.plan(), false);
     let mut tracker = Tracker::new(0, selection.clone());
@@ -36,8 +39,9 @@ pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row
     let total = window
         .iter()
         .fold(0, |total, (_, copies)| copies.saturating_add(total));
-    if total > MAX_ROWS as u128 {
-        return Err(too_large().into());
+    let most_rows = MAX_ROWS.min(MAX_VALUES / selection.columns.len().max(1));
+    if total > most_rows as u128 {
+        return Err(too_large(most_rows).into());
     }
     let repeated = window
         .into_iter()

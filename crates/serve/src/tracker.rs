@@ -182,7 +182,7 @@ impl Tracker {
     /// Call after hearing a whole round.
     pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         if self.held.groups.len() > MAX_ROWS {
-            return Err(too_large());
+            return Err(too_large(MAX_ROWS));
         }
         self.held.finish(&self.selection.view, &self.search)?;
         let has_enough = self.tighten();

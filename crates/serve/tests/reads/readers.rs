@@ -103,6 +103,8 @@ fn a_bag_too_large_to_list_is_refused_but_can_be_limited() {
     world.insert("b", vec![record(1, 0, 0, 0)[..3].to_vec(); 10_000]);
     world.grid.seal(0);
     assert_eq!(code(world.select("SELECT * FROM v")), "54000");
+    let wide = format!("SELECT {} FROM v LIMIT 200000", ["k"; 600].join(", "));
+    assert_eq!(code(world.select(&wide)), "54000");
     assert_eq!(
         world.select("SELECT * FROM v LIMIT 2 OFFSET 99999999"),
         Ok(vec![vec![Value::Int(1)]])
