@@ -38,21 +38,23 @@ impl Clients {
             let (clients, subject) = (self.clone(), self.any_subject());
             tokio::task::spawn_local(async move {
                 let (world, reader) = (&clients.world, clients.clone());
+                let subjects = [subject, clients.any_subject(), clients.any_subject()];
+                let asked = subjects.clone();
                 let read = |client| async move {
                     match reader.dice.chance(0.4) {
-                        true => reader.select(&client, &subject).await,
-                        false => reader.hold_snapshot(&client).await,
+                        true => reader.select(&client, &asked[0]).await,
+                        false => reader.hold_snapshot(&client, &asked).await,
                     }
                 };
                 if let Some(Err(error)) = world.ask(&world.any_gateway(), read).await {
-                    clients.refused(&error);
+                    clients.refused(&error, &subjects);
                 }
             });
         }
     }
 
     async fn select(&self, client: &Client, subject: &Subject) -> Result<(), SqlError> {
-        if let Some(selection) = bind(&client.catalog(), subject)? {
+        if let Some(selection) = bind(&*client.fresh_catalog().await?, subject)? {
             let began = self.oracle.begin();
             let rows = client.select(&selection).await?;
             self.oracle.selected(began, subject, rows);
@@ -60,13 +62,9 @@ impl Clients {
         Ok(())
     }
 
-    async fn hold_snapshot(&self, client: &Client) -> Result<(), SqlError> {
-        let subjects: Vec<_> = (0..3).map(|_| self.any_subject()).collect();
+    async fn hold_snapshot(&self, client: &Client, subjects: &[Subject]) -> Result<(), SqlError> {
         let longest_pause_ms = self.dice.pick(&[1, 1, 300, 5000]);
-        (self
-            .read_snapshot(client, &subjects, longest_pause_ms)
-            .await)
-            .map(drop)
+        (self.read_snapshot(client, subjects, longest_pause_ms).await).map(drop)
     }
 
     /// Reads each subject at one version, and returns that version.
@@ -95,10 +93,10 @@ impl Clients {
         let reached = Rc::new(Cell::new(0));
         (self.subscribers.borrow_mut()).push((subject.clone(), reached.clone()));
         while self.is_defined(&subject) {
-            let (reader, subject, reached) = (self.clone(), subject.clone(), reached.clone());
-            let follow = |client| async move { reader.follow(&client, &subject, &reached).await };
+            let (reader, asked, reached) = (self.clone(), subject.clone(), reached.clone());
+            let follow = |client| async move { reader.follow(&client, &asked, &reached).await };
             if let Some(Err(error)) = self.world.ask(&self.world.any_gateway(), follow).await {
-                self.refused(&error);
+                self.refused(&error, std::slice::from_ref(&subject));
             }
             sleep(self.dice.millis(10..300)).await;
         }
@@ -148,12 +146,12 @@ impl Clients {
         Ok(())
     }
 
-    /// A fault may cost a read its answer. Without one, only a missing view may.
-    fn refused(&self, error: &SqlError) {
+    /// A fault may cost a read its answer. Without one, only the DROP of one of its views may.
+    fn refused(&self, error: &SqlError, subjects: &[Subject]) {
         tracing::debug!("a read failed: {error}");
         self.world.verdict.count("reads that failed", 1);
         let is_excused = match error.code.as_str() {
-            "42P01" => true,
+            "42P01" => !subjects.iter().all(|subject| self.is_defined(subject)),
             "40001" | "57P03" | "XX001" => self.expects_faults,
             "55000" => self.expects_faults && self.has_trimmed_input(),
             _ => false,

@@ -72,8 +72,10 @@ impl Oracle {
     pub fn acknowledge(&self, script: &Script, sequences: Range<u64>) {
         self.verdict.count("acknowledgements checked", 1);
         let Some(prefix) = self.truth().covering(script, sequences.clone()) else {
-            // What lands in a shortened partition is not followed.
-            if !self.truth().is_frozen() {
+            if !self
+                .truth()
+                .has_landed_since_loss(script, sequences.clone())
+            {
                 let evidence = format!("{sequences:?} of {} is not in the log", script.name);
                 self.verdict.broken(Promise::Saved, evidence);
             }

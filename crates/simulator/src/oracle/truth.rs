@@ -113,8 +113,19 @@ impl Truth {
         self.shortened = Some(partition);
     }
 
-    pub fn is_frozen(&self) -> bool {
-        self.shortened.is_some()
+    /// Whether each of these records is in the true history, or in what the shortened partition now holds.
+    pub fn has_landed_since_loss(&self, script: &Script, sequences: Range<u64>) -> bool {
+        let shortened = self.shortened.filter(|lost| *lost != Partition::CONTROL);
+        let entries = (0..).map_while(|offset| self.storage.entry(shortened?, offset));
+        let held: Vec<_> = entries
+            .flat_map(|entry| skewproof_input::unpack(&entry).expect("a gateway packed it"))
+            .filter(|records| *records.producer == script.name)
+            .map(|records| records.sequence..records.sequence + records.batch.num_rows() as u64)
+            .collect();
+        sequences.into_iter().all(|sequence| {
+            self.covering(script, sequence..sequence + 1).is_some()
+                || held.iter().any(|run| run.contains(&sequence))
+        })
     }
 
     pub fn newest(&self) -> Version {
