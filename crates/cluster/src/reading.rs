@@ -71,10 +71,18 @@ impl InputReader {
     pub fn new(log: Arc<dyn Log>, partition: u32, start: &LaneState) -> Self {
         let last = start.position.offset.checked_sub(1);
         Self {
+            overlap: last.map(|_| start.last_entry),
+            ..Self::at(log, partition, last.unwrap_or(0))
+        }
+    }
+
+    /// Reads from `offset`, for a caller that depends on nothing before it.
+    pub fn at(log: Arc<dyn Log>, partition: u32, offset: u64) -> Self {
+        Self {
             log,
             partition: Partition::input(partition),
-            next_offset: last.unwrap_or(0),
-            overlap: last.map(|_| start.last_entry),
+            next_offset: offset,
+            overlap: None,
             reader: None,
         }
     }

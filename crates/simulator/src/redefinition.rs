@@ -1,6 +1,7 @@
 //! A stream is dropped and created again while one gateway can append to the log but not read it.
 //!
-//! Once the CREATE has returned, whatever that gateway acknowledges must be in the new stream.
+//! Once the CREATE has returned, whatever that gateway acknowledges must be in the new stream. A view
+//! of that stream must count it, and read none of the older input.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,8 @@ use arrow::array::{Int64Array, RecordBatch};
 use futures::future::join;
 use skewproof_cluster::{Client, Role};
 use skewproof_input::Records;
+use skewproof_log::{Partition, Topic};
+use skewproof_query::{Row, Selection, SqlError, Statement, Value, parse};
 use tokio::time::sleep;
 
 use crate::dice::Dice;
@@ -17,6 +20,7 @@ use crate::verdict::Promise;
 use crate::world::World;
 
 const CREATE: &str = "CREATE STREAM twice (n BIGINT)";
+const VIEW: &str = "CREATE MATERIALIZED VIEW total AS SELECT COUNT(*) FROM twice";
 
 pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
     let gateways = world.machines_of(Role::Gateway);
@@ -30,6 +34,12 @@ pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
     };
     define(deaf, CREATE).await?;
     world.ask(deaf, send).await;
+    sleep(Duration::from_secs(1)).await;
+    let log = world.storage.connect("a vandal");
+    for partition in (0..log.partitions(Topic::Input)).map(Partition::input) {
+        let end = world.storage.bounds(partition).end;
+        log.trim(partition, end).await.expect("the log is healthy");
+    }
 
     world.storage.set_deaf(Some(&deaf.name));
     define(hearing, "DROP STREAM twice").await?;
@@ -46,10 +56,24 @@ pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
             }
         }
     };
-    match join(retrying, healing).await.0 == new {
-        true => Ok(Duration::ZERO),
-        false => Err((Promise::Saved, "a dropped stream took a record".into())),
+    if join(retrying, healing).await.0 != new {
+        return Err((Promise::Saved, "a dropped stream took a record".into()));
     }
+
+    sleep(Duration::from_secs(1)).await;
+    define(hearing, VIEW).await?;
+    match world.ask(hearing, count).await {
+        Some(Ok(rows)) if rows == [[Value::Int(1)]] => Ok(Duration::ZERO),
+        other => Err((Promise::Exact, format!("one record counts as {other:?}"))),
+    }
+}
+
+async fn count(client: Client) -> Result<Vec<Row>, SqlError> {
+    let Some(Statement::Subscribe(query)) = parse("SUBSCRIBE (SELECT * FROM total)")?.pop() else {
+        unreachable!("the statement is a SUBSCRIBE");
+    };
+    let selection = Selection::require(&client.catalog(), &query, &[])?;
+    client.select(&selection).await
 }
 
 /// Sends a record. If it is acknowledged, returns the id of the stream that it went to.

@@ -113,7 +113,8 @@ pub enum Source {
 /// Where a replay starts.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Start {
-    Beginning,
+    /// After a prefix that holds no record of the view's streams.
+    Birth(Position),
     /// At a checkpoint whose cells supply all that came before.
     Checkpoint(Version, Blob),
     /// Where the log has been trimmed. That serves only a view that needs nothing older.

@@ -4,18 +4,18 @@
 //! two coordinators that act on the same state, the one whose entry is first in the log wins, and a
 //! deposed one can append what it likes. No clock is involved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_hypercube::Plan;
-use skewproof_query::{Catalog, Defined, SqlError};
+use skewproof_query::{Catalog, Defined, SqlError, View};
 
 use super::entry::extend_checksum;
 use super::retention::Retention;
 use super::{
     Build, Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Placement,
-    Source, ViewId, WorkerId,
+    Position, Source, ViewId, WorkerId,
 };
 use crate::checkpoint::Checkpoint;
 use crate::{Migration, Node, Version};
@@ -41,6 +41,8 @@ pub struct ControlState {
     pub halted: Option<String>,
     pub strain: Option<String>,
     pub catalog: Arc<Catalog>,
+    /// The newest cut when each stream was created. None of its records comes before that.
+    births: Arc<BTreeMap<u64, Arc<Cut>>>,
     pub layout: Arc<Layout>,
     /// Consecutive cuts, from the floor to the newest.
     pub cuts: VecDeque<Arc<Cut>>,
@@ -76,6 +78,15 @@ impl ControlState {
     pub fn applied_offset(&self, partition: u32) -> u64 {
         let floor = self.cuts.front().filter(|cut| cut.version <= self.floor());
         floor.map_or(0, |cut| cut.position(partition).offset)
+    }
+
+    /// A prefix of an input partition that holds no record of `view`'s streams.
+    pub fn before_streams(&self, view: &View, partition: u32) -> Position {
+        let births = (view.aliases.iter()).map(|alias| self.births.get(&alias.stream.id));
+        births
+            .map(|cut| cut.map_or_else(Position::default, |cut| cut.position(partition)))
+            .min_by_key(|position| position.offset)
+            .unwrap_or_default()
     }
 
     /// The oldest cut still known that is later than `version`.
@@ -152,7 +163,11 @@ impl ControlState {
 
     fn define(&mut self, sql: &str) -> Result<Defined, SqlError> {
         let defined = Arc::make_mut(&mut self.catalog).apply(sql)?;
-        let catalog = self.catalog.clone();
+        let (catalog, births) = (self.catalog.clone(), Arc::make_mut(&mut self.births));
+        births.retain(|stream, _| !defined.dropped.contains(stream));
+        if let Some((stream, cut)) = defined.stream.as_ref().zip(self.cuts.back()) {
+            births.insert(stream.id, cut.clone());
+        }
         let ids: Vec<ViewId> = self.layout.views.keys().copied().collect();
         for id in ids {
             if !catalog.views().any(|view| view.id == id) {

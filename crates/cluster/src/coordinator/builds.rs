@@ -64,7 +64,7 @@ pub fn conclude(
         .collect()
 }
 
-/// A new view's first cells, filled from the start of the log.
+/// A new view's first cells, filled from the log since its oldest stream was created.
 pub fn backfill(
     state: &ControlState,
     loads: &mut Loads,
@@ -189,14 +189,24 @@ fn from_log(
             .iter()
             .rfind(|c| c.views.contains_key(&view)),
     );
+    let definition = &state.layout.views.get(&view)?.view;
+    let start = |partition: u32| {
+        let (lane, birth) = (
+            partition as usize,
+            state.before_streams(definition, partition),
+        );
+        match (checkpoint, &state.retention.origin) {
+            (Some(saved), _) => Start::Checkpoint(saved.version, saved.lanes[lane]),
+            (None, Some(origin)) if birth.offset <= state.retention.first_kept(partition) => {
+                Start::Origin(origin.lanes[lane])
+            }
+            (None, _) => Start::Birth(birth),
+        }
+    };
     let replay = |(partition, router): (u32, &&Node)| Source::Replay {
         router: (*router).clone(),
         partition,
-        from: match (checkpoint, &state.retention.origin) {
-            (Some(saved), _) => Start::Checkpoint(saved.version, saved.lanes[partition as usize]),
-            (None, Some(origin)) => Start::Origin(origin.lanes[partition as usize]),
-            (None, None) => Start::Beginning,
-        },
+        from: start(partition),
         to: cut.position(partition),
     };
     let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();

@@ -124,12 +124,18 @@ impl History {
 
     async fn replay(&mut self, partition: u32, from: Start, to: Position) -> Result<(), Fault> {
         let mut state = match from {
-            Start::Beginning => LaneState::default(),
+            Start::Birth(position) => LaneState {
+                position,
+                ..LaneState::default()
+            },
             Start::Origin(blob) => self.origin(blob).await.map_err(Fault::Trimmed)?,
             Start::Checkpoint(version, blob) => (BlobReader::new(&*self.log).read(blob).await)
                 .map_err(|why| Fault::Checkpoint(version, why.to_string()))?,
         };
-        let mut reader = InputReader::new(self.log.clone(), partition, &state);
+        let mut reader = match from {
+            Start::Birth(position) => InputReader::at(self.log.clone(), partition, position.offset),
+            _ => InputReader::new(self.log.clone(), partition, &state),
+        };
         let program = self.program.clone();
         while state.position.offset < to.offset {
             let (mut batches, mut records) = (Batches::new(), 0);
