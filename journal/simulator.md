@@ -47,8 +47,23 @@ Other failures were the simulator's own, and we changed it without loosening a l
 - Clients' schedules ran on past the faults and counted as recovery (faults 568, 3084; elastic 26, 32, 37).
 - A reader bound its query on a gateway that had not yet seen the view (faults 38).
 - Records acknowledged into a shortened partition were looked for in its old history.
-- We believe that a retry put the one lost entry back, byte for byte, so that no halt was due
-  (shortened-log 223). The simulated log now refuses that append, and the failure has not recurred.
+- A retry put the one lost entry back, byte for byte, so that no halt was due (shortened-log 223). The
+  simulated log now refuses that append. That was a guess until a review ran 5,500 seeds just before
+  a529f57: 3027 and 3457 failed, and in both the log had regained its only lost entry.
+
+## What a review added
+
+Two of those changes excused too much. A missing view was excused always, and is now only after its
+DROP. After a loss no acknowledgement was judged, and now each must be in the log. Neither hid a bug.
+
+Reading the code, and two experiments on a release build with two workers, found these:
+
+| what happened | fix |
+|---|---|
+| A gateway that could append but not read **acknowledged records into a stream that had been dropped and created again**. With the check off, the first 10 seeds of `redefinition` to finish all fail. | It acknowledges only with a marker under 250 ms old, sent alongside the records. After any DROP, CREATE STREAM waits 275 ms. A marker for every request would need no clock, but would load every node; we did not build it |
+| A view of new streams replayed all older input | It starts at the cut before its oldest stream |
+| 200 columns of a bag of 4 million copies, from 4,000 records, killed a gateway limited to 12 GB | A result has at most 100 million values |
+| Reading 4 million groups took 34 s, and ingest answered 429 meanwhile. Each timeout of 2, 4 or 8 s has the worker start again | A read waits once, for up to 60 s, since inquiries already show a lost message. Not timed again. The worker still stops for one whole answer |
 
 ## Results
 
