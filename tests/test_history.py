@@ -102,7 +102,10 @@ DOCTORED = {
     "a prefix that shrinks": ("one prefix", lambda h: claim(h, 4, BATCH)),
     "a gap behind a waiting producer": ("in sequence", lambda h: claim(h, 4, 3 * BATCH, f"{4 * BATCH - 1}-{4 * BATCH}")),
     "a read that goes back": ("forward", lambda h: another(h, read(h, 1), transaction=None, began=2.5, ended=2.6)),
-    "a plain read that goes back": ("forward", lambda h: find(h, "read", began=4.4).update(rows=read(h, 2, "by_task")["rows"])),
+    "a plain read that goes back": (
+        "forward",
+        lambda h: find(h, "read", began=4.4).update(rows=read(h, 2, "by_task")["rows"]),
+    ),
     "a subscription that starts behind": ("forward", lambda h: find(h, "update", version=1).update(began=2.5)),
     "a version sent twice": ("forward", lambda h: another(h, find(h, "update", version=ROUNDS), changes=[])),
     "a transaction that moves on": ("one version", lambda h: read(h, 2).update(transaction=1)),

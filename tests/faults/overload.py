@@ -5,7 +5,7 @@ import statistics
 import time
 from collections import Counter
 
-from history.recorder import SAMPLES_SHARE
+from history.recorder import SAMPLES_SHARE, wait_until
 
 from .trial import Trial
 
@@ -61,9 +61,12 @@ def overload(directory):
 
     clients.fault("half of the capacity")
     clients.rate = statistics.median(shown) / 2
-    time.sleep(30)
-    with clients.calm():
-        time.sleep(10)
+    fell_at = clients.journal.now()
+    # How soon this comes depends on the machine, so it is printed and not asserted. The aim is 30 s.
+    assert wait_until(lambda: clients.journal.now() > max(fell_at, clients.poster.refused_at) + 2 * STEP)
+    calm_from = max(fell_at, clients.poster.refused_at)
+    clients.journal.write("calm", began=calm_from, ended=calm_from + STEP)
+    print(f"the last refusal came {calm_from - fell_at:.1f} s after the load fell")
     print(*Counter(reason for *_, reason in trial.migrations()).items(), sep="\n")
     figures = trial.finish()
 

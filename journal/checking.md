@@ -1,0 +1,83 @@
+# Checking the promises from outside
+
+The history checker was written from the documents, by someone who had not written the engine.
+[guarantees.md](../docs/guarantees.md) says what it checks. This is how it was built and what it found.
+
+## Choices
+
+**Check every answer, not a sample.** A reference that re-runs the join costs seconds a version, and there
+are 35 versions a second. So the workload is shaped for the checker: a record is a function of its number,
+and 65,536 keys make the reference a few dense arrays. A 616 MB history, with 141 million records, 52,000
+versions and 337,000 answers, is checked in 102 s of Python. The price is small state and brief migrations,
+so the long run has Corvane's views beside it. DuckDB checks the reference.
+
+**Do not trust `skewproof.producers`.** It is the engine's claim of what a version holds. The claim must
+never shrink, hold nothing refused, end by holding all that was acknowledged, and explain every count.
+
+**A network namespace for each node, inside one private namespace for each test.** Proxies would not catch
+the addresses that Kafka and the nodes advertise, and rules on the host's loopback outlive a killed test.
+Here packets are really dropped, one way if need be, ports never clash, and all ends with the test's first
+process. Eight clusters can run at once.
+
+## What it found in the engine
+
+No wrong answer, lost record or backward read, in any run. It found four ways to stall.
+
+| what | cause | now |
+|---|---|---|
+| After everything was killed, 78 and 84 s to recover. | A node that asked for metadata while a partition had no leader was told so by librdkafka's cache for the next 60 s. | `bounds` refreshes first. Five outages take 130 s, not 453 s. |
+| A router that reached the coordinators but no worker stopped all versions until the link healed. | It looked healthy. | Routers probe workers, and one that has lost them gives up its partitions. |
+| A leader cut off from every worker evicted them all, and then led an empty cluster. | It still logged signs of life, so the standby waited. | A standby that hears workers claims when the layout has had none for 1.5 s. |
+| Under overload, versions stopped for 15, 19, 21, 28 and 34 s, and again for 29 s at an eighth of the load. | The view was many-to-many, and a migration inserted a piece of history in one step. 400 rows can join with the whole cell. | History goes in by strides of about 10 ms (`worker/loader.rs`). |
+
+One remains: a broker that can connect out but accepts no connections keeps its leaderships, and nothing
+moves until that heals.
+
+## What was wrong with the checker
+
+Each of these let a real stall pass, and was made stricter.
+
+- It looked for progress as soon as a fault began. The leader that had lost its workers passed on the
+  versions already in flight. It now looks after the fault has lasted 5 s.
+- Staleness counted only records that showed up. A cluster that refused everything had no stale record, and
+  passed. A refusal while healthy is now stale for ever.
+- The first overload was 1.4 times capacity and not three, because capacity was measured once on a busy host.
+  The load now follows the most that has got through.
+
+## Overload
+
+On an idle 8-core VM, with four workers on one core and a view that tries each record against 400 others:
+
+| | got through, a second | offered | after the load fell to half of capacity |
+|---|---|---|---|
+| before `loader.rs` | 2,100 to 5,000 | 15,000 | still refusing at 38 s |
+| after | 3,300 to 7,100 | 21,200 | p99 staleness 0.36 s from 30 to 40 s |
+OVERLOAD3
+
+No acknowledged record was lost, and no node grew by more than 14 MiB from the first half to the second.
+Staleness *during* overload is not bounded by the 3 s at which gateways refuse: they have by then taken 3 s of
+the offered load, which may be many more of work.
+
+## Thirty minutes on 14 machines
+
+Three 3-core brokers, two 2-core gateways, one core each for two routers, two coordinators and four workers,
+and a 4-core client; AMD EPYC VMs. The build had debug assertions, and only the first fix above. The recorded
+clients offered 100,000 records a second, and `generate` 10,000 more for Corvane's views. Plans followed the hot keys, and
+were also shuffled every 20 s.
+
+There were about 80 faults in 30 minutes. Those of the first 16 minutes were drawn at random; the rarer kinds
+were then scheduled. Among them: power loss on one machine, and five times on all; three machines destroyed (a
+worker, a broker, a router); full disks and slow disks, on one broker and on all; clocks moved by up to an hour;
+pauses; partitions, some one-way; and Kafka's active controller back with an old or an empty disk, both alone
+and after power loss on all.
+
+RESULT
+
+**It stood still for 225 s, and then broke the rule of one bad disk, both by our own mistake.** We had given a
+broker an old disk with `cp` and no `sync`. The next power loss emptied its `meta.properties`, so it would not
+start, while a second broker came back empty as planned. The guard held everyone, as it should. Then the schedule
+destroyed the first broker, and its log with it; we confirmed the cause by repeating the steps on another. With two
+empty disks, one controller crashed once (`inconsistent with current leader`), and on its restart the guard
+elected the only copy. That copy happened to be whole, which is not promised.
+
+The other four losses of all power stopped answers for 10 to 15 s each.
