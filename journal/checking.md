@@ -52,7 +52,13 @@ On an idle 8-core VM, with four workers on one core and a view that tries each r
 |---|---|---|---|
 | before `loader.rs` | 2,100 to 5,000 | 15,000 | still refusing at 38 s |
 | after | 3,300 to 7,100 | 21,200 | p99 staleness 0.36 s from 30 to 40 s |
-OVERLOAD3
+| again | 3,400 to 6,900 | 20,600 | last refusal at 47 s, then p99 2.9 s |
+| on the shared 32-core host | 1,500 to 4,300 | 12,800 | refusals between 30 and 40 s |
+
+So the long stalls are gone, but **the aim of 30 s is met in one run of three**. The hot key moves, the planner
+follows it, and each move of this view repeats all its joining, on the one core. We think that is the cause; the
+planner should price a move by the work it repeats. `overload-timed` holds the cluster to the 30 s. CI's `overload`
+requires only that refusals end.
 
 No acknowledged record was lost, and no node grew by more than 14 MiB from the first half to the second.
 Staleness *during* overload is not bounded by the 3 s at which gateways refuse: they have by then taken 3 s of

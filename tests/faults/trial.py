@@ -87,18 +87,18 @@ class Trial:
     def migrations(self):
         return self.clients.sql("SELECT started_at, finished_at, reason FROM skewproof.migrations")
 
-    def verdict(self, **options):
-        # CI's machines are shared, so this is no measure of speed: it only catches a stall.
-        check = Check(journal.load(self.path), fresh_within=60, **options)
+    def verdict(self, fresh_within=60, **options):
+        """CI's machines are shared, so the usual limit on staleness only catches a stall."""
+        check = Check(journal.load(self.path), fresh_within, **options)
         print(check.report())
         assert not check.violations
         assert check.figures["answers checked exactly"] > 20, "too little was read to tell"
         return check.figures
 
-    def finish(self):
+    def finish(self, **options):
         self.clients.settle()
         self.assert_nobody_died()
-        return self.verdict()
+        return self.verdict(**options)
 
 
 @contextlib.contextmanager
