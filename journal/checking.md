@@ -77,12 +77,23 @@ worker, a broker, a router); full disks and slow disks, on one broker and on all
 pauses; partitions, some one-way; and Kafka's active controller back with an old or an empty disk, both alone
 and after power loss on all.
 
-RESULT
+| | |
+|---|---|
+| acknowledged in 1,953 s | 183.3 million recorded records and 18.6 million more: 103,000 a second, outages included |
+| versions, and answers checked exactly | 68,154 and 445,542; 7,768 more were checked between versions |
+| migrations | at least 256 |
+| wrong answers, lost records, backward reads, halts | none |
+| `peaks` and `task_peaks`, by `skewproof reference` | exact, 248,000 rows each |
+| p99 staleness in the 45 s before the faults, and after | 0.39 s, and **6.1 s, reported as a violation** |
+
+We had ended the faults too soon: the last 45 s began one second after a gateway that had lost power was
+started again, and one subscriber took 15 s to time out its dead connection. From when it had reconnected,
+p99 was 0.46 s.
 
 **It stood still for 225 s, and then broke the rule of one bad disk, both by our own mistake.** We had given a
 broker an old disk with `cp` and no `sync`. The next power loss emptied its `meta.properties`, so it would not
-start, while a second broker came back empty as planned. The guard held everyone, as it should. Then the schedule
-destroyed the first broker, and its log with it; we confirmed the cause by repeating the steps on another. With two
+start (we infer: its output was lost), while a second broker came back empty as planned. The guard held everyone, as it should. Then the schedule
+destroyed the first broker. Repeating the steps on another emptied that file, and it did not start. With two
 empty disks, one controller crashed once (`inconsistent with current leader`), and on its restart the guard
 elected the only copy. That copy happened to be whole, which is not promised.
 
