@@ -54,8 +54,9 @@ On an idle 8-core VM, with four workers on one core and a view that tries each r
 | after | 3,300 to 7,100 | 21,200 | p99 staleness 0.36 s from 30 to 40 s |
 | again | 3,400 to 6,900 | 20,600 | last refusal at 47 s, then p99 2.9 s |
 | on the shared 32-core host | 1,500 to 4,300 | 12,800 | refusals between 30 and 40 s |
+| there again | 2,200 to 8,800 | 26,400 | last refusal at 14 s, then p99 3.0 s until 29 s; not measured later |
 
-So the long stalls are gone, but **the aim of 30 s is met in one run of three**. The hot key moves, the planner
+So the long stalls are gone, but **the aim of 30 s was met in only one of the three runs that measured it**. The hot key moves, the planner
 follows it, and each move of this view repeats all its joining, on the one core. We think that is the cause; the
 planner should price a move by the work it repeats. `overload-timed` holds the cluster to the 30 s. CI's `overload`
 requires only that refusals end.
