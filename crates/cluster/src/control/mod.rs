@@ -4,6 +4,7 @@
 //! the same one, and so agrees on which decisions count without asking anybody.
 
 mod audit;
+mod builds;
 mod entry;
 mod follower;
 mod latest;

@@ -8,21 +8,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_hypercube::Plan;
 use skewproof_query::{Catalog, Defined, SqlError, View};
 
 use super::entry::extend_checksum;
 use super::retention::Retention;
 use super::{
-    Build, Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Placement,
-    Position, Source, ViewId, WorkerId,
+    Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Position, Source,
+    ViewId, WorkerId,
 };
 use crate::checkpoint::Checkpoint;
 use crate::{Migration, Node, Version};
 
 /// The newest checkpoint, and one to fall back on.
 const CHECKPOINTS_KEPT: usize = 2;
-const MIGRATIONS_KEPT: usize = 256;
 /// An order that the log repeats is known for a repeat while it is among this many.
 const ORDERS_KEPT: usize = 4096;
 
@@ -305,118 +303,6 @@ impl ControlState {
         }
     }
 
-    fn start_build(
-        &mut self,
-        view: ViewId,
-        plan: Option<Arc<Plan>>,
-        workers: &[Option<WorkerId>],
-        sources: Vec<Source>,
-        steps: bool,
-        reason: String,
-    ) -> Option<()> {
-        let layout = self.layout.clone();
-        let deployment = layout.views.get(&view)?;
-        let (id, at, serving) = (self.next_id(), self.head(), deployment.serving());
-        let goal_micros = match serving.filter(|_| steps) {
-            Some(grid) => layout.next_goal(grid, self.time_micros(), self.clock_micros),
-            None => self.time_micros(),
-        };
-        // A view's first cells take no state from anywhere, and a mere step leaves it where it is.
-        let is_migration = serving.is_some_and(|grid| {
-            let in_place = grid.cells.iter().map(|cell| Some(cell.worker));
-            plan.is_some() || !in_place.eq(workers.iter().copied())
-        });
-        let (plan_id, plan) = match plan {
-            Some(plan) => (id, plan),
-            None => (serving?.plan_id, serving?.plan.clone()),
-        };
-        let mut place = |(index, worker): (usize, &Option<WorkerId>)| match *worker {
-            Some(worker) => Some(Placement {
-                id: self.next_id(),
-                worker,
-                born: at,
-            }),
-            None => serving?.cells.get(index).copied(),
-        };
-        let cells = workers
-            .iter()
-            .enumerate()
-            .map(&mut place)
-            .collect::<Option<_>>()?;
-        let grid = Grid {
-            id,
-            plan_id,
-            plan,
-            cells,
-            from: Version::MAX,
-            until: Version::MAX,
-            span: deployment.view.span_at(goal_micros),
-        };
-        self.edit_layout().views.get_mut(&view)?.build = Some(Build {
-            grid,
-            at,
-            sources,
-            goal_micros,
-            delivered: None,
-        });
-        let migration = Migration {
-            view: deployment.view.name.clone(),
-            started_at: self.clock_micros,
-            finished_at: None,
-            bytes: 0,
-            reason,
-        };
-        is_migration.then(|| push_bounded(&mut self.migrations, (view, migration), MIGRATIONS_KEPT))
-    }
-
-    /// Hands over to the grids that have their history and can answer for `time_micros`.
-    fn finish_builds(&mut self, time_micros: i64) {
-        let due = self
-            .layout
-            .builds()
-            .filter(|(_, build)| build.is_due(time_micros));
-        for view in Vec::from_iter(due.map(|(deployment, _)| deployment.view.id)) {
-            self.finish_build(view);
-        }
-    }
-
-    fn finish_build(&mut self, view: ViewId) {
-        let head = self.head();
-        let Some(deployment) = self.edit_layout().views.get_mut(&view) else {
-            return;
-        };
-        let Some(build) = deployment.build.take() else {
-            return;
-        };
-        if let Some(replaced) = deployment.grids.last_mut() {
-            replaced.until = head;
-        }
-        // A cell confirmed its last piece before this was logged, so before it applied `head + 1`.
-        deployment.grids.push(Grid {
-            from: head + 1,
-            ..build.grid
-        });
-        if let Some(migration) = self.end_migration(view) {
-            migration.bytes = build.delivered.unwrap_or_default();
-        }
-    }
-
-    fn abort_build(&mut self, view: ViewId, why: &str) {
-        if let Some(deployment) = self.edit_layout().views.get_mut(&view) {
-            deployment.build = None;
-        }
-        if let Some(migration) = self.end_migration(view) {
-            migration.reason += &format!(" (given up: {why})");
-        }
-    }
-
-    fn end_migration(&mut self, view: ViewId) -> Option<&mut Migration> {
-        let mut all = Arc::make_mut(&mut self.migrations).iter_mut();
-        let (_, running) = all.rfind(|(id, move_)| *id == view && move_.finished_at.is_none())?;
-        running.finished_at = Some(self.clock_micros);
-        Some(running)
-    }
-
     fn cut(&mut self, mut cut: Cut) {
         cut.time_micros = self.layout.reachable_time(self.clock_micros);
         self.finish_builds(cut.time_micros);
@@ -446,19 +332,19 @@ impl ControlState {
         self.cuts.push_back(cut);
     }
 
-    fn edit_layout(&mut self) -> &mut Layout {
+    pub(super) fn edit_layout(&mut self) -> &mut Layout {
         let layout = Arc::make_mut(&mut self.layout);
         layout.epoch += 1;
         layout
     }
 
-    fn next_id(&mut self) -> u64 {
+    pub(super) fn next_id(&mut self) -> u64 {
         self.last_id += 1;
         self.last_id
     }
 }
 
-fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, bound: usize) {
+pub(super) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, bound: usize) {
     let queue = Arc::make_mut(queue);
     if queue.len() >= bound {
         queue.pop_front();
