@@ -85,6 +85,14 @@ run's 5.5 s is not explained for certain. In a traced run at load 100, staleness
 the first 40 s. It then reached 5.3 s at the kill and 2.9 s nine seconds later, while even saving a
 batch, which no step touches, took up to 1.4 s. That points at the host. It needs a quiet machine to settle.
 
+That test at first sampled the sizes once a second, and failed on a quiet host with 149, 160 and 198 MiB
+of state. Nothing had grown. The state is one copy (65 MiB), two around a step, and three for half a second
+when a migration meets a step, so the peak depended on when the samples fell: 134 to 202 MiB within the
+same four runs. Sampled ten times a second, all twelve of their peaks were 193 to 202 MiB. The test now
+samples at every heartbeat, with the same limits. It also failed once at a load of 86, with 49, 67 and
+80 MiB of input. Input cannot be trimmed past a lost worker until its cells are back and saved, which is
+the likely cause; traced runs on one and two busy cores kept trimming.
+
 The simulator's `expiry` scenario passes 2,000 seeds (957,000 reads checked). Input was trimmed in 921;
 117 views were built from a trimmed log and 501 refused. In 60 runs, damaged checkpoints and trimmed
 input together left nothing to recover from, and the cluster said so. A planted bug that accepts any

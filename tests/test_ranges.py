@@ -29,6 +29,8 @@ PER_TICK = {
 # A record is stamped at most this many seconds before or after it is sent.
 SKEW = 8
 SEGMENT_BYTES = 32 << 20
+# As often as workers report. The state peaks for only half a second, when a migration meets a step.
+SIZES_PER_SECOND = 8
 
 COLUMNS = {
     "machine_events": "machine_id BIGINT",
@@ -169,9 +171,9 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
 
         producers = [pool.submit(produce, stream) for stream in PER_TICK]
         sampled, sizes = pool.submit(list, sample_versions()), []
-        for second in range(1, SECONDS):
-            time.sleep(max(0, feed.start + second + second % 7 / 8 - time.time()))
-            if second == KILL_AT:
+        for second in np.arange(1, SECONDS, 1 / SIZES_PER_SECOND):
+            time.sleep(max(0, feed.start + second - time.time()))
+            if second == KILL_AT + 3 / SIZES_PER_SECOND:
                 cluster.kill("worker-3")
             [(state, memory)] = cluster.sql(
                 "SELECT (SELECT sum(state_bytes) FROM skewproof.workers),"
@@ -200,7 +202,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     assert any("recovering" not in reason and "evening" not in reason for reason in reasons), reasons
 
     # The first 20 s fill the range and the log. The 63 s after are more than ten lengths of the range.
-    thirds = [np.max(part, axis=0) for part in np.array_split(sizes[20:], 3)]
+    thirds = [np.max(part, axis=0) for part in np.array_split(sizes[20 * SIZES_PER_SECOND :], 3)]
     print("\npeak MiB of state, memory, input and checkpoints in each third:", [(t >> 20).tolist() for t in thirds])
     early, late = thirds[0], thirds[-1]
     assert all(late[:2] <= 1.25 * early[:2])
