@@ -1,0 +1,141 @@
+#!/usr/bin/env python3
+"""Runs `skewproof bench` on a cluster whose workers are rationed, or whose nodes are killed.
+
+    benchmarks/stress.py --json out.json --quota 0.02 --up '--workers 64' -- --seconds 40 --give-up
+    benchmarks/stress.py --json out.json --kill worker@15 --up '--workers 200' -- --seconds 40
+
+What follows `--` goes to `bench`. The JSON gains `kills`, and `visible_rate`: the records a second
+that became visible after the first ten seconds, which is the highest rate if more was offered.
+A quota needs root. It ends with the feed, so that a backlog does not delay the check.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+BINARY = os.environ.get("SKEWPROOF_BIN", str(ROOT / "target/release/skewproof"))
+PERIOD_US = 100_000
+# Time for `bench` to create the views and open its dashboards.
+LEAD_S = 5
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--json", type=Path, required=True)
+    parser.add_argument("--up", default="", help="flags for `skewproof up`")
+    parser.add_argument("--quota", type=float, help="the share of a core that each worker gets")
+    parser.add_argument("--kafka", action="store_true", help="keep the log on three brokers")
+    parser.add_argument("--kill", action="append", default=[], metavar="ROLE@SECOND", help="`broker` too")
+    parser.add_argument("bench", nargs="+")
+    return parser.parse_args()
+
+
+def kafka(command, directory, *arguments):
+    line = [ROOT / "scripts/kafka", command, directory / "kafka", *arguments]
+    return subprocess.run(line, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+@contextlib.contextmanager
+def cluster(directory, flags):
+    """Yields the nodes of a running cluster."""
+    up = subprocess.Popen([BINARY, "up", "--dir", directory, *flags], stdout=sys.stderr)
+    try:
+        while not (directory / "cluster.json").exists():
+            if up.poll() is not None:
+                sys.exit("the cluster did not start")
+            time.sleep(0.1)
+        yield json.loads((directory / "cluster.json").read_text())["nodes"]
+    finally:
+        up.terminate()
+        up.wait()
+
+
+@contextlib.contextmanager
+def rationed(pid, share):
+    """Holds a process to a share of a core, under either version of cgroups."""
+    top, micros = Path("/sys/fs/cgroup"), round(share * PERIOD_US)
+    unified = (top / "cgroup.controllers").exists()
+    top = top if unified else top / "cpu"
+    group = top / f"skewproof-{pid}"
+    group.mkdir()
+    try:
+        (group / ("cpu.max" if unified else "cpu.cfs_quota_us")).write_text(str(micros))
+        (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            (top / "cgroup.procs").write_text(str(pid))
+        group.rmdir()
+
+
+def kill(role, nodes, directory):
+    """Kills the coordinator that leads, the broker that is the controller, or a role's last node."""
+    if role == "broker":
+        status = json.loads(kafka("status", directory, "--json"))
+        pid = next(broker["pid"] for broker in status["brokers"] if broker["id"] == status["controller"])
+    else:
+        candidates = [node for node in nodes if node["role"] == role]
+        pid = (max(candidates, key=cpu_ticks) if role == "coordinator" else candidates[-1])["pid"]
+    os.kill(pid, signal.SIGKILL)
+
+
+def cpu_ticks(node):
+    return sum(map(int, Path(f"/proc/{node['pid']}/stat").read_text().rpartition(")")[2].split()[11:13]))
+
+
+def measure(args, directory, nodes):
+    seconds, start = int(args.bench[args.bench.index("--seconds") + 1]), int(time.time()) + LEAD_S
+    flags = ["--cluster", directory / "cluster.json", "--json", args.json, "--start-at", str(start)]
+    bench = subprocess.Popen([BINARY, "bench", *flags, *args.bench], stderr=subprocess.PIPE, text=True)
+    visible, kills = [], []
+
+    def follow():
+        for line in bench.stderr:
+            sys.stderr.write(line)
+            if progress := re.match(r" *(\d+) s: .* (\d+) visible", line):
+                visible.append((int(progress[1]), int(progress[2])))
+
+    follower = threading.Thread(target=follow)
+    follower.start()
+    with contextlib.ExitStack() as quotas:
+        time.sleep(max(0, start - time.time()))
+        for node in nodes:
+            if args.quota and node["role"] == "worker":
+                quotas.enter_context(rationed(node["pid"], args.quota))
+        for role, second in (text.split("@") for text in args.kill):
+            time.sleep(max(0, start + int(second) - time.time()))
+            kill(role, nodes, directory)
+            kills.append({"role": role, "at_s": time.time() - start})
+        time.sleep(max(0, start + seconds + 0.2 - time.time()))
+    follower.join()
+    if bench.wait():
+        sys.exit(bench.returncode)
+    run = json.loads(args.json.read_text()) | {"kills": kills, "quota": args.quota}
+    if len(during := [point for point in visible if point[0] <= seconds]) > 1:
+        run["visible_rate"] = (during[-1][1] - during[0][1]) / (during[-1][0] - during[0][0])
+    args.json.write_text(json.dumps(run))
+
+
+def main():
+    args = parse()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="skewproof-stress-")))
+        flags = [*args.up.split(), "--no-restart"]
+        if args.kafka:
+            stack.callback(kafka, "kill", directory)
+            flags += ["--kafka", json.loads(kafka("start", directory, "--json"))["bootstrap"]]
+        measure(args, directory, stack.enter_context(cluster(directory, flags)))
+
+
+main()
