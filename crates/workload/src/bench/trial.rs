@@ -93,11 +93,15 @@ impl Trial {
             .map_or(0, |start| start.elapsed().as_micros().div_ceil(1000) as u32)
     }
 
-    /// Connects to the next gateway.
+    /// Connects to the next gateway that answers.
     pub async fn connect(&self) -> Result<Connection> {
-        self.cluster
-            .connect(self.connections.fetch_add(1, Relaxed))
-            .await
+        let turn = self.connections.fetch_add(1, Relaxed);
+        for skipped in 1..self.cluster.sql.len() {
+            if let Ok(connection) = self.cluster.connect(turn + skipped).await {
+                return Ok(connection);
+            }
+        }
+        self.cluster.connect(turn).await
     }
 
     /// Counts a reader's error, and pauses before it tries again.
