@@ -61,3 +61,31 @@ A gateway refuses input when its oldest saved entry has waited 3 s for every wor
 considered a signal for each cause (queue depths, router lag, worker time). The one age covers them
 all, including a dead router, needs no message of its own, and is in the unit that users care about.
 Three seconds is above the time that it takes to replace a node, so a single failure refuses nothing.
+
+## Refusing is not enough
+
+With 64 workers held to 2% of a core each and 2M events/s offered, `task_peaks` published nothing for
+30 s. Cuts were bounded in number (32 in flight) and in memory, but not in *work*. Three seconds of input
+were cut under the first plan, a third of it for one worker, and the plan that would have spread it
+could start only behind all that.
+
+Now a router keeps no more records in flight than the workers applied in the last second, plus 65,536
+(`router/window.rs`). One pair of runs, side by side on a shared host, with `benchmarks/stress.py --quota 0.02
+--up '--workers 64 --cut-interval-ms 250' -- --view task_peaks --seconds 40 --shift-every 12 --give-up --dashboards 16`:
+
+| | visible, events/s after the first 10 s | what happened |
+|---|---|---|
+| before (98680cd) | 301,000 | Workers were evicted, and nothing was accepted in the last 10 s. |
+| after (f9eaaf9) | 751,000 | No read failed. The longest pause between versions was still 5.1 s. |
+
+A horizon of half a second would halve that pause. But the window is also a bound on throughput: if a
+version takes longer than the horizon to come back, the window shrinks to its minimum. We kept the second.
+The cost is a slow start: from idle, the window needs a few round trips to open.
+
+## A router that has lost only the workers
+
+It still sends heartbeats and follows the log, so it looked healthy while every version waited for it.
+We first had workers complain of silent partitions, and exiled the router for a while. The simulator failed
+that in 3 seeds of 400, with input refused long after the fault: an exiled router can only be tried by giving
+it partitions again, and we believe that each trial stalled the cluster anew. Now a router probes a few workers
+four times a second and reports when none answers, so it shows by itself when it is well. All 400 pass.
