@@ -42,3 +42,5 @@ pause, did not show it. Treat it as an open bug.
 
 The first run at 10M events/s kept up, but we stopped the cluster while the benchmark was still checking it, so it has
 no figures; the reported run is the second, with another seed. One run at 1,000 workers missed its starting time.
+A run of `deep` never began: not all of its preload showed, probably because the other senders started before the
+streams existed. Growing from 100 to 200 workers then moved the 311 MB that was there in 1.6 s, unchecked.
