@@ -11,7 +11,7 @@ Only the last was built as a migration. The third is how recovery works, so it c
 
 | protocol | pause | bytes over the network | if a node dies halfway |
 |---|---|---|---|
-| Stop, move, resume | The whole move: 0.3 to 2.3 s in the runs below | What moves | Half-moved state must be put back. |
+| Stop, move, resume | The whole move: 0.5 to 8.5 s in the runs below | What moves | Half-moved state must be put back. |
 | Edit cells in place, a few keys at a time | Short | What moves | The same. Also, a maximum cannot be un-merged, and an old version would need rows that have left. |
 | Rebuild from a checkpoint and the log | None | All of the view's state, and up to 10 s of input: about 600 MB and 500 MB, 40 s into the full feed | Drop the new cells. |
 | Copy a snapshot, buffer frames, then catch up | None | What moves | Drop the new cells. The buffer has no bound if the copy is slow. |
@@ -36,10 +36,11 @@ All at 2M events/s unless it says otherwise, with 400 dashboards. "Worst second"
 | 16 workers on that host, 8M events/s (5b63b0b) | `peaks` | 1.3–2.3 s | 380–530 ms | 200–300 ms |
 | 200 one-core VMs, exports paced (f9eaaf9) | `peaks` | 1.1 s | 240–370 ms | 170–250 ms |
 | the same | `task_peaks` | 2.0–2.3 s | 1,215–1,639 ms | 250–330 ms |
+| `deep` at 1M events/s, 32 workers drained to 19 on one host: 2,374 MB (616a45a) | `task_peaks` | 8.5 s | 1,255 ms | 135–960 ms |
 
 **Our wrong guess was that the bytes moved would be the cost.** A 7 MB move made a 2 s bump, because every
 cell is rebuilt, even one that gains a handful of rows. On one host all 200 did so at the same moment, so
-exports are now spread over up to 1.2 s (d874c81). The two sets of rows above differ in hardware too, and do
+exports are now spread over up to 1.2 s (d874c81). The rows before and after it differ in hardware too, and do
 not isolate that change. For `task_peaks` each cell also copies all 150,000 machines, and subscriptions
 must rescan the new cells at the switch ([serving.md](serving.md)); we have not separated the two.
 
