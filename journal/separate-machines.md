@@ -19,7 +19,7 @@ workers a pass over their changes.
 
 ## The tail is migrations
 
-`task_peaks` missed 500 ms only in the seconds of its three migrations ([migration.md](migration.md)). Two came in the
+`task_peaks` passed 700 ms only in the seconds of its three migrations ([migration.md](migration.md)). Two came in the
 first six seconds, because a view's first plan is made before any record has been seen.
 
 ## A capped link
