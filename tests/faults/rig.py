@@ -26,6 +26,11 @@ CUTS = {
     "from connections in": {"input": _SERVER},
     "from connections out": {"output": _SERVER},
 }
+# Only the broker's own port suffers, so its heartbeats, its controller and its guard go on as before.
+BROKER_CUTS = {
+    "accepts no connections": {"input": f"tcp dport {KAFKA_PORT}"},
+    "accepts connections and never answers": {"output": f"tcp sport {KAFKA_PORT} tcp flags & syn == 0 ip length > 52"},
+}
 
 
 def run(*command, **options):
@@ -88,7 +93,7 @@ class Host:
         chains = (
             f"chain {hook} {{ type filter hook {hook} priority 0; ip {'s' if hook == 'input' else 'd'}addr {others}"
             f" {condition} drop; }};"
-            for hook, condition in CUTS[how].items()
+            for hook, condition in (CUTS | BROKER_CUTS)[how].items()
         )
         run(*self.inside, "nft", f"table ip cut {{ {' '.join(chains)} }}")
         yield

@@ -11,7 +11,7 @@ from history import journal
 from history.recorder import wait_until
 
 from .overload import overload
-from .rig import CUTS, run
+from .rig import BROKER_CUTS, CUTS, run
 from .shortened import shortened
 from .trial import OUTAGE, Trial, describe, fault
 
@@ -63,6 +63,14 @@ def broken_links(directory):
         host = trial.victim(role)
         cut = host.cut_off(only=trial.rig.all(other))
         trial.suffer(f"{host.name} cut off from each {other}", cut, survivable=True)
+    trial.finish()
+
+
+def useless_broker(directory):
+    """Kafka takes the broker for healthy. Each of the three fails in both ways."""
+    trial = Trial(directory)
+    for how, host in zip(itertools.cycle(BROKER_CUTS), 2 * trial.rig.all("broker")):
+        trial.suffer(f"{host.name} {how}", host.cut_off(how), survivable=True)
     trial.finish()
 
 
@@ -166,6 +174,7 @@ SCENARIOS = {
     **{f"two-at-once-{part + 1}": _with(pairs, part=part) for part in range(3)},
     "moving-hot-keys": _with(no_faults, tuning=()),
     "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
+    "useless-broker": useless_broker,
     "broken-links": broken_links,
     "migration-killed": _with(during_migration, name="killed"),
     "migration-paused": _with(during_migration, name="paused"),

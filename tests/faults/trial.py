@@ -80,9 +80,8 @@ class Trial:
             host.copy_disk()
         for name in faults:
             host = self.victim(role)
-            # The embedded log has no stand-in, and Kafka may keep a leader that is cut off only one way.
-            survivable = role != "log" and not (role == "broker" and name.startswith("from"))
-            self.suffer(f"{host.name} {describe(name)}", fault(host, name), survivable=survivable)
+            # The embedded log has no stand-in.
+            self.suffer(f"{host.name} {describe(name)}", fault(host, name), survivable=role != "log")
 
     def migrations(self):
         return self.clients.sql("SELECT started_at, finished_at, reason FROM skewproof.migrations")

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * GET  /report                       a {@link Report}
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /reaches/ID                   whether that node's broker answers a request from here
  * POST /recover/ID                   go on without that node; answers what is still awaited, or ""
  * </pre>
  */
@@ -39,6 +40,7 @@ public final class Guard {
     private final Node node;
     private final Peers peers;
     private final BrokerGate brokerGate;
+    private final Reach reach;
     private volatile Report.Stage stage = Report.Stage.HELD;
     private volatile String waitingFor = "";
 
@@ -55,8 +57,10 @@ public final class Guard {
         }
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
-        brokerGate = new BrokerGate(self, voters, peers, new Elections(addresses(settings, "skewproof.brokers")));
+        Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
+        brokerGate = new BrokerGate(self, voters, peers, new Elections(brokers));
         node = new Node(self, settings);
+        reach = new Reach(self, brokers, peers, node);
 
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
@@ -90,6 +94,9 @@ public final class Guard {
         Runtime.getRuntime().addShutdownHook(new Thread(node::shutdown));
         stage = Report.Stage.SERVING;
         LOG.info("Serving");
+        Thread watch = new Thread(reach::watch, "skewproof-reach");
+        watch.setDaemon(true);
+        watch.start();
         node.awaitShutdown();
     }
 
@@ -115,11 +122,14 @@ public final class Guard {
             String[] path = request.split("/");
             Object answer;
             if (request.equals("GET /report")) {
-                answer = new Report(stage, waitingFor, stage == Report.Stage.HELD ? null : node.quorum());
+                String awaited = node.holdsHeartbeats() ? "other nodes to get answers from its broker" : waitingFor;
+                answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum());
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
                 answer = disk.partition(path[2], path[3]);
+            } else if (request.matches("GET /reaches/\\d{1,9}")) {
+                answer = reach.answers(Integer.parseInt(path[2]));
             } else if (request.matches("POST /recover/\\d{1,9}")) {
                 answer = recoverWithout(Integer.parseInt(path[2]));
             } else {

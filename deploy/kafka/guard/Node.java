@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -26,10 +26,11 @@ final class Node {
     private final KafkaRaftServer server;
     private final Option<ControllerServer> controller;
     private final Option<BrokerServer> broker;
+    private CountDownLatch held = new CountDownLatch(0);
 
     Node(int id, Properties settings) throws ReflectiveOperationException {
         this.id = id;
-        server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), Time.SYSTEM);
+        server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), new SteadyTime());
         controller = part("controller");
         broker = part("broker");
     }
@@ -50,7 +51,23 @@ final class Node {
         broker.get().startup();
     }
 
+    /** Keeps the broker from sending heartbeats, so that Kafka fences it, until {@link #resumeHeartbeats}. */
+    synchronized void holdHeartbeats() {
+        var resumed = new CountDownLatch(1);
+        held = resumed;
+        broker.get().lifecycleManager().eventQueue().append(resumed::await);
+    }
+
+    synchronized void resumeHeartbeats() {
+        held.countDown();
+    }
+
+    synchronized boolean holdsHeartbeats() {
+        return held.getCount() > 0;
+    }
+
     void shutdown() {
+        resumeHeartbeats();
         server.shutdown();
     }
 

@@ -46,6 +46,11 @@ final class Peers {
         return reports;
     }
 
+    /** Whether node {@code id} gets an answer from {@code broker}, if it says. */
+    Optional<Boolean> reaches(int id, int broker, int timeoutMs) {
+        return get(id, "/reaches/" + broker, Boolean.class, timeoutMs);
+    }
+
     Map<Integer, Position> metadataPositions(List<Integer> voters) throws Hold {
         return positions(voters, "/position/metadata");
     }
