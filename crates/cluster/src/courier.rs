@@ -1,4 +1,4 @@
-//! Delivers one source's share of history to the new cells of a build.
+//! Delivers one source's share of history to the new and the amended cells of a build.
 //!
 //! Each cell has one numbered piece in flight, sent again until the cell has applied it. So memory
 //! is bounded, a slow cell slows its sources, and every row is applied exactly once.
@@ -12,7 +12,7 @@ use skewproof_query::View;
 use tokio::time::Instant;
 
 use crate::Endpoint;
-use crate::control::{Build, CellId, Layout};
+use crate::control::{Build, CellId, GridId, Layout};
 use crate::message::{Call, Load, Outcome, Reply};
 use crate::node::Address;
 use crate::routing::Split;
@@ -39,6 +39,7 @@ pub struct Courier {
 /// What is waiting to go to one cell.
 struct Parcel {
     cell: CellId,
+    amendment: Option<GridId>,
     address: Address,
     next_number: u64,
     pieces: Vec<(usize, Bytes)>,
@@ -53,15 +54,18 @@ impl Courier {
         build: &Build,
         source: usize,
     ) -> Self {
-        let parcels = build.grid.cells.iter().map(|cell| {
+        let grid = &build.grid;
+        let parcels = grid.cells.iter().map(|cell| {
+            let is_amended = !build.is_new(cell) && grid.plan_id == grid.id;
             // A build is given up in the same change that evicts one of its workers.
             let member = layout
                 .workers
                 .get(&cell.worker)
-                .filter(|_| build.is_new(cell))?;
+                .filter(|_| build.is_new(cell) || is_amended)?;
             let address = member.node.address.clone();
             Some(Parcel {
                 cell: cell.id,
+                amendment: is_amended.then_some(grid.plan_id),
                 address,
                 next_number: 0,
                 pieces: Vec::new(),
@@ -125,6 +129,7 @@ impl Parcel {
         let pieces = std::mem::take(&mut self.pieces);
         let load = Load {
             cell: self.cell,
+            amendment: self.amendment,
             source,
             number: self.next_number,
             pieces,

@@ -4,6 +4,7 @@
 //! by which the receiver drops the repeat.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -98,14 +99,18 @@ pub struct Frame {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Section {
     pub cell: CellId,
+    /// Set if the rows are not the cell's yet, but will be under this plan.
+    pub amendment: Option<GridId>,
     pub alias: usize,
     pub rows: Bytes,
 }
 
-/// A piece of a new cell's history. A source sends a cell one at a time, numbered from 0.
+/// A piece of a cell's history. A source sends a cell one at a time, numbered from 0.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Load {
     pub cell: CellId,
+    /// As in a [`Section`].
+    pub amendment: Option<GridId>,
     pub source: usize,
     pub number: u64,
     /// Encoded inputs, each with its alias.
@@ -176,4 +181,6 @@ pub struct ViewWork {
     pub read_seconds: f64,
     pub state_bytes: u64,
     pub cells: u64,
+    /// The newest amendment that is waiting here, and about how long it would take to add.
+    pub amendment: Option<(GridId, Duration)>,
 }

@@ -86,6 +86,7 @@ impl Routable {
 }
 
 /// Inputs divided among cells.
+#[derive(Clone)]
 pub struct Split<'a> {
     inputs: &'a Inputs,
     rows: Vec<Vec<u32>>,
@@ -113,6 +114,19 @@ impl Split<'_> {
             for rows in &mut self.rows {
                 rows.retain(|row| stays(*row as usize));
             }
+        }
+        self
+    }
+
+    /// Leaves out the rows that a cell has in `had`, which divides the same inputs.
+    #[must_use]
+    pub fn without(mut self, had: &Self) -> Self {
+        for (rows, had) in self.rows.iter_mut().zip(&had.rows) {
+            let mut had = had.iter().peekable();
+            rows.retain(|row| {
+                while had.next_if(|old| *old < row).is_some() {}
+                had.peek() != Some(&row)
+            });
         }
         self
     }

@@ -36,6 +36,24 @@ impl Plan {
         }
         plan
     }
+
+    /// This plan with the loans of one or two of `likely_values` made, changed or ended.
+    #[must_use]
+    pub fn arbitrarily_amended(&self, graph: &JoinGraph, seed: u64, likely_values: &[u64]) -> Plan {
+        let (mut dice, mut plan) = (Dice(seed), self.clone());
+        if plan.axes.is_empty() || likely_values.is_empty() {
+            return plan;
+        }
+        for _ in 0..=dice.below(2) {
+            let axis = &mut plan.axes[dice.below(self.axes.len())];
+            let value = likely_values[dice.below(likely_values.len())];
+            if axis.loans.remove(&value).is_none() || dice.below(2) == 0 {
+                let loan = arbitrary_loan(graph, axis.variable, axis.share, &mut dice);
+                axis.loans.insert(value, loan);
+            }
+        }
+        plan
+    }
 }
 
 fn arbitrary_loan(graph: &JoinGraph, variable: usize, share: usize, dice: &mut Dice) -> Loan {

@@ -140,6 +140,29 @@ impl Plan {
         self.axes.iter().all(|axis| axis.is_decided_by(variables))
     }
 
+    /// Whether the two plans differ at most in their loans.
+    pub fn has_shape_of(&self, other: &Plan) -> bool {
+        self.axes().eq(other.axes())
+    }
+
+    /// For each cell, whether it may hold a row that `next` places differently. The others lose
+    /// nothing under `next`, and gain only rows that the disturbed cells hold.
+    pub fn disturbed_by(&self, next: &Plan) -> Vec<bool> {
+        if !self.has_shape_of(next) {
+            return vec![true; self.cells()];
+        }
+        let mut disturbed = vec![false; self.cells()];
+        for (old, new) in self.axes.iter().zip(&next.axes) {
+            let lent = old.loans.keys().chain(new.loans.keys());
+            for &value in lent.filter(|value| old.loans.get(value) != new.loans.get(value)) {
+                for cell in self.cells_meeting(&[(old.variable, value)]) {
+                    disturbed[cell] = true;
+                }
+            }
+        }
+        disturbed
+    }
+
     /// Whether the plan keeps its invariant on `graph`.
     pub fn suits(&self, graph: &JoinGraph) -> bool {
         self.axes.iter().all(|axis| {

@@ -215,9 +215,11 @@ fn main() {
         samples.push(advance(&grid));
     }
     summarise(&samples);
-    grid.generation += 1;
-    grid.seal(1);
-    print("new generation", &advance(&grid));
+    for (name, cells) in [("five new cells", 5), ("all cells new", args.cells)] {
+        (grid.identities.iter_mut().take(cells)).for_each(|identity| *identity += 1);
+        grid.seal(1);
+        print(name, &advance(&grid));
+    }
     let read = |sql: &str| {
         select(&selection(&catalog, sql), &grid)
             .now_or_never()

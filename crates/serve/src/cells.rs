@@ -13,8 +13,9 @@ pub trait Cells: Sync {
     /// The plan in force at that version.
     fn plan(&self) -> &Plan;
 
-    /// Changes whenever any cell is replaced.
-    fn generation(&self) -> u64;
+    /// Changes whenever the cell in this place is replaced, as it must be by a plan that
+    /// [disturbs](Plan::disturbed_by) it.
+    fn identity(&self, cell: CellIndex) -> u64;
 
     /// One network round trip, with a response for each request, in order. If it fails or is
     /// cancelled, any of the requests may have arrived, or may still arrive.

@@ -57,6 +57,11 @@ impl Held {
         self.count(old.and_then(|old| old.row).as_ref(), -1);
     }
 
+    pub fn forget(&mut self, key: &Key) {
+        let old = self.groups.remove(key);
+        self.count(old.and_then(|old| old.row).as_ref(), -1);
+    }
+
     /// Starts to hold a spanning group, or notes that its parts are about to change.
     pub fn touch(&mut self, key: Key) -> &mut Source {
         let new = || HeldGroup {

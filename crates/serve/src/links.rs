@@ -22,12 +22,32 @@ pub(crate) enum Broken {
 
 #[derive(Debug, Default)]
 struct Link {
+    /// The identity of the cell at the other end.
+    peer: u64,
     orders: Vec<(WatchId, Order)>,
     /// Whether the orders cannot wait for the next version.
     is_urgent: bool,
     watches: usize,
     digest: Option<u64>,
     has_plan: bool,
+    /// Whether the plan that the cell has is no longer in force.
+    has_old_plan: bool,
+}
+
+impl Link {
+    fn to(peer: u64) -> Self {
+        Self {
+            peer,
+            ..Self::default()
+        }
+    }
+}
+
+/// How the cells have changed since the last version, when most of them have not.
+pub(crate) struct Succession {
+    pub old_plan: Arc<Plan>,
+    /// For each place, whether a new cell has it.
+    pub replaced: Vec<bool>,
 }
 
 /// The links to all the cells of one plan. After a failed or cancelled round they are useless.
@@ -42,7 +62,7 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(view: &View, plan: &Plan, is_standing: bool) -> Self {
+    pub fn new(view: &View, cells: &impl Cells, is_standing: bool) -> Self {
         let bindings = view.aliases.iter().flat_map(|alias| &alias.bindings);
         let filters = view.aliases.iter().flat_map(|alias| &alias.filter);
         let mut deciding = bindings
@@ -51,8 +71,10 @@ impl Links {
             .chain(&view.conditions)
             .chain(&view.keys);
         Self {
-            plan: Arc::new(plan.clone()),
-            links: (0..plan.cells()).map(|_| Link::default()).collect(),
+            plan: Arc::new(cells.plan().clone()),
+            links: (0..cells.plan().cells())
+                .map(|cell| Link::to(cells.identity(cell)))
+                .collect(),
             is_standing,
             asks_all: deciding.any(Expr::can_fail),
         }
@@ -60,6 +82,33 @@ impl Links {
 
     pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// Whether these are the very cells and plan that the links lead to.
+    pub fn lead_to(&self, cells: &impl Cells) -> bool {
+        let mut links = self.links.iter().enumerate();
+        *self.plan == *cells.plan() && links.all(|(cell, link)| link.peer == cells.identity(cell))
+    }
+
+    /// Keeps the links to the cells that carry on, and starts afresh with the rest. `None` if most
+    /// have been replaced, when it is as cheap to open every search again.
+    pub fn pass_to(&mut self, cells: &impl Cells) -> Option<Succession> {
+        if !self.plan.has_shape_of(cells.plan()) {
+            return None;
+        }
+        let is_new = |(cell, link): (usize, &Link)| link.peer != cells.identity(cell);
+        let replaced: Vec<bool> = self.links.iter().enumerate().map(is_new).collect();
+        if 4 * replaced.iter().filter(|is| **is).count() > 3 * replaced.len() {
+            return None;
+        }
+        for (cell, link) in self.links.iter_mut().enumerate() {
+            if replaced[cell] {
+                *link = Link::to(cells.identity(cell));
+            }
+            link.has_old_plan = link.has_plan;
+        }
+        let old_plan = std::mem::replace(&mut self.plan, Arc::new(cells.plan().clone()));
+        Some(Succession { old_plan, replaced })
     }
 
     /// Queues an order. Each `Open` must be matched by a `Close`, also before opening again.
@@ -95,10 +144,9 @@ impl Links {
         let asked: Vec<_> = (0..self.links.len())
             .filter(|&cell| self.links[cell].is_urgent)
             .collect();
-        let moment = (cells.generation(), cells.version());
         let requests = asked
             .iter()
-            .map(|&cell| (cell, self.request(cell, moment)))
+            .map(|&cell| (cell, self.request(cell, cells.version())))
             .collect();
         let responses = cells.ask(requests).await.map_err(Broken::Unavailable)?;
         let unavailable = |why: &str| Broken::Unavailable(Unavailable(why.to_owned()));
@@ -128,19 +176,21 @@ impl Links {
             .map_or(Ok(reports), |error| Err(Broken::Spoiled(error)))
     }
 
-    fn request(&mut self, cell: CellIndex, moment: (u64, u64)) -> Request {
+    fn request(&mut self, cell: CellIndex, version: u64) -> Request {
         let link = &mut self.links[cell];
         link.is_urgent = false;
         let orders = std::mem::take(&mut link.orders);
         let thread = self.is_standing.then(|| {
-            let after = FixedState::default().hash_one((link.digest, moment, &orders));
+            let after = FixedState::default().hash_one((link.digest, link.peer, version, &orders));
             Thread {
                 before: link.digest.replace(after),
                 after,
             }
         });
         let needs_plan = |(_, order): &(WatchId, Order)| matches!(order, Order::Open { search, .. } if search.parts != Parts::Absent && !search.sends_only_parts());
-        let plan = (!link.has_plan && orders.iter().any(needs_plan)).then(|| self.plan.clone());
+        let lacks_plan = std::mem::take(&mut link.has_old_plan)
+            || (!link.has_plan && orders.iter().any(needs_plan));
+        let plan = lacks_plan.then(|| self.plan.clone());
         link.has_plan |= plan.is_some() && self.is_standing;
         Request {
             thread,

@@ -13,7 +13,7 @@ const MAX_VALUES: usize = 100_000_000;
 /// The selection's rows, in order, with a bag's duplicates repeated. Rows that ORDER BY leaves
 /// tied come in order of their GROUP BY keys. It fails beyond [`MAX_ROWS`], or fewer wide rows.
 pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row>, ReadError> {
-    let mut links = Links::new(&selection.view, cells.plan(), false);
+    let mut links = Links::new(&selection.view, cells, false);
     let mut tracker = Tracker::new(0, selection.clone());
     tracker.open(&mut links);
     links.start_version();

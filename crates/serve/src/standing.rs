@@ -69,8 +69,8 @@ pub struct Standing {
     selections: BTreeMap<WatchId, Shared>,
     ids: Map<Selection, WatchId>,
     next_id: WatchId,
-    /// The links of the last advance and their generation, if it succeeded.
-    links: Option<(u64, Links)>,
+    /// The links of the last advance, if it succeeded.
+    links: Option<Links>,
     version: Option<u64>,
     /// The latest version that any reader may have been sent.
     tried: u64,
@@ -153,18 +153,12 @@ impl Standing {
             ));
         }
         self.tried = cells.version();
-        let generation = cells.generation();
-        let mut kept = self
-            .links
-            .take()
-            .filter(|(of, links)| *of == generation && links.plan() == cells.plan());
+        let mut kept = (self.links.take()).and_then(|links| self.carry_over(links, cells));
         loop {
             let is_resync = kept.is_none();
-            let mut links = kept
-                .take()
-                .map_or_else(|| self.new_links(cells), |(_, links)| links);
+            let mut links = kept.take().unwrap_or_else(|| self.new_links(cells));
             match self.run(cells, &mut links).await {
-                Ok(()) => self.links = Some((generation, links)),
+                Ok(()) => self.links = Some(links),
                 Err(Broken::Spoiled(error)) => self.close(error),
                 Err(Broken::Unavailable(unavailable)) => return Err(unavailable),
                 Err(Broken::LostThread) if is_resync => {
@@ -177,11 +171,22 @@ impl Standing {
         }
     }
 
+    /// The last advance's links, with the searches reopened in whichever cells are new.
+    fn carry_over(&mut self, mut links: Links, cells: &impl Cells) -> Option<Links> {
+        if !links.lead_to(cells) {
+            let succession = links.pass_to(cells)?;
+            for shared in self.selections.values_mut().filter(|shared| shared.is_open) {
+                shared.has_news |= shared.tracker.succeed(&succession, &mut links);
+            }
+        }
+        Some(links)
+    }
+
     fn new_links(&mut self, cells: &impl Cells) -> Links {
         self.selections
             .values_mut()
             .for_each(|shared| shared.is_open = false);
-        Links::new(&self.view, cells.plan(), true)
+        Links::new(&self.view, cells, true)
     }
 
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), Broken> {

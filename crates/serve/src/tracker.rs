@@ -8,12 +8,12 @@
 use std::sync::Arc;
 
 use skewproof_aggregate::Count;
-use skewproof_hypercube::CellIndex;
+use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Selection, Shape, SqlError};
 
 use crate::compile::compile;
 use crate::held::{Held, HeldGroup, Source};
-use crate::links::Links;
+use crate::links::{Links, Succession};
 use crate::protocol::{Key, Order, Report, WatchId};
 use crate::rank::{self, Rank, makes};
 use crate::search::{Found, Parts, Search, cells_meeting};
@@ -94,21 +94,66 @@ impl Tracker {
 
     /// Opens the search on links that do not have it. The last cut is kept as a good guess.
     pub fn open(&mut self, links: &mut Links) {
+        let parts;
+        (self.cells, parts) = self.reach(links.plan());
+        self.retry_at = None;
+        self.start(parts, links);
+    }
+
+    /// The cells that the search concerns under `plan`, and how it treats parts there at first.
+    fn reach(&self, plan: &Plan) -> (Vec<CellIndex>, Parts) {
         let view = &*self.selection.view;
         let fixed = self.compiled.fixed.iter().map(|(key, value)| (*key, value));
-        self.cells = cells_meeting(view, links.plan(), fixed);
+        let cells = cells_meeting(view, plan, fixed);
         let grouped: Vec<_> = view.keys[..view.group_keys]
             .iter()
             .filter_map(Expr::as_column)
             .collect();
-        let is_whole = self.cells.len() == 1 || links.plan().is_decided_by(&grouped);
-        let parts = if is_whole && view.shape != Shape::Total {
-            Parts::Absent
+        let is_whole = cells.len() == 1 || plan.is_decided_by(&grouped);
+        if is_whole && view.shape != Shape::Total {
+            (cells, Parts::Absent)
         } else {
-            self.compiled.parts
-        };
-        self.retry_at = None;
-        self.start(parts, links);
+            (cells, self.compiled.parts)
+        }
+    }
+
+    /// Forgets what replaced cells have said, and opens the search in their successors. Returns
+    /// whether it concerned any. Their ceilings stay in the tally, which only loosens its bounds.
+    pub fn succeed(&mut self, succession: &Succession, links: &mut Links) -> bool {
+        let Succession { old_plan, replaced } = succession;
+        let (new, kept): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| replaced[**cell]);
+        if self.reach(old_plan) != self.reach(links.plan()) {
+            links.send(&kept, self.id, &Order::Close);
+            self.open(links);
+            return true;
+        } else if new.is_empty() {
+            return false;
+        }
+        self.open_in(&new, links);
+        let view = self.selection.view.clone();
+        let is_followed = self.search.parts != Parts::Streamed;
+        for key in Vec::from_iter(self.held.groups.keys().cloned()) {
+            let meeting = |plan| cells_meeting(&view, plan, key.iter().enumerate());
+            let mut cells = meeting(old_plan);
+            let has_moved = cells != meeting(links.plan());
+            cells.retain(|cell| replaced[*cell]);
+            let spans = matches!(self.held.groups[&key].source, Source::Parts(_));
+            if cells.is_empty() {
+                continue;
+            } else if has_moved || !spans {
+                // All its cells were replaced, so those that have it now will bring it up.
+                self.followed = self.followed.saturating_sub(usize::from(spans));
+                self.held.forget(&key);
+                continue;
+            }
+            if is_followed {
+                links.send(&cells, self.id, &Order::Follow(key.clone()));
+            }
+            if let Source::Parts(parts) = self.held.touch(key) {
+                parts.retain(|(cell, _)| !replaced[*cell]);
+            }
+        }
+        true
     }
 
     pub fn close(&self, links: &mut Links) {
@@ -135,8 +180,12 @@ impl Tracker {
         (self.has_settled, self.was_cut_short) = (false, false);
         self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.cut.is_none();
         self.sent_cut = self.cut.clone().map(Arc::new);
+        self.open_in(&self.cells, links);
+    }
+
+    fn open_in(&self, cells: &[CellIndex], links: &mut Links) {
         let (search, depth, cut) = (self.search.clone(), self.depth, self.sent_cut.clone());
-        links.send(&self.cells, self.id, &Order::Open { search, depth, cut });
+        links.send(cells, self.id, &Order::Open { search, depth, cut });
     }
 
     pub fn hear(&mut self, cell: CellIndex, report: Report) {

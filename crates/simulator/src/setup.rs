@@ -46,6 +46,7 @@ impl Setup {
                 checkpoint_interval: Duration::from_millis(dice.pick(&[100, 400, 1500, 10_000])),
                 shuffle_plans: dice.chance(0.7).then(|| dice.millis(100..1500)),
                 entries_between_snapshots: dice.pick(&[8, 32, 128, 2048]),
+                longest_amendment: Duration::from_micros(dice.pick(&[1, 400_000, 400_000])),
             },
             // A few runs outlast the cluster's longest timeouts.
             duration: dice.millis(6000..14_000) * if dice.chance(0.05) { 8 } else { 1 },

@@ -135,8 +135,8 @@ impl Cells for RemoteCells<'_> {
         &self.grid.plan
     }
 
-    fn generation(&self) -> u64 {
-        self.grid.id
+    fn identity(&self, cell: CellIndex) -> u64 {
+        self.grid.cells[cell].id
     }
 
     async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {

@@ -24,7 +24,7 @@ impl ControlState {
     ) -> Option<()> {
         let layout = self.layout.clone();
         let deployment = layout.views.get(&view)?;
-        let (id, at, serving) = (self.next_id(), self.head(), deployment.serving());
+        let (id, born, serving) = (self.next_id(), self.head(), deployment.serving());
         let goal_micros = match serving.filter(|_| steps) {
             Some(grid) => layout.next_goal(grid, self.time_micros(), self.clock_micros),
             None => self.time_micros(),
@@ -42,7 +42,6 @@ impl ControlState {
             Some(worker) => Some(Placement {
                 id: self.next_id(),
                 worker,
-                born: at,
             }),
             None => serving?.cells.get(index).copied(),
         };
@@ -56,13 +55,13 @@ impl ControlState {
             plan_id,
             plan,
             cells,
+            born,
             from: Version::MAX,
             until: Version::MAX,
             span: deployment.view.span_at(goal_micros),
         };
         self.edit_layout().views.get_mut(&view)?.build = Some(Build {
             grid,
-            at,
             sources,
             goal_micros,
             delivered: None,

@@ -63,7 +63,8 @@ pub enum Change {
         view: ViewId,
         /// `None` keeps the plan in force.
         plan: Option<Arc<Plan>>,
-        /// For each cell of the plan, its new worker; `None` keeps the cell that is serving.
+        /// For each cell of the plan, its new worker; `None` keeps the cell that is serving,
+        /// which a new plan must not disturb.
         workers: Vec<Option<WorkerId>>,
         sources: Vec<Source>,
         /// Whether the cells, which must all be new, are for the view's next span of time.

@@ -50,7 +50,10 @@ pub struct Deployment {
     pub lost: Option<String>,
 }
 
-/// A plan with a cell for each of its places. Grids with the same plan may share cells.
+/// A plan with a cell for each of its places.
+///
+/// A grid may keep cells of the one before it, in the same places. If its plan is another, it
+/// *amends* them: they lose no row, and add those that they gain as part of version `from`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Grid {
     pub id: GridId,
@@ -58,6 +61,8 @@ pub struct Grid {
     pub plan_id: GridId,
     pub plan: Arc<Plan>,
     pub cells: Vec<Placement>,
+    /// Frames bring its cells every version after this one. All up to it is history.
+    pub born: Version,
     /// The first version that it answers for; `Version::MAX` while it is being built.
     pub from: Version,
     /// The last version that it is fed and answers for; `Version::MAX` until it is replaced.
@@ -70,17 +75,13 @@ pub struct Grid {
 pub struct Placement {
     pub id: CellId,
     pub worker: WorkerId,
-    /// Frames bring it every version after this one. All up to it is history.
-    pub born: Version,
 }
 
 /// A grid whose new cells are waiting for their history.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Build {
     pub grid: Grid,
-    /// The version at which the new cells were born.
-    pub at: Version,
-    /// Between them, these deliver each stored input of the new cells, as of `at`, exactly once.
+    /// Between them, these deliver each row of history that a cell of the grid lacks, exactly once.
     pub sources: Vec<Source>,
     /// The time that it is built for, which lies in its span.
     pub goal_micros: i64,
@@ -179,6 +180,14 @@ impl Deployment {
     /// Whether `grid` is replaced, fully applied and wanted by no reader.
     pub(super) fn is_spent(grid: &Grid, floor: Version, hold: &Hold) -> bool {
         grid.until <= floor && !hold.any_within(grid.from, grid.until)
+    }
+}
+
+impl Grid {
+    /// Whether the cell in this place is `earlier`'s too, under another plan.
+    pub fn amends(&self, earlier: &Grid, cell: CellIndex) -> bool {
+        let id = |grid: &Grid| grid.cells.get(cell).map(|cell| cell.id);
+        self.plan_id != earlier.plan_id && id(self) == id(earlier)
     }
 }
 

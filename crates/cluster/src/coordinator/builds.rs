@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use skewproof_hypercube::{Plan, Proposal};
 
@@ -115,32 +116,55 @@ pub fn recover(
     })
 }
 
+/// How much of a grid to build anew.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    /// The cells that a new plan disturbs. The rest are amended.
+    Disturbed,
+    Whole,
+    /// All of it, for the view's next span of time.
+    Step,
+}
+
 /// New cells for a new plan, the next span of time or both, filled from the old ones.
 pub fn rebuild(
     loads: &mut Loads,
     view: ViewId,
     old: &Grid,
     proposal: Option<Proposal>,
-    steps: bool,
+    extent: Extent,
 ) -> Option<Change> {
     let (plan, reason) = match proposal {
         Some(Proposal { plan, reason }) => (Some(Arc::new(plan)), reason),
         None => (None, "evening out the workers at a step".into()),
     };
-    let workers = loads
-        .spread(plan.as_ref().unwrap_or(&old.plan).cells(), Some(old))?
-        .into_iter()
-        .map(Some)
-        .collect();
-    let sources = (0..old.cells.len()).map(Source::Cell).collect();
+    let next = plan.as_ref().unwrap_or(&old.plan);
+    let (places, disturbed) = (
+        loads.spread(next.cells(), Some(old))?,
+        old.plan.disturbed_by(next),
+    );
+    let is_kept = |cell: usize| {
+        extent == Extent::Disturbed
+            && disturbed.get(cell) == Some(&false)
+            && old.cells[cell].worker == places[cell]
+    };
+    let worker = |cell: usize| (!is_kept(cell)).then_some(places[cell]);
+    let sources = (0..old.cells.len()).filter(|cell| !is_kept(*cell));
     Some(Change::StartBuild {
         view,
+        workers: (0..places.len()).map(worker).collect(),
+        sources: sources.map(Source::Cell).collect(),
         plan,
-        workers,
-        sources,
-        steps,
+        steps: extent == Extent::Step,
         reason,
     })
+}
+
+/// Whether some cell would hold up a version for longer than `limit` to add what `build` gains it.
+pub fn amends_too_much(roster: &Roster, build: &Build, limit: Duration) -> bool {
+    let work = roster.all().flat_map(|(_, heard)| &heard.report.views);
+    work.filter_map(|work| work.amendment)
+        .any(|(plan, time)| plan == build.grid.id && time > limit)
 }
 
 /// Moves the cells that are on a draining worker, or that share one while another is free.

@@ -44,6 +44,8 @@ pub struct Policy {
     pub cut_interval: Option<Duration>,
     /// The time from the end of one checkpoint to the start of the next.
     pub checkpoint_interval: Duration,
+    /// The longest that a version may wait for a cell to add the rows that a new plan gains it.
+    pub longest_amendment: Duration,
     /// For tests: move every view to an arbitrary plan this often.
     pub shuffle_plans: Option<Duration>,
     /// How often the control state is logged, so that the control log can be trimmed.
@@ -56,6 +58,7 @@ impl Default for Policy {
             partitioning: Partitioning::SkewAware,
             cut_interval: None,
             checkpoint_interval: Duration::from_secs(10),
+            longest_amendment: Duration::from_millis(400),
             shuffle_plans: None,
             entries_between_snapshots: 2048,
         }

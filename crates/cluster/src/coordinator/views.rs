@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 
+use super::builds::Extent;
 use super::placement::Loads;
 use super::roster::Roster;
 use super::{Policy, builds};
-use crate::control::{Change, ControlState, Deployment, Grid, Layout, ViewId, WorkerId};
+use crate::control::{Build, Change, ControlState, Deployment, Grid, Layout, ViewId, WorkerId};
 use crate::{PlanStatus, join_graph};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,6 +35,8 @@ struct Steward {
     planner: Planner,
     next_planning: Duration,
     next_build: Duration,
+    /// A plan that proved too much for an amendment, and is to get whole new cells.
+    deferred: Option<Proposal>,
     /// When it last had no build, and how long its last build took.
     idle_at: Duration,
     build_took: Duration,
@@ -54,6 +57,7 @@ impl Views {
                     graph,
                     next_planning: Duration::ZERO,
                     next_build: Duration::ZERO,
+                    deferred: None,
                     idle_at: Duration::ZERO,
                     build_took: Duration::ZERO,
                     sampled_at: Duration::ZERO,
@@ -82,6 +86,10 @@ impl Views {
         let mut changes = Vec::new();
         for (steward, deployment) in self.0.values_mut().zip(state.layout.views.values()) {
             if let Some(build) = &deployment.build {
+                if builds::amends_too_much(roster, build, policy.longest_amendment) {
+                    changes.push(steward.defer(state, build));
+                    continue;
+                }
                 let ending = builds::conclude(state, roster, deployment, build);
                 match ending.last() {
                     Some(Change::FinishBuild { .. }) => {
@@ -126,6 +134,19 @@ impl Views {
 }
 
 impl Steward {
+    /// Gives up an amendment, and keeps its plan for the next build.
+    fn defer(&mut self, state: &ControlState, build: &Build) -> Change {
+        let migration = state.migrations.iter().rfind(|(id, _)| *id == self.view);
+        self.deferred = Some(Proposal {
+            plan: Plan::clone(&build.grid.plan),
+            reason: migration.map_or_else(String::new, |(_, it)| it.reason.clone()),
+        });
+        Change::AbortBuild {
+            view: self.view,
+            why: "cells gain too much to add at once, so all will be rebuilt".into(),
+        }
+    }
+
     fn improve(
         &mut self,
         state: &ControlState,
@@ -136,8 +157,17 @@ impl Steward {
         grid: &Grid,
     ) -> Option<Change> {
         let steps = self.is_step_due(state, grid);
-        if calm < CALM_BEFORE_PLANNING || roster.now < self.next_planning {
-            return steps.then(|| builds::rebuild(loads, self.view, grid, None, steps))?;
+        let or_step = |extent| if steps { Extent::Step } else { extent };
+        if let Some(proposal) = self.deferred.take().filter(|it| it.plan != *grid.plan) {
+            return builds::rebuild(
+                loads,
+                self.view,
+                grid,
+                Some(proposal),
+                or_step(Extent::Whole),
+            );
+        } else if calm < CALM_BEFORE_PLANNING || roster.now < self.next_planning {
+            return steps.then(|| builds::rebuild(loads, self.view, grid, None, Extent::Step))?;
         }
         self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
         let draining = state.layout.workers.len() > loads.workers();
@@ -147,7 +177,10 @@ impl Steward {
             .max(if awaited { grid.cells.len() } else { 0 });
         let proposal = if policy.shuffle_plans.is_some() {
             let (seed, small_integers) = (state.head() ^ (self.view << 32), Vec::from_iter(0..12));
-            let plan = Plan::arbitrary(&self.graph, seed, workers + 2, &small_integers);
+            let plan = match seed % 2 {
+                0 => Plan::arbitrary(&self.graph, seed, workers + 2, &small_integers),
+                _ => (grid.plan).arbitrarily_amended(&self.graph, seed, &small_integers),
+            };
             Some(Proposal {
                 plan,
                 reason: "plans are being shuffled".into(),
@@ -163,7 +196,7 @@ impl Steward {
                 .propose(roster.now.as_millis() as u64, &situation)
         };
         if steps || proposal.is_some() {
-            builds::rebuild(loads, self.view, grid, proposal, steps)
+            builds::rebuild(loads, self.view, grid, proposal, or_step(Extent::Disturbed))
         } else {
             builds::even_out(loads, self.view, grid)
         }

@@ -11,7 +11,7 @@ use super::lane::Batches;
 use crate::Version;
 use crate::control::{Cut, Deployment, GridId, Layout, Placement, ViewId, WorkerId};
 use crate::message::{Frame, Section};
-use crate::routing::{Routable, join_graph};
+use crate::routing::{Routable, Split, join_graph};
 
 /// What a router has compiled from the layout, and the traffic that it has seen.
 #[derive(Default)]
@@ -114,18 +114,34 @@ impl Framer {
     }
 }
 
-/// The cells that take a version, by plan and start of span: the plan's size, and each cell with its place.
-type FedCells = BTreeMap<(GridId, i64), (usize, Vec<(usize, Placement)>)>;
+/// The cells that take a version, by plan and start of span.
+type FedCells = BTreeMap<(GridId, i64), Fed>;
+
+#[derive(Default)]
+struct Fed {
+    /// How many cells the plan has.
+    size: usize,
+    /// Those that take all their rows, each with its place.
+    whole: Vec<(usize, Placement)>,
+    /// The plan that this one amends, and the cells that still take their other rows under that.
+    amended: Option<(GridId, Vec<(usize, Placement)>)>,
+}
 
 fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
     let mut fed = FedCells::new();
-    let mut listed = BTreeSet::new();
+    let (mut listed, mut previous) = (BTreeSet::new(), None);
     for grid in deployment.all_grids().filter(|grid| version <= grid.until) {
+        let earlier = previous.replace(grid);
+        if version <= grid.born {
+            continue;
+        }
+        let fed = fed.entry((grid.plan_id, grid.span.start)).or_default();
+        fed.size = grid.cells.len();
         for (index, cell) in grid.cells.iter().enumerate() {
-            if cell.born < version && listed.insert(cell.id) {
-                let (_, cells) = fed
-                    .entry((grid.plan_id, grid.span.start))
-                    .or_insert((grid.cells.len(), Vec::new()));
+            if listed.insert(cell.id) {
+                fed.whole.push((index, *cell));
+            } else if let Some(earlier) = earlier.filter(|earlier| grid.amends(earlier, index)) {
+                let (_, cells) = fed.amended.get_or_insert((earlier.plan_id, Vec::new()));
                 cells.push((index, *cell));
             }
         }
@@ -148,21 +164,31 @@ impl CompiledView {
             let label = |row, variable| inputs.value(row, variable).to_string();
             self.traffic
                 .observe(inputs.alias(), inputs.len(), fingerprints, &label);
-            for ((plan, time), (size, cells)) in fed {
-                let split = routable.split(*size, &self.routes[plan]);
-                let split = split.in_range(self.program.view(), *time);
+            let mut send = |split: &Split<'_>, cells: &[(usize, Placement)], amendment| {
                 for (index, cell) in cells {
                     if let Some(rows) = split.encode(*index) {
-                        send(
-                            cell.worker,
-                            Section {
-                                cell: cell.id,
-                                alias: split.alias(),
-                                rows,
-                            },
-                        );
+                        let section = Section {
+                            cell: cell.id,
+                            amendment,
+                            alias: split.alias(),
+                            rows,
+                        };
+                        send(cell.worker, section);
                     }
                 }
+            };
+            // A plan has a greater id than the one that it amends, and so comes after it.
+            let mut splits = BTreeMap::new();
+            for ((plan, time), fed) in fed {
+                let split = routable.split(fed.size, &self.routes[plan]);
+                let split = split.in_range(self.program.view(), *time);
+                send(&split, &fed.whole, None);
+                if let Some((earlier, cells)) = &fed.amended
+                    && let Some(had) = splits.get(earlier)
+                {
+                    send(&split.clone().without(had), cells, Some(*plan));
+                }
+                splits.insert(*plan, split);
             }
         }
     }

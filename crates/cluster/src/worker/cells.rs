@@ -10,14 +10,17 @@ use skewproof_join::{Cell, Page, Program};
 use skewproof_serve::{Request, Responder, Response};
 use tokio::time::Instant;
 
+use super::amendment::Amendment;
 use super::assembly::Parts;
 use super::loader::{Loader, Loading};
 use crate::Version;
-use crate::control::{CellId, Layout, ViewId, WorkerId};
-use crate::message::{Load, ViewWork};
+use crate::control::{CellId, Grid, GridId, Layout, ViewId, WorkerId};
+use crate::message::{Load, Section, ViewWork};
 
 /// A reader's cache is dropped after this long unused.
 const READER_LIFETIME: Duration = Duration::from_secs(30);
+/// No row is expected to be inserted faster than this.
+const LEAST_SECONDS_A_ROW: f64 = 100e-9;
 
 #[derive(Default)]
 pub struct Cells {
@@ -33,6 +36,11 @@ struct Hosted {
     from: Version,
     until: Version,
     history: Loader,
+    /// The plan whose rows it holds, and what it will gain under each later one.
+    plan: GridId,
+    amendments: BTreeMap<GridId, Amendment>,
+    /// The rows that frames have brought, and the time that inserting them took.
+    inserted: (usize, Duration),
     readers: BTreeMap<u64, (Responder, Instant)>,
 }
 
@@ -43,14 +51,55 @@ impl Hosted {
 
     /// Returns the number of rows. Bytes that passed their checksum and still cannot be decoded
     /// leave the cell incomplete, so the error must end the worker.
-    fn insert(&mut self, alias: usize, rows: &[u8]) -> anyhow::Result<usize> {
-        let inputs = self
-            .cell
-            .program()
-            .decode(alias, rows)
+    fn insert(&mut self, section: &Section) -> anyhow::Result<usize> {
+        let started = Instant::now();
+        let inputs = (self.cell.program().decode(section.alias, &section.rows))
             .context("rows from another node")?;
-        self.cell.insert(&inputs);
-        Ok(inputs.len())
+        let rows = inputs.len();
+        match section.amendment {
+            None => {
+                self.cell.insert(&inputs);
+                self.inserted = (self.inserted.0 + rows, self.inserted.1 + started.elapsed());
+            }
+            // An amendment that is not expected has been given up.
+            Some(plan) => {
+                if let Some(amendment) = self.amendments.get_mut(&plan) {
+                    amendment.add(inputs);
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Expects rows for each later plan among `grids`, which are all that have the cell, oldest first.
+    fn expect_amendments(&mut self, grids: &[&Grid]) {
+        let mut before = std::mem::take(&mut self.amendments);
+        for grid in grids.iter().filter(|grid| grid.plan_id > self.plan) {
+            let amendment = (self.amendments.entry(grid.plan_id))
+                .or_insert_with(|| before.remove(&grid.plan_id).unwrap_or_else(Amendment::new));
+            amendment.from = amendment.from.min(grid.from);
+        }
+    }
+
+    /// Adds the rows of every plan that answers by `version`.
+    fn amend(&mut self, version: Version) {
+        while let Some(due) =
+            (self.amendments.first_entry()).filter(|next| next.get().from <= version)
+        {
+            let amendment;
+            (self.plan, amendment) = due.remove_entry();
+            for inputs in amendment.inputs {
+                self.cell.insert(&inputs);
+            }
+        }
+    }
+
+    /// The newest amendment, and how long it would take to add at the cell's usual pace.
+    fn newest_amendment(&self) -> Option<(GridId, Duration)> {
+        let (plan, amendment) = self.amendments.last_key_value()?;
+        let (rows, time) = self.inserted;
+        let each = (time.as_secs_f64() / rows.max(1) as f64).max(LEAST_SECONDS_A_ROW);
+        Some((*plan, Duration::from_secs_f64(each * amendment.rows as f64)))
     }
 }
 
@@ -64,25 +113,31 @@ impl Cells {
                 view,
                 ..ViewWork::default()
             });
+            let mut own: BTreeMap<_, Vec<&Grid>> = BTreeMap::new();
             for grid in deployment.all_grids() {
-                for placement in grid.cells.iter().filter(|cell| Some(cell.worker) == worker) {
-                    let new = || Hosted {
-                        view,
-                        cell: Cell::new(Program::new(deployment.view.clone())),
-                        born: placement.born,
-                        from: grid.from,
-                        until: grid.until,
-                        history: Loader::default(),
-                        readers: BTreeMap::new(),
-                    };
-                    // Grids come oldest first: the first that has the cell sets `from`, the last `until`.
-                    let hosted = self.cells.entry(placement.id).or_insert_with(|| Hosted {
-                        from: grid.from,
-                        ..(before.remove(&placement.id).filter(|old| old.view == view))
-                            .unwrap_or_else(new)
-                    });
-                    hosted.until = grid.until;
+                for cell in grid.cells.iter().filter(|cell| Some(cell.worker) == worker) {
+                    own.entry(cell.id).or_default().push(grid);
                 }
+            }
+            for (id, grids) in own {
+                let (first, last) = (grids[0], grids[grids.len() - 1]);
+                let new = || Hosted {
+                    view,
+                    cell: Cell::new(Program::new(deployment.view.clone())),
+                    born: first.born,
+                    from: first.from,
+                    until: last.until,
+                    history: Loader::default(),
+                    plan: first.plan_id,
+                    amendments: BTreeMap::new(),
+                    inserted: (0, Duration::ZERO),
+                    readers: BTreeMap::new(),
+                };
+                let old = before.remove(&id).filter(|old| old.view == view);
+                let mut hosted = old.unwrap_or_else(new);
+                (hosted.from, hosted.until) = (first.from, last.until);
+                hosted.expect_amendments(&grids);
+                self.cells.insert(id, hosted);
             }
         }
     }
@@ -98,7 +153,7 @@ impl Cells {
                 continue;
             };
             let started = Instant::now();
-            let rows = hosted.insert(section.alias, &section.rows)?;
+            let rows = hosted.insert(section)?;
             let work = self.work.entry(hosted.view).or_default();
             work.records += rows as u64;
             work.bytes += section.rows.len() as u64;
@@ -111,6 +166,7 @@ impl Cells {
             .values_mut()
             .filter(|hosted| hosted.takes(version))
         {
+            hosted.amend(version);
             hosted.cell.seal(version);
             let pinned = &parts.hold.pinned;
             let pinned = &pinned[pinned.partition_point(|pin| *pin < hosted.from)..];
@@ -126,7 +182,12 @@ impl Cells {
         let Some(hosted) = self.cells.get_mut(&load.cell) else {
             return Ok(Loading::Refused);
         };
-        let (loading, bytes) = hosted.history.advance(&mut hosted.cell, load)?;
+        let amendment = load.amendment.map(|plan| hosted.amendments.get_mut(&plan));
+        let (loading, bytes) = match amendment {
+            None => hosted.history.advance(&mut hosted.cell, load)?,
+            Some(Some(amendment)) => amendment.load(hosted.cell.program(), load)?,
+            Some(None) => (Loading::Refused, 0),
+        };
         if from_afar {
             self.work.entry(hosted.view).or_default().bytes += bytes as u64;
         }
@@ -173,6 +234,7 @@ impl Cells {
         for hosted in self.cells.values() {
             let work = work.entry(hosted.view).or_default();
             work.cells += 1;
+            work.amendment = work.amendment.max(hosted.newest_amendment());
             work.state_bytes += hosted.cell.state_bytes() as u64;
         }
         work.into_values().collect()

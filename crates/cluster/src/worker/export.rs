@@ -22,8 +22,9 @@ const LONGEST_SPREAD: Duration = Duration::from_millis(1200);
 /// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
 /// same two grids, or a copied row would be sent twice or not at all.
 pub fn transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> Transfer {
-    let beside: Vec<Option<CellIndex>> = if old.plan_id == new.plan_id {
-        // A cell that only moves takes everything from its old self.
+    let beside: Vec<Option<CellIndex>> = if old.plan.has_shape_of(&new.plan) {
+        // A cell takes all that it can from its old self. One that is kept is no source, so it is
+        // sent only what it gains.
         (0..new.cells.len()).map(Some).collect()
     } else {
         let by_worker: BTreeMap<_, _> = old.cells.iter().map(|cell| cell.worker).zip(0..).collect();

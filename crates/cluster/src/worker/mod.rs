@@ -4,6 +4,7 @@
 //! harmless when it wakes: its cells are still exact at the versions that they have applied, no
 //! current layout names them, and it drops them as soon as it sees one.
 
+mod amendment;
 mod assembly;
 mod cells;
 mod export;
@@ -243,7 +244,10 @@ impl Worker {
     /// routed under a layout that has the build, so a worker cannot pass this point unawares.
     fn start_exports(&mut self) {
         let (layout, applied) = (self.layout.clone(), self.applied());
-        for (deployment, build) in layout.builds().filter(|(_, build)| build.at == applied) {
+        for (deployment, build) in layout
+            .builds()
+            .filter(|(_, build)| build.grid.born == applied)
+        {
             let Some(old) = deployment.serving() else {
                 continue;
             };

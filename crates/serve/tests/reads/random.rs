@@ -201,6 +201,10 @@ fn run(seed: u64) {
                 &[0, 1, 2, 3],
             ));
         }
+        while dice.random_ratio(1, 4) {
+            let (grid, values) = (&world.grid, [0, 1, 2, 3, 4, 5]);
+            world.migrate((grid.plan()).arbitrarily_amended(&grid.graph, dice.random(), &values));
+        }
         for (stream, most) in [
             ("a", if step % 8 == 0 { 80 } else { 12 }),
             ("b", if step == 0 { 24 } else { 3 }),

@@ -61,9 +61,9 @@ impl World {
     }
 
     pub fn migrate(&mut self, plan: Plan) {
-        self.grid.replace_cells(plan);
+        let kept = self.grid.replace_cells(plan);
         for (stream, rows) in &self.tables {
-            self.grid.insert(stream, &self.batch(stream, rows));
+            self.grid.restore(stream, &self.batch(stream, rows), &kept);
         }
     }
 

@@ -67,12 +67,19 @@ pub struct Network {
     pub delayed: Vec<(CellIndex, u64, Request)>,
 }
 
+/// The cells that outlived a plan, and so hold the rows that it gave them.
+#[derive(Default)]
+pub struct Kept {
+    plan: Plan,
+    cells: Vec<CellIndex>,
+}
+
 pub struct Grid {
     program: Arc<Program>,
     pub graph: JoinGraph,
     pub cells: Vec<Cell>,
     plan: Plan,
-    pub generation: u64,
+    pub identities: Vec<u64>,
     version: u64,
     network: Mutex<Network>,
 }
@@ -84,7 +91,7 @@ impl Grid {
             graph: join_graph(view),
             cells: Vec::new(),
             plan: Plan::default(),
-            generation: 0,
+            identities: Vec::new(),
             version: 0,
             network: Mutex::default(),
         };
@@ -100,17 +107,28 @@ impl Grid {
         std::mem::take(&mut self.network().cost)
     }
 
-    /// Starts a generation of empty cells.
-    pub fn replace_cells(&mut self, plan: Plan) {
-        self.cells = (0..plan.cells())
-            .map(|_| Cell::new(self.program.clone()))
-            .collect();
-        let responders = self.cells.iter().map(|_| Responder::default()).collect();
-        *self.network() = Network {
-            responders,
-            ..Network::default()
-        };
-        (self.plan, self.generation) = (plan, self.generation + 1);
+    /// Moves to `plan`, with empty cells where it disturbs the old. Returns what the others keep.
+    pub fn replace_cells(&mut self, plan: Plan) -> Kept {
+        let mut disturbed = self.plan.disturbed_by(&plan);
+        let mut network = self.network.lock().expect("no test panicked");
+        if !self.plan.has_shape_of(&plan) || self.cells.is_empty() {
+            disturbed = vec![true; plan.cells()];
+            *network = Network::default();
+        }
+        let empty = || Cell::new(self.program.clone());
+        self.cells.resize_with(plan.cells(), empty);
+        (network.responders).resize_with(plan.cells(), Responder::default);
+        network.delayed.retain(|(cell, ..)| !disturbed[*cell]);
+        let identity = self.identities.iter().max().map_or(0, |last| last + 1);
+        self.identities.resize(plan.cells(), identity);
+        for cell in (0..plan.cells()).filter(|cell| disturbed[*cell]) {
+            (self.cells[cell], self.identities[cell]) = (empty(), identity);
+            network.responders[cell] = Responder::default();
+        }
+        Kept {
+            plan: std::mem::replace(&mut self.plan, plan),
+            cells: (0..disturbed.len()).filter(|c| !disturbed[*c]).collect(),
+        }
     }
 
     /// The inputs that a stream's records make, each with its fingerprints.
@@ -129,10 +147,22 @@ impl Grid {
     }
 
     pub fn insert(&mut self, stream: &str, batch: &RecordBatch) {
-        let routes = Routes::new(&self.graph, &self.plan);
+        self.restore(stream, batch, &Kept::default());
+    }
+
+    /// Gives each cell its rows, except those that it has `kept`.
+    pub fn restore(&mut self, stream: &str, batch: &RecordBatch, kept: &Kept) {
+        let routes =
+            [&self.plan, &kept.plan].map(|plan| (Routes::new(&self.graph, plan), plan.cells()));
         for (inputs, fingerprints) in self.project(stream, batch) {
-            let mut rows = vec![Vec::new(); self.cells.len()];
-            routes.route(inputs.alias(), inputs.len(), &fingerprints, &mut rows);
+            let [mut rows, had] = routes.each_ref().map(|(routes, cells)| {
+                let mut rows = vec![Vec::new(); *cells];
+                routes.route(inputs.alias(), inputs.len(), &fingerprints, &mut rows);
+                rows
+            });
+            for &cell in &kept.cells {
+                rows[cell].retain(|row| had[cell].binary_search(row).is_err());
+            }
             for (cell, rows) in self.cells.iter_mut().zip(rows) {
                 let mut bytes = Vec::new();
                 inputs.encode(&rows, &mut bytes);
@@ -169,8 +199,8 @@ impl Cells for Grid {
         &self.plan
     }
 
-    fn generation(&self) -> u64 {
-        self.generation
+    fn identity(&self, cell: CellIndex) -> u64 {
+        self.identities[cell]
     }
 
     async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
