@@ -47,6 +47,13 @@ pub enum Notice {
     Probe,
     /// Router to worker.
     Frame(Frame),
+    /// Worker to router: a frame is overdue, so say which you have sent. Each asking has a number.
+    Overdue { asking: u64 },
+    /// Router to worker, behind those frames: the last version sent for each of its partitions.
+    Sent {
+        asking: u64,
+        lanes: Vec<(u32, Version)>,
+    },
     /// Worker to router: send again my frames after this version.
     Resend { worker: WorkerId, after: Version },
 }

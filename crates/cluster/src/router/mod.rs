@@ -239,6 +239,12 @@ impl Router {
     fn handle(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Notice(_, Notice::Probe) => self.quiet_ticks = 0,
+            Incoming::Notice(from, Notice::Overdue { asking }) => {
+                let lanes = self.intake.lanes.iter();
+                let lanes = lanes.map(|(at, lane)| (*at, lane.version())).collect();
+                let sent = self.endpoint.seal(Notice::Sent { asking, lanes });
+                self.endpoint.host().send(&from, sent);
+            }
             Incoming::Notice(from, Notice::Resend { worker, after }) => {
                 for frame in self.window.frames_after(worker, after) {
                     self.endpoint.host().send(&from, frame.clone());

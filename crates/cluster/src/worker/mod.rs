@@ -123,13 +123,21 @@ impl Worker {
         self.assembly.is_ready(&self.layout, self.member)
     }
 
+    fn tell(&self, node: &str, notice: Notice) {
+        self.endpoint.host().send(node, self.endpoint.seal(notice));
+    }
+
     fn handle(&mut self, incoming: Incoming) {
         match incoming {
             Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
-            Incoming::Notice(router, Notice::Probe) => {
-                self.endpoint
-                    .host()
-                    .send(&router, self.endpoint.seal(Notice::Probe));
+            Incoming::Notice(router, Notice::Probe) => self.tell(&router, Notice::Probe),
+            Incoming::Notice(router, Notice::Sent { asking, lanes }) => {
+                if let Some(worker) = self.member
+                    && self.assembly.has_lost(asking, &lanes)
+                {
+                    let after = self.applied();
+                    self.tell(&router, Notice::Resend { worker, after });
+                }
             }
             Incoming::Notice(_, Notice::Layout(layout))
                 if layout.epoch > self.layout.epoch && layout.is_sound(&self.layout) =>
@@ -211,7 +219,7 @@ impl Worker {
                 break;
             }
         }
-        self.report_progress(self.has_version());
+        self.report_progress(self.has_version() || self.assembly.is_receiving(Instant::now()));
         Ok(())
     }
 
@@ -347,22 +355,13 @@ impl Worker {
     fn tick(&mut self) {
         let now = Instant::now();
         self.cells.forget_idle_readers(now);
-        if let Some(worker) = self.member {
-            let overdue = self.assembly.overdue(&self.layout, now);
+        if self.member.is_some() {
+            let (asking, overdue) = self.assembly.overdue(&self.layout, now);
             let routers = overdue
                 .iter()
                 .filter_map(|lane| self.layout.lanes[*lane as usize].as_ref());
-            for router in routers
-                .map(|router| &router.address)
-                .collect::<BTreeSet<_>>()
-            {
-                let resend = Notice::Resend {
-                    worker,
-                    after: self.applied(),
-                };
-                self.endpoint
-                    .host()
-                    .send(router, self.endpoint.seal(resend));
+            for router in BTreeSet::from_iter(routers.map(|router| &router.address)) {
+                self.tell(router, Notice::Overdue { asking });
             }
         }
         let views = self.cells.work();
