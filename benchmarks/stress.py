@@ -2,15 +2,17 @@
 """Runs `skewproof bench` on a cluster whose workers are rationed, or whose nodes are killed.
 
     benchmarks/stress.py --json out.json --quota 0.02 --up '--workers 64' -- --seconds 40 --give-up
+    benchmarks/stress.py --json out.json --link-mbit 20 --up '--workers 100' -- --seconds 40
     benchmarks/stress.py --json out.json --kill worker@15 --up '--workers 200' -- --seconds 40
 
 What follows `--` goes to `bench`. The JSON gains `kills`, and `visible_rate`: the records a second
 that became visible after the first ten seconds, which is the highest rate if more was offered.
-A quota needs root. It ends with the feed, so that a backlog does not delay the check.
+A quota or a capped link needs root. A quota ends with the feed, so that a backlog does not delay the check.
 """
 
 import argparse
 import contextlib
+import ctypes
 import json
 import os
 import re
@@ -27,6 +29,8 @@ BINARY = os.environ.get("SKEWPROOF_BIN", str(ROOT / "target/release/skewproof"))
 PERIOD_US = 100_000
 # Time for `bench` to create the views and open its dashboards.
 LEAD_S = 5
+LINK_QUEUE_S = 0.25
+CLONE_NEWNET = 0x40000000
 
 
 def parse():
@@ -34,6 +38,7 @@ def parse():
     parser.add_argument("--json", type=Path, required=True)
     parser.add_argument("--up", default="", help="flags for `skewproof up`")
     parser.add_argument("--quota", type=float, help="the share of a core that each worker gets")
+    parser.add_argument("--link-mbit", type=float, help="the most Mbit/s that can reach each worker")
     parser.add_argument("--kafka", action="store_true", help="keep the log on three brokers")
     parser.add_argument("--kill", action="append", default=[], metavar="ROLE@SECOND", help="`broker` too")
     parser.add_argument("bench", nargs="+")
@@ -76,6 +81,25 @@ def rationed(pid, share):
         with contextlib.suppress(ProcessLookupError):
             (top / "cgroup.procs").write_text(str(pid))
         group.rmdir()
+
+
+def isolate():
+    """Moves this process to a network of its own, whose links it may cap."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET):
+        sys.exit("a capped link needs root")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def cap_links(nodes, mbit):
+    """Makes whatever is sent to a worker wait in one queue, which drops what would wait for long."""
+    rules = ["qdisc add dev lo root handle 1: htb"]
+    for index, node in enumerate((node for node in nodes if node["role"] == "worker"), start=1):
+        rules += [
+            f"class add dev lo parent 1: classid 1:{index:x} htb rate {mbit}mbit quantum 65536",
+            f"qdisc add dev lo parent 1:{index:x} bfifo limit {round(mbit * 125_000 * LINK_QUEUE_S)}",
+            f"filter add dev lo parent 1: prio 1 u32 match ip dport {node['address'].rpartition(':')[2]} 0xffff flowid 1:{index:x}",
+        ]
+    subprocess.run(["tc", "-batch", "-"], input="\n".join(rules), text=True, check=True)
 
 
 def kill(role, nodes, directory):
@@ -129,13 +153,18 @@ def measure(args, directory, nodes):
 def main():
     args = parse()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    if args.link_mbit:
+        isolate()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="skewproof-stress-")))
         flags = [*args.up.split(), "--no-restart"]
         if args.kafka:
             stack.callback(kafka, "kill", directory)
             flags += ["--kafka", json.loads(kafka("start", directory, "--json"))["bootstrap"]]
-        measure(args, directory, stack.enter_context(cluster(directory, flags)))
+        nodes = stack.enter_context(cluster(directory, flags))
+        if args.link_mbit:
+            cap_links(nodes, args.link_mbit)
+        measure(args, directory, nodes)
 
 
 main()
