@@ -55,17 +55,17 @@ def shortened(directory, witness, restart=True, topic=None):
         _restore_topic(broker, topic) if topic else broker.restore_disk()
         broker.start("--unguarded")
     lost_at = trial.clients.journal.now()
-    # The others cannot know that anything is amiss until a witness has reached the log.
-    for node in kept:
-        if restart:
-            node.start()
-        assert wait_until(lambda: "halting" in node.output.read_text()), f"{node.name} did not notice"
     for node in set(forgetful) - set(kept):
         node.start()
+    if restart and kept:
+        # The worst order: all the others have the log, and time to act on it, before the witness starts.
+        assert wait_until(lambda: any(readiness(url)[0] for url in rig.http)), "no gateway reached the log"
+        time.sleep(2 * OUTAGE)
+        kept[0].start()
 
     def says_so(url):
         status, reason = readiness(url)
-        return status == 503 and "halted" in reason
+        return status == 503 and "halted" in reason and "log" in reason and ("shortened" in reason or "lacks" in reason)
 
     reported = wait_until(lambda: all(map(says_so, rig.http)))
     print(*map(readiness, rig.http), sep="\n")
@@ -78,5 +78,7 @@ def shortened(directory, witness, restart=True, topic=None):
     newest = max(event["version"] for event in events if event.get("version") and event["began"] < lost_at)
     published = [event for event in events if event.get("version") and event["began"] > lost_at]
     assert not published, f"after version {newest}, published from the shortened log: {str(published[0])[:300]}"
-    saved = [event for event in events if event.get("status") == 200 and event["began"] > reported_at]
+    # No node needs a witness to lost input, and so none waits: there, records are taken until the halt.
+    closed_at = reported_at if topic else lost_at
+    saved = [event for event in events if event.get("status") == 200 and event["began"] > closed_at]
     assert not saved, f"a halted cluster took records: {saved[0]}"

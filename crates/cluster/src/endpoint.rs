@@ -1,20 +1,25 @@
 //! A node's end of the network: notices, calls with replies, and heartbeats.
+//!
+//! Addresses are reused, so every message names its cluster, and a role sees only its own cluster's.
+//! A process belongs to one cluster for life: that of its log or, for a worker, that of the first
+//! coordinator to answer its heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::message::{Body, Call, Envelope, Heartbeat, Notice, Reply, Report};
-use crate::node::{Address, Node};
+use crate::node::{Address, ClusterId, Node, Role};
 use crate::{Host, wire};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
 /// How often a caller asks whether its call is still in hand.
 pub(crate) const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Sends for one node, and matches replies to its calls. Clones share everything.
 #[derive(Clone)]
@@ -22,6 +27,9 @@ pub struct Endpoint(Arc<Shared>);
 
 struct Shared {
     node: Node,
+    cluster: OnceLock<ClusterId>,
+    /// When it last said that another cluster is sending to it.
+    warned_at: Mutex<Option<Instant>>,
     coordinators: Vec<Address>,
     host: Arc<dyn Host>,
     calls: Mutex<Calls>,
@@ -70,6 +78,8 @@ impl Endpoint {
                 waiting: BTreeMap::new(),
             }),
             node,
+            cluster: OnceLock::new(),
+            warned_at: Mutex::default(),
             coordinators: coordinators
                 .iter()
                 .map(|address| address.as_str().into())
@@ -106,6 +116,13 @@ impl Endpoint {
 
     pub(crate) fn host(&self) -> &dyn Host {
         &*self.0.host
+    }
+
+    /// Makes this node one of `cluster`, unless it already belongs to one.
+    pub(crate) fn join(&self, cluster: ClusterId) {
+        if self.0.cluster.set(cluster).is_ok() {
+            self.hurry_report();
+        }
     }
 
     /// The report that the next heartbeat will carry.
@@ -185,10 +202,15 @@ impl Endpoint {
     }
 
     fn open(&self, bytes: &[u8]) -> Option<Incoming> {
-        let Envelope { from, body } = wire::decode(bytes)
+        let envelope: Envelope = wire::decode(bytes)
             .inspect_err(|error| tracing::warn!("dropped a message: {error}"))
             .ok()?;
+        if envelope.cluster.is_none() || envelope.cluster.as_ref() != self.0.cluster.get() {
+            return self.meet_stranger(envelope);
+        }
+        let Envelope { from, body, .. } = envelope;
         match body {
+            Body::Notice(Notice::Invitation(_)) => None,
             Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
             Body::Call(id, call) => {
                 lock(&self.0.in_hand).insert((from.clone(), id));
@@ -218,8 +240,38 @@ impl Endpoint {
         }
     }
 
+    /// Drops a message from outside the cluster, but for the two by which a worker comes in. A role
+    /// sees an invitation only if it is from a second cluster.
+    fn meet_stranger(&self, envelope: Envelope) -> Option<Incoming> {
+        let (own, node, from) = (self.0.cluster.get(), self.node(), envelope.from);
+        let mut warned_at = lock(&self.0.warned_at);
+        if own.and(envelope.cluster).is_some()
+            && warned_at.is_none_or(|at| at.elapsed() >= WARNING_INTERVAL)
+        {
+            *warned_at = Some(Instant::now());
+            tracing::warn!("refusing messages from {from}, which belongs to another cluster");
+        }
+        match (envelope.body, node.role, own) {
+            (Body::Notice(Notice::Heartbeat(beat)), Role::Coordinator, Some(_))
+                if beat.node.role == Role::Worker =>
+            {
+                let invitation = self.seal(Notice::Invitation(beat.node.incarnation));
+                self.host().send(&from, invitation);
+            }
+            (Body::Notice(notice @ Notice::Invitation(invited)), Role::Worker, _)
+                if invited == node.incarnation =>
+            {
+                self.join(envelope.cluster?);
+                return own.map(|_| Incoming::Notice(from, notice));
+            }
+            _ => {}
+        }
+        None
+    }
+
     fn encode(&self, body: Body) -> Bytes {
         wire::encode(&Envelope {
+            cluster: self.0.cluster.get().copied(),
             from: self.node().address.clone(),
             body,
         })

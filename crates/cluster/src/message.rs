@@ -13,12 +13,14 @@ use skewproof_input::Progress;
 
 use crate::checkpoint::Saved;
 use crate::control::{CellId, GridId, Hold, Layout, Position, Round, ViewId, WorkerId};
-use crate::node::{Address, Node};
+use crate::node::{Address, ClusterId, Node};
 use crate::{Admission, Status, Usage, Version};
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
+    /// `None` until the sender has read its log or, for a worker, been invited.
+    pub cluster: Option<ClusterId>,
     pub from: Address,
     pub body: Body,
 }
@@ -37,6 +39,8 @@ pub enum Body {
 pub enum Notice {
     /// Any node to every coordinator.
     Heartbeat(Box<Heartbeat>),
+    /// Coordinator to the worker with this incarnation, whose heartbeat named no cluster or another.
+    Invitation(u64),
     /// Router to coordinators: how far it has read its input partitions.
     Positions(Vec<(u32, Position)>),
     /// Router to coordinators: what it has routed since its last report.
@@ -148,6 +152,8 @@ pub struct Report {
     pub epoch: u64,
     /// The versions that a gateway may still read.
     pub hold: Option<Hold>,
+    /// What a node that follows the control log has found there.
+    pub testimony: Option<Testimony>,
     /// Why the cluster should take no more input for now.
     pub strain: Option<String>,
     pub sources: Vec<SourceReport>,
@@ -155,6 +161,15 @@ pub struct Report {
     pub saved: Vec<Saved>,
     pub views: Vec<ViewWork>,
     pub admission: Option<Admission>,
+}
+
+/// A node's word that the control log holds all that it remembers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The checksum of the claims and decisions that it has read.
+    pub chain: u32,
+    /// Whether it was running when the last of them was made.
+    pub is_first_hand: bool,
 }
 
 /// The end of one source's work for a build.

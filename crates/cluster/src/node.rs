@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 /// Where a node listens, as `host:port`.
 pub type Address = Arc<str>;
 
+/// Tells apart clusters that use the same addresses. It is the checksum of the control log's first
+/// entry, which holds a random number.
+pub type ClusterId = u32;
+
 /// One run of one process. A restarted process is a different node with the same name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Node {

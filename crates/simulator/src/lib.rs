@@ -18,6 +18,8 @@ mod oracle;
 mod redefinition;
 mod scenario;
 mod setup;
+mod succession;
+mod unheard;
 mod verdict;
 mod world;
 

@@ -14,16 +14,17 @@ use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::model::{STREAMS, stream_sql};
 use crate::oracle::truth::Truth;
 use crate::oracle::{Oracle, Subject};
-use crate::redefinition;
 use crate::setup::Setup;
 use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 use crate::world::network::Weather;
 use crate::world::storage::{Health, LATEST_LANDING};
+use crate::{redefinition, succession, unheard};
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
 const STALENESS_LIMIT: Duration = Duration::from_secs(2);
+const ALL_JOINED_WITHIN: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a run puts the cluster through.
@@ -43,6 +44,10 @@ pub enum Scenario {
     ShortenedLog,
     /// A stream is dropped and created again, while a gateway that takes its records hears of neither.
     Redefinition,
+    /// The cluster starts on the addresses of another, whose nodes end one by one.
+    Succession,
+    /// No coordinator hears a gateway, and its rounds are slow. Its subscriptions must go on.
+    Unheard,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
     Fuzz,
 }
@@ -74,7 +79,8 @@ impl Run {
         }
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
-        let world = World::new(&setup, &dice, verdict.clone(), fuzzing);
+        let restarts = fuzzing || scenario == Scenario::Succession;
+        let world = World::new(&setup, &dice, verdict.clone(), restarts);
         // Forged messages may give wrong answers, so what clients see then is not held against it.
         let judge = if fuzzing {
             Verdict::new()
@@ -96,12 +102,18 @@ impl Run {
     /// Returns how long the cluster took to recover.
     pub async fn play(&self) -> Outcome<Duration> {
         let Self { clients, dice, .. } = self;
+        if self.scenario == Scenario::Succession {
+            succession::replace_another_cluster(&self.world, &self.setup, dice).await;
+        }
         timeout(RECOVERY_LIMIT, self.define())
             .await
             .map_err(|_| (Promise::Answers, "the schema was never defined".into()))?;
         if self.scenario == Scenario::Redefinition {
             return (timeout(RECOVERY_LIMIT, redefinition::play(&self.world, dice)).await)
                 .unwrap_or(Err((Promise::Answers, "a request never ended".into())));
+        }
+        if self.scenario == Scenario::Unheard {
+            return unheard::play(clients, dice).await;
         }
         spawn_local(clients.clone().keep_reading());
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
@@ -112,12 +124,12 @@ impl Run {
         ));
         let nemesis = Nemesis::new(clients, dice.fork(), self.setup.duration);
         match self.scenario {
-            Scenario::Calm => nemesis.run(Fault::HARMLESS).await,
+            Scenario::Calm | Scenario::Succession => nemesis.run(Fault::HARMLESS).await,
             Scenario::Elastic => self.grow_and_shrink().await?,
             Scenario::Faults | Scenario::Expiry => nemesis.run(Fault::ALL).await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::ShortenedLog => return self.shorten_log().await,
-            Scenario::Redefinition => unreachable!("it has no other clients"),
+            Scenario::Redefinition | Scenario::Unheard => unreachable!("they have returned"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);
@@ -287,8 +299,11 @@ impl Run {
     /// history, so anything published from the new one is found.
     async fn shorten_log(&self) -> Outcome<Duration> {
         let Self { world, dice, .. } = self;
-        sleep(self.setup.duration.mul_f64(dice.within(0.3..0.9))).await;
-        if dice.chance(0.6) {
+        sleep(ALL_JOINED_WITHIN).await;
+        let listing_witnesses = world.storage.bounds(Partition::CONTROL).end;
+        sleep(self.setup.duration.mul_f64(dice.within(0.3..0.9)) - ALL_JOINED_WITHIN).await;
+        let is_outage = dice.chance(0.6);
+        if is_outage {
             world.kill_all();
             sleep(LATEST_LANDING).await;
         }
@@ -315,6 +330,17 @@ impl Run {
             );
             truth.freeze(partition);
             world.storage.shorten(partition, kept);
+        }
+        // A log that is cut back to before the witness joined cannot say that it must be awaited.
+        let is_listed = world.storage.bounds(Partition::CONTROL).end >= listing_witnesses;
+        if is_outage && is_listed && dice.chance(0.7) {
+            let others = world
+                .machines()
+                .into_iter()
+                .filter(|m| m.name != witness.name);
+            others.for_each(|machine| world.start(&machine));
+            world.verdict.count("witnesses that start last", 1);
+            sleep(dice.millis(0..25_000)).await;
         }
         let restarted = Instant::now();
         world.start_all();

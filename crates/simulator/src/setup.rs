@@ -47,6 +47,7 @@ impl Setup {
                 shuffle_plans: dice.chance(0.7).then(|| dice.millis(100..1500)),
                 entries_between_snapshots: dice.pick(&[8, 32, 128, 2048]),
                 longest_amendment: Duration::from_micros(dice.pick(&[1, 400_000, 400_000])),
+                ..Policy::default()
             },
             // A few runs outlast the cluster's longest timeouts.
             duration: dice.millis(6000..14_000) * if dice.chance(0.05) { 8 } else { 1 },

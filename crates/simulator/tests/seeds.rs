@@ -73,7 +73,18 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_shortened_log_halts_the_cluster_and_nothing_is_published_from_it() {
-    run(Scenario::ShortenedLog, 0..200);
+    let counts = run(Scenario::ShortenedLog, 0..200);
+    assert_covers(&counts, &["witnesses that start last"]);
+}
+
+#[test]
+fn a_cluster_started_on_the_addresses_of_another_is_not_misled_by_its_nodes() {
+    run(Scenario::Succession, 0..100);
+}
+
+#[test]
+fn slow_subscriptions_go_on_at_a_gateway_that_no_coordinator_hears() {
+    run(Scenario::Unheard, 0..20);
 }
 
 #[test]

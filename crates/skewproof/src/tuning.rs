@@ -17,6 +17,10 @@ pub struct Tuning {
     /// The time between checkpoints.
     #[arg(long, env = "SKEWPROOF_CHECKPOINT_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(1..))]
     checkpoint_interval_ms: Option<u64>,
+    /// After a full outage, how long to wait for a missing coordinator, router or gateway, which may
+    /// be the only one to know that the log has lost entries [default: 30000].
+    #[arg(long, env = "SKEWPROOF_WITNESS_WAIT_MS")]
+    witness_wait_ms: Option<u64>,
     /// For tests: move every view to an arbitrary new plan this often.
     #[arg(long, env = "SKEWPROOF_SHUFFLE_PLANS_MS")]
     shuffle_plans_ms: Option<u64>,
@@ -32,6 +36,9 @@ impl Tuning {
                 .checkpoint_interval_ms
                 .map_or(default.checkpoint_interval, Duration::from_millis),
             shuffle_plans: self.shuffle_plans_ms.map(Duration::from_millis),
+            witness_patience: self
+                .witness_wait_ms
+                .map_or(default.witness_patience, Duration::from_millis),
             ..default
         }
     }
@@ -49,6 +56,7 @@ impl Tuning {
                 "--checkpoint-interval-ms",
                 millis(self.checkpoint_interval_ms),
             ),
+            ("--witness-wait-ms", millis(self.witness_wait_ms)),
             ("--shuffle-plans-ms", millis(self.shuffle_plans_ms)),
         ];
         flags

@@ -38,8 +38,7 @@ use crate::message::{Call, Reply};
 use crate::{Endpoint, Status};
 
 const LOG_DEADLINE: Duration = Duration::from_secs(15);
-/// If the log was shortened while the cluster was down, a node that saw more needs a moment to say so.
-const WAIT_FOR_WITNESSES: Duration = Duration::from_millis(300);
+const NOT_VOUCHED_FOR: &str = "no coordinator has decided anything since this gateway started";
 /// A gateway acknowledges records only by a catalog that was the newest at most this long ago.
 const CATALOG_TRUSTED_FOR: Duration = Duration::from_millis(250);
 const READ_DEADLINE: Duration = Duration::from_secs(60);
@@ -127,6 +126,7 @@ impl Client {
             client.clone().listen(follower, inbox).boxed(),
             client.clone().log_markers(waiting).map(Ok).boxed(),
             appending.map(Ok).boxed(),
+            client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
         let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
         tasks.extend(requests.into_iter().map(advance));
@@ -155,8 +155,9 @@ impl Client {
     }
 
     async fn log_markers(self, mut requests: mpsc::Receiver<oneshot::Sender<()>>) {
-        self.0.control.until(|state| state.mark.offset > 0).await;
-        sleep(WAIT_FOR_WITNESSES).await;
+        // The log may have been shortened while this gateway was down.
+        let control = &self.0.control;
+        (control.until(|state| control.is_vouched_for(state) || state.halted.is_some())).await;
         let mut waiting = Vec::new();
         while requests.recv_many(&mut waiting, MOST_WAITING).await > 0 {
             let started = Instant::now();
@@ -184,7 +185,13 @@ impl Client {
         };
         halted(&self.0.control.state())?;
         let state = timeout(LOG_DEADLINE, marked).await.ok().flatten();
-        let state = state.ok_or_else(|| unavailable("the control log does not answer"))?;
+        let state =
+            state.ok_or_else(
+                || match self.0.control.is_vouched_for(&self.0.control.state()) {
+                    true => unavailable("the control log does not answer"),
+                    false => unavailable(NOT_VOUCHED_FOR),
+                },
+            )?;
         halted(&state).map(|()| state)
     }
 
@@ -347,6 +354,8 @@ impl Client {
         let broken = views.find(|view| view.serving().is_some_and(|grid| !layout.is_whole(grid)));
         if state.head() == 0 {
             Err("there is no version yet".into())
+        } else if !self.0.control.is_vouched_for(&state) {
+            Err(NOT_VOUCHED_FOR.into())
         } else if let Some(deployment) = broken {
             Err(format!(
                 "view \"{}\" is recovering lost cells",

@@ -3,13 +3,23 @@
 //! Heartbeats carry them to the coordinator, cuts to the routers, and frames to the workers. A
 //! version is pinned only while it is the newest, and so still inside the gateway's last reported
 //! hold: there is no moment at which nobody holds it.
+//!
+//! If the leader does not hear this gateway, a version lasts only a few cuts, and a slower read would
+//! fail however often it was tried. So a gateway that sees a pin ignored puts its hold in the log too.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use crate::control::{Control, ControlState, Hold};
+use tokio::time::{Instant, sleep};
+
+use crate::control::{Control, ControlState, Hold, Order};
 use crate::endpoint::lock;
 use crate::{Endpoint, Version};
+
+const LOGGING_INTERVAL: Duration = Duration::from_millis(250);
+/// Longer than any one read may take.
+const LOGGING_SPELL: Duration = super::READ_DEADLINE.saturating_mul(2);
 
 #[derive(Clone)]
 pub struct Pins {
@@ -50,14 +60,39 @@ impl Pins {
 
     /// Puts the hold in the next heartbeat.
     pub fn report(&self) {
-        let counts = lock(&self.counts);
-        let from = self.control.state().head();
+        let hold = self.hold();
         let mut report = self.endpoint.report();
-        report.version = from;
-        report.hold = (from > 0).then(|| Hold {
-            from,
+        report.version = hold.from;
+        report.hold = (hold.from > 0).then_some(hold);
+    }
+
+    /// Logs the hold for a while, each time that a cut leaves out a pinned version. Never returns.
+    pub async fn log_if_unheard(self) {
+        let is_ignored = |state: &ControlState| {
+            let counts = lock(&self.counts);
+            let is_kept =
+                |pin: &Version| state.cuts.back().is_none_or(|cut| cut.hold.contains(*pin));
+            !counts.keys().all(is_kept)
+        };
+        loop {
+            self.control.until(is_ignored).await;
+            tracing::warn!("the leader has let a pinned version go: sending pins through the log");
+            let started = Instant::now();
+            while started.elapsed() < LOGGING_SPELL {
+                let order = Order::Hold(self.endpoint.node().name.clone(), self.hold());
+                // A hold is never refused.
+                let _ = self.control.order(order).await;
+                sleep(LOGGING_INTERVAL).await;
+            }
+        }
+    }
+
+    fn hold(&self) -> Hold {
+        let counts = lock(&self.counts);
+        Hold {
+            from: self.control.state().head(),
             pinned: counts.keys().copied().collect(),
-        });
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! An append that timed out may appear late or twice, so no entry has effect a second time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub enum Order {
     Drain(String),
     /// The log has lost data that a cut names. Nothing is decided or published after this.
     Halt(String),
+    /// The versions that the gateway with this name may still read. Heartbeats usually say so.
+    Hold(Arc<str>, Hold),
 }
 
 /// A coordinator's changes. They count only if it is the leader and saw everything decided so far.
@@ -90,6 +93,8 @@ pub enum Change {
     DiscardCheckpoint(Version),
     /// Why gateways should refuse input, or that they need not any more.
     Strain(Option<String>),
+    /// Names the nodes that note on their disks how far this log goes.
+    Witnesses(BTreeSet<Arc<str>>),
 }
 
 /// A version: a prefix of every input partition.

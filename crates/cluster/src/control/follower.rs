@@ -3,9 +3,10 @@
 //! A node sees no state until it has read its own marker, so it has caught up before it does
 //! anything. It also checks that the log still holds the prefix noted on its disk. If not, the log
 //! has lost decisions that somebody may have acted on, and the node halts the whole cluster.
+//! Otherwise its heartbeats testify to what the log holds.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -18,6 +19,7 @@ use super::latest::Latest;
 use super::state::Answer;
 use super::{ControlState, Entry, Mark, Order};
 use crate::endpoint::lock;
+use crate::message::Testimony;
 use crate::reading::next_entry;
 use crate::{Endpoint, wire};
 
@@ -33,6 +35,8 @@ pub struct Control {
     latest: Arc<Latest>,
     /// The last state that this handle waited for.
     seen: Arc<ControlState>,
+    /// The chain when this node first caught up.
+    first_chain: Arc<OnceLock<u32>>,
     orders: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
 }
 
@@ -53,6 +57,7 @@ impl Control {
             endpoint,
             seen: latest.get(),
             latest,
+            first_chain: Arc::default(),
             orders: Arc::default(),
         };
         let follower = Follower {
@@ -81,6 +86,12 @@ impl Control {
     /// Waits for a state in which `holds` is true.
     pub async fn until(&self, holds: impl Fn(&ControlState) -> bool) -> Arc<ControlState> {
         self.latest.until(|state| holds(state)).await
+    }
+
+    /// Whether a coordinator has acted on the log since this node started. None does until it has
+    /// reason to believe that the log is whole.
+    pub fn is_vouched_for(&self, state: &ControlState) -> bool {
+        state.mark.offset > 0 && (self.first_chain.get()).is_some_and(|first| *first != state.chain)
     }
 
     pub async fn append(&self, entry: &Entry) -> Result<(), LogError> {
@@ -272,8 +283,7 @@ impl Follower {
             }
         }
         if self.catching_up.is_none() {
-            self.control.endpoint.host().witness(mark);
-            self.control.latest.set(self.state.clone());
+            self.share();
         }
         if let Some((id, answer)) = answer
             && (self.catching_up.is_none() || answer.as_ref().is_ok_and(Option::is_some))
@@ -283,6 +293,19 @@ impl Follower {
             let _ = waiting.send(answer);
         }
         Ok(None)
+    }
+
+    /// Tells the node, its disk and the coordinators what has been read.
+    fn share(&self) {
+        let Self { control, state, .. } = self;
+        control.first_chain.get_or_init(|| state.chain);
+        control.endpoint.report().testimony = Some(Testimony {
+            chain: state.chain,
+            is_first_hand: control.is_vouched_for(state),
+        });
+        control.endpoint.join(state.cluster);
+        control.endpoint.host().witness(state.mark);
+        control.latest.set(state.clone());
     }
 }
 

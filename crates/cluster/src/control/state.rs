@@ -4,7 +4,7 @@
 //! two coordinators that act on the same state, the one whose entry is first in the log wins, and a
 //! deposed one can append what it likes. No clock is involved.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,16 +13,19 @@ use skewproof_query::{Catalog, Defined, SqlError, View};
 use super::entry::extend_checksum;
 use super::retention::Retention;
 use super::{
-    Change, Cut, Decision, Deployment, Entry, Grid, Layout, Mark, Member, Order, Position, Source,
-    ViewId, WorkerId,
+    Change, Cut, Decision, Deployment, Entry, Grid, Hold, Layout, Mark, Member, Order, Position,
+    Source, ViewId, WorkerId,
 };
 use crate::checkpoint::Checkpoint;
+use crate::node::ClusterId;
 use crate::{Migration, Node, Version};
 
 /// The newest checkpoint, and one to fall back on.
 const CHECKPOINTS_KEPT: usize = 2;
 /// An order that the log repeats is known for a repeat while it is among this many.
 const ORDERS_KEPT: usize = 4096;
+/// A logged hold lapses after this many versions. A gateway that needs it logs it far more often.
+const HOLD_LIFETIME: Version = 256;
 
 /// The result of an [`Order`]; only a definition has anything to say.
 pub type Answer = Result<Option<Defined>, SqlError>;
@@ -32,12 +35,17 @@ pub type Answer = Result<Option<Defined>, SqlError>;
 pub struct ControlState {
     /// The prefix of the log that this state stands for.
     pub mark: Mark,
+    pub cluster: ClusterId,
     /// The checksum of the claims and decisions that counted.
     pub chain: u32,
     /// The leading coordinator and its term.
     pub leader: Option<(Node, u64)>,
     pub halted: Option<String>,
     pub strain: Option<String>,
+    /// The nodes that may remember more of this log than it holds after an outage.
+    pub witnesses: Arc<BTreeSet<Arc<str>>>,
+    /// The holds of the gateways that the leader does not hear.
+    pub holds: Arc<BTreeMap<Arc<str>, Hold>>,
     pub catalog: Arc<Catalog>,
     /// The newest cut when each stream was created. None of its records comes before that.
     births: Arc<BTreeMap<u64, Arc<Cut>>>,
@@ -97,6 +105,9 @@ impl ControlState {
     pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
         let offset = self.mark.offset;
         self.mark = self.mark.after(bytes);
+        if offset == 0 {
+            self.cluster = self.mark.checksum;
+        }
         match entry {
             Entry::Order { id, order } => return Some((id, self.obey(id, order)?)),
             Entry::Claim { node, follows } if follows == self.chain => {
@@ -154,6 +165,13 @@ impl ControlState {
             }
             Order::Halt(why) => {
                 self.halted.get_or_insert(why);
+                Ok(None)
+            }
+            Order::Hold(gateway, hold) => {
+                let holds = Arc::make_mut(&mut self.holds);
+                if holds.get(&gateway).is_none_or(|old| old.from <= hold.from) {
+                    holds.insert(gateway, hold);
+                }
                 Ok(None)
             }
         })
@@ -273,6 +291,7 @@ impl ControlState {
                     .retain(|checkpoint| checkpoint.version != version);
             }
             Change::Strain(strain) => self.strain = strain,
+            Change::Witnesses(names) => self.witnesses = Arc::new(names),
         }
     }
 
@@ -323,6 +342,10 @@ impl ControlState {
             for deployment in self.edit_layout().views.values_mut() {
                 deployment.grids.retain(|grid| !spent(grid));
             }
+        }
+        if !self.holds.is_empty() {
+            Arc::make_mut(&mut self.holds)
+                .retain(|_, hold| hold.from.abs_diff(cut.version) < HOLD_LIFETIME);
         }
         self.cuts.retain(|earlier| earlier.version >= cut.floor);
         let cut = Arc::new(cut);

@@ -69,18 +69,20 @@ pub fn next(state: &ControlState, roster: &Roster, reported: &[Position]) -> Opt
         version: last.version + 1,
         positions: reported.iter().zip(&last.positions).map(further).collect(),
         floor,
-        hold: hold(&last.hold, roster, floor),
+        hold: hold(state, &last.hold, roster, floor),
         ..Cut::default()
     })
 }
 
 /// What gateways want held, as far as it still is.
-fn hold(last: &Hold, roster: &Roster, floor: Version) -> Hold {
+fn hold(state: &ControlState, last: &Hold, roster: &Roster, floor: Version) -> Hold {
     let holds = roster
         .all()
         .filter_map(|(node, heard)| Some((node, heard.report.hold.as_ref()?)));
     let recent = holds.filter(|(node, _)| roster.silence(node) < PINS_OUTLIVE_SILENCE);
-    let wanted: Vec<&Hold> = recent.map(|(_, hold)| hold).collect();
+    let wanted: Vec<&Hold> = (recent.map(|(_, hold)| hold))
+        .chain(state.holds.values())
+        .collect();
     let from = (wanted.iter().map(|hold| hold.from))
         .fold(floor.saturating_sub(HOLD_SLACK), Version::min)
         .max(floor.saturating_sub(LONGEST_HOLD))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::roster::Roster;
 use super::views::Views;
-use super::{Policy, cuts, membership, rounds};
+use super::{Policy, cuts, membership, rounds, witnesses};
 use crate::control::{Change, ControlState, Decision, Entry, Position};
 use crate::{Node, Role};
 
@@ -29,6 +29,8 @@ pub struct Decider {
     positions: Vec<Position>,
     checkpoint_partitions: u32,
     last: Moments,
+    /// The witnesses that it last said it was waiting for.
+    awaited: Vec<Arc<str>>,
 }
 
 /// When things last happened, on the roster's clock.
@@ -61,6 +63,7 @@ impl Decider {
             positions: vec![Position::default(); input_partitions as usize],
             checkpoint_partitions,
             last: Moments::default(),
+            awaited: Vec::new(),
         }
     }
 
@@ -114,8 +117,9 @@ impl Decider {
             .map(|(_, term)| *term)
     }
 
-    /// The entry to append now, if any.
-    pub fn decide(&mut self, time_micros: i64) -> Option<Entry> {
+    /// The entry to append now, if any. `is_vouched_for` says that another coordinator, or this one,
+    /// has acted on the log since this one started.
+    pub fn decide(&mut self, time_micros: i64, is_vouched_for: bool) -> Option<Entry> {
         let (now, follows) = (self.roster.now, self.state.chain);
         if self.state.mark.offset == 0 || self.state.halted.is_some() {
             return None;
@@ -131,7 +135,9 @@ impl Decider {
             }
         }
         let Some(term) = self.term() else {
-            return (review && self.should_claim()).then(|| Entry::Claim {
+            let claims =
+                review && self.should_claim() && (is_vouched_for || self.has_heard_witnesses());
+            return claims.then(|| Entry::Claim {
                 node: self.node.clone(),
                 follows,
             });
@@ -206,6 +212,20 @@ impl Decider {
         self.roster.now >= LISTEN_FIRST && (vacant || abandoned)
     }
 
+    /// Whether every node that may know of a loss has spoken, or has had its time to.
+    fn has_heard_witnesses(&mut self) -> bool {
+        let awaited = witnesses::awaited(&self.state, &self.roster, &self.node);
+        let (names, patience) = (awaited.join(", "), self.policy.witness_patience);
+        let is_late = self.roster.now >= patience;
+        if !awaited.is_empty() && is_late {
+            tracing::warn!("going on without {names}, who may have seen a longer control log");
+        } else if !awaited.is_empty() && awaited != self.awaited {
+            tracing::info!("waiting up to {patience:?} for {names} to check the control log");
+        }
+        self.awaited = awaited;
+        self.awaited.is_empty() || is_late
+    }
+
     /// Everything else is decided on the membership, so a change of that is logged first, alone.
     fn review(&mut self) -> Vec<Change> {
         let Self { state, roster, .. } = &*self;
@@ -222,6 +242,7 @@ impl Decider {
         if strain != state.strain {
             changes.push(Change::Strain(strain));
         }
+        changes.extend(witnesses::change(state, roster));
         changes.extend(rounds::complete(state, roster).map(Change::Checkpointed));
         let calm = roster.now - self.last.membership_change;
         changes.extend(

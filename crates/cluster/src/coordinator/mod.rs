@@ -4,6 +4,7 @@
 //! latest leads, and another claims when the log has shown nothing from it for a while.
 
 mod builds;
+mod chronicle;
 mod cuts;
 mod decider;
 mod membership;
@@ -12,6 +13,7 @@ mod placement;
 mod roster;
 mod rounds;
 mod views;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +52,8 @@ pub struct Policy {
     pub shuffle_plans: Option<Duration>,
     /// How often the control state is logged, so that the control log can be trimmed.
     pub entries_between_snapshots: u64,
+    /// After a full outage, how long to wait for a node that may have seen a longer log.
+    pub witness_patience: Duration,
 }
 
 impl Default for Policy {
@@ -61,6 +65,7 @@ impl Default for Policy {
             longest_amendment: Duration::from_millis(400),
             shuffle_plans: None,
             entries_between_snapshots: 2048,
+            witness_patience: Duration::from_secs(30),
         }
     }
 }
@@ -116,6 +121,12 @@ enum Job {
 
 impl Coordinator {
     async fn run(mut self, mut inbox: mpsc::Receiver<Bytes>) -> std::convert::Infallible {
+        // Until it has read the log it cannot tell its cluster's nodes from others, and hears none.
+        tokio::select! {
+            biased;
+            _ = self.control.until(|state| state.mark.offset > 0) => {}
+            _ = self.endpoint.receive(&mut inbox) => {}
+        }
         let mut changes = self.control.clone();
         let mut ticked_at = Instant::now();
         let mut wake = std::pin::pin!(sleep_until(ticked_at));
@@ -188,6 +199,11 @@ impl Coordinator {
             self.awaiting = None;
         }
         let leads = self.decider.term().is_some();
+        if leads {
+            for line in chronicle::news(&old, &state, &self.decider.roster) {
+                tracing::info!("{line}");
+            }
+        }
         if old.layout.epoch != state.layout.epoch {
             self.briefing = self.endpoint.seal(Notice::Layout(state.layout.clone()));
             for member in state.layout.workers.values().filter(|_| leads) {
@@ -212,7 +228,11 @@ impl Coordinator {
         if self.awaiting.is_some_and(|until| now < until) {
             return;
         }
-        let Some(entry) = self.decider.decide(self.endpoint.host().wall_micros()) else {
+        let is_vouched_for = self.control.is_vouched_for(&self.decider.state);
+        let Some(entry) = self
+            .decider
+            .decide(self.endpoint.host().wall_micros(), is_vouched_for)
+        else {
             return;
         };
         self.awaiting = Some(now + DECISION_PATIENCE);

@@ -21,7 +21,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 const IN_TOUCH_WITHIN: Duration = Duration::from_secs(1);
 const FIRST_EXILE: Duration = Duration::from_secs(5);
 const LONGEST_EXILE: Duration = Duration::from_secs(40);
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Roster {
@@ -158,6 +158,19 @@ impl Roster {
     /// Whether `node` can keep its duties.
     pub fn is_fit(&self, node: &Node) -> bool {
         !self.is_dead(node) && !self.is_exiled(node)
+    }
+
+    /// Why `node` was found unfit, for the operator.
+    pub fn grievance(&self, node: &Node) -> String {
+        let report = self.report(node);
+        if self.is_dead(node) || !self.is_exiled(node) {
+            format!("no heartbeat for {} ms", self.silence(node).as_millis())
+        } else if report.is_some_and(|report| report.deaf) {
+            "it reaches no worker".into()
+        } else {
+            let version = report.map_or(0, |report| report.version);
+            format!("it is alive, but stuck at version {version} while others move on")
+        }
     }
 
     /// The nodes of a role that can be given new duties.

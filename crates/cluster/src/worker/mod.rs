@@ -13,6 +13,7 @@ mod saver;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_join::Malformed;
@@ -36,6 +37,8 @@ const MOST_PARKED_READS: usize = 4096;
 /// Each source has one piece in flight to a cell, so this is passed only by repeats.
 const MOST_WAITING_LOADS: usize = 2048;
 const MOST_MESSAGES_AT_ONCE: usize = 256;
+/// A worker that another cluster invites gives up its own after this long without a message.
+const ORPHANED_AFTER: Duration = Duration::from_secs(5);
 
 /// Runs a worker. Once its cells hold `memory_limit` bytes, the cluster refuses further input.
 pub async fn run(
@@ -48,6 +51,7 @@ pub async fn run(
         memory_limit,
         layout: Arc::default(),
         member: None,
+        invited_since: None,
         assembly: Assembly::default(),
         cells: Cells::default(),
         reads: VecDeque::new(),
@@ -74,6 +78,10 @@ pub async fn run(
             };
             worker.handle(incoming);
         }
+        anyhow::ensure!(
+            (worker.invited_since).is_none_or(|(first, last)| last < first + ORPHANED_AFTER),
+            "this worker's cluster is silent, and its coordinators now serve another: restart it"
+        );
         worker.step()?;
         if ticked {
             worker.tick();
@@ -86,6 +94,8 @@ struct Worker {
     memory_limit: Option<u64>,
     layout: Arc<Layout>,
     member: Option<WorkerId>,
+    /// The first and the last invitation from another cluster since its own sent anything.
+    invited_since: Option<(Instant, Instant)>,
     assembly: Assembly,
     cells: Cells,
     reads: VecDeque<Read>,
@@ -128,7 +138,12 @@ impl Worker {
     }
 
     fn handle(&mut self, incoming: Incoming) {
+        let invited_since = self.invited_since.take();
         match incoming {
+            Incoming::Notice(_, Notice::Invitation(_)) => {
+                let now = Instant::now();
+                self.invited_since = Some((invited_since.map_or(now, |(first, _)| first), now));
+            }
             Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
             Incoming::Notice(router, Notice::Probe) => self.tell(&router, Notice::Probe),
             Incoming::Notice(router, Notice::Sent { asking, lanes }) => {

@@ -143,10 +143,18 @@ impl Clients {
 
     /// A subscriber that has not yet seen every acknowledged record, and its version.
     pub fn laggard(&self) -> Option<String> {
+        self.subscriber_that(|reached| !self.oracle.is_complete(reached))
+    }
+
+    /// A subscriber that has not yet passed `version`, and its own.
+    pub fn behind(&self, version: Version) -> Option<String> {
+        self.subscriber_that(|reached| reached <= version)
+    }
+
+    fn subscriber_that(&self, lags: impl Fn(Version) -> bool) -> Option<String> {
         let subscribers = self.subscribers.borrow();
-        let (subject, reached) = (subscribers.iter()).find(|(subject, reached)| {
-            self.is_defined(subject) && !self.oracle.is_complete(reached.get())
-        })?;
+        let (subject, reached) = (subscribers.iter())
+            .find(|(subject, reached)| self.is_defined(subject) && lags(reached.get()))?;
         Some(format!("{} is at version {}", subject.sql(), reached.get()))
     }
 }

@@ -47,8 +47,21 @@ struct Running {
 impl World {
     /// Starts the cluster that `setup` describes.
     pub fn new(setup: &Setup, dice: &Dice, verdict: Verdict, forgiving: bool) -> Self {
+        let network = Network::new(dice.fork());
+        spawn_local(network.clone().run());
+        Self::on(network, setup, dice, verdict, forgiving)
+    }
+
+    /// Starts a cluster with its own log and disks. Its nodes take their addresses from any others.
+    pub fn on(
+        network: Network,
+        setup: &Setup,
+        dice: &Dice,
+        verdict: Verdict,
+        forgiving: bool,
+    ) -> Self {
         let world = Self {
-            network: Network::new(dice.fork()),
+            network,
             storage: Storage::new(setup.partitions, dice.fork()),
             verdict,
             dice: dice.fork(),
@@ -57,7 +70,6 @@ impl World {
             machines: Rc::default(),
             running: Rc::default(),
         };
-        spawn_local(world.network.clone().run());
         for (role, count) in setup.nodes {
             (0..count).for_each(|_| drop(world.add_machine(role)));
         }

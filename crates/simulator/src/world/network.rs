@@ -41,6 +41,8 @@ struct State {
     inboxes: BTreeMap<String, mpsc::Sender<Bytes>>,
     /// Senders and receivers between which nothing passes.
     cuts: Vec<(String, String)>,
+    /// A sender whose messages all take this much longer.
+    sluggard: Option<(String, Duration)>,
     /// By time of arrival, then in the order sent.
     in_flight: BTreeMap<(Instant, u64), (mpsc::Sender<Bytes>, Bytes)>,
     sent: u64,
@@ -72,6 +74,11 @@ impl Network {
     /// Cuts each link, from its sender to its receiver.
     pub fn cut(&self, links: &[(String, String)]) {
         lock(&self.state).cuts.extend_from_slice(links);
+    }
+
+    /// Delays all that `sender` sends from now on.
+    pub fn slow_down(&self, sender: &str, delay: Duration) {
+        lock(&self.state).sluggard = Some((sender.into(), delay));
     }
 
     /// Undoes one [`Self::cut`].
@@ -106,8 +113,11 @@ impl Network {
         state.mutated += u64::from(altered.is_some());
         let repeated = dice.chance(weather.repetition).then(|| message.clone());
         let original = (!dice.chance(weather.loss)).then_some(message);
+        let sluggard = state.sluggard.as_ref().filter(|(sender, _)| sender == from);
+        let delay = sluggard.map_or(Duration::ZERO, |(_, delay)| *delay);
         for copy in [altered, original, repeated].into_iter().flatten() {
             let arrival = now
+                + delay
                 + match dice.chance(weather.straggling) {
                     true => dice.millis(200..4000),
                     false => dice.millis(1..3 + weather.jitter_ms),
