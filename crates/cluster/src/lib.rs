@@ -37,6 +37,7 @@ pub use control::{Audit, Mark};
 pub use coordinator::Policy;
 pub use endpoint::Endpoint;
 pub use host::{Host, Usage};
+pub use message::hangup;
 pub use node::{Node, Role};
 pub use process::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
 pub use routing::join_graph;

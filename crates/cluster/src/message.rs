@@ -14,7 +14,7 @@ use skewproof_input::Progress;
 use crate::checkpoint::Saved;
 use crate::control::{CellId, GridId, Hold, Layout, Position, Round, ViewId, WorkerId};
 use crate::node::{Address, ClusterId, Node};
-use crate::{Admission, Status, Usage, Version};
+use crate::{Admission, Status, Usage, Version, wire};
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,14 @@ pub struct Envelope {
     pub cluster: Option<ClusterId>,
     pub from: Address,
     pub body: Body,
+}
+
+/// The message that tells a coordinator that a connection was closed after carrying `last`.
+pub fn hangup(last: &[u8]) -> Option<Bytes> {
+    Some(wire::encode(&Envelope {
+        body: Body::Notice(Notice::Hangup),
+        ..wire::decode(last).ok()?
+    }))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +47,8 @@ pub enum Body {
 pub enum Notice {
     /// Any node to every coordinator.
     Heartbeat(Box<Heartbeat>),
+    /// A coordinator's machine to it, in the sender's name: the sender has closed its connection.
+    Hangup,
     /// Coordinator to the worker with this incarnation, whose heartbeat named no cluster or another.
     Invitation(u64),
     /// Router to coordinators: how far it has read its input partitions.

@@ -179,6 +179,10 @@ impl<'a> Nemesis<'a> {
                     return;
                 };
                 process.pause();
+                // It then looks for certain to have died, and still comes back.
+                if dice.chance(0.3) {
+                    world.hang_up(&victim);
+                }
                 self.endure("pauses", &victim.name).await;
                 process.resume();
             }

@@ -16,6 +16,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 /// A leader with nothing to decide logs that it is alive this often.
 const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(400);
 const TAKEOVER_AFTER: Duration = Duration::from_millis(1500);
+/// If the leader has hung up. It is longer than the gap between cuts in an idle cluster.
+const TAKEOVER_AFTER_HANGUP: Duration = Duration::from_millis(300);
 /// A new coordinator listens this long first, so that it knows the living from the dead.
 const LISTEN_FIRST: Duration = Duration::from_millis(300);
 
@@ -207,7 +209,14 @@ impl Decider {
             .is_none_or(|(old, _)| old.address == self.node.address);
         // A leader that is cut off from every worker evicts them all, and goes on logging.
         let last_of_use = self.last.decision.min(self.last.staffed);
-        let abandoned = self.roster.now >= last_of_use + TAKEOVER_AFTER
+        let has_left =
+            (self.state.leader.as_ref()).is_some_and(|(old, _)| self.roster.has_left(old));
+        let patience = if has_left {
+            TAKEOVER_AFTER_HANGUP
+        } else {
+            TAKEOVER_AFTER
+        };
+        let abandoned = self.roster.now >= last_of_use + patience
             && self.roster.available(Role::Router).next().is_some();
         self.roster.now >= LISTEN_FIRST && (vacant || abandoned)
     }

@@ -162,6 +162,7 @@ impl Coordinator {
                 return true;
             }
             Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
+            Incoming::Notice(address, Notice::Hangup) => decider.roster.note_hangup(&address),
             Incoming::Notice(_, Notice::Traffic(views)) => {
                 for (view, traffic) in &views {
                     decider.views.observe(*view, decider.roster.now, traffic);

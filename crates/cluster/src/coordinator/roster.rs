@@ -13,7 +13,7 @@ use crate::{Node, Role, Usage, Version};
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
 /// When most workers fall silent at once, the fault is more likely here than there.
 const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
-/// A node is dead this soon if another process has been heard at its address.
+/// A node is dead this soon if it has hung up, or another process has been heard at its address.
 const REPLACED_AFTER: Duration = Duration::from_millis(300);
 /// A node that sends heartbeats but gets no versions for this long is cut off from its peers.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
@@ -38,6 +38,8 @@ pub struct Heard {
     pub briefed_at: Duration,
     beat: u64,
     at: Duration,
+    /// Whether it has closed its connection since.
+    hung_up: bool,
     /// When it last moved on, was working, or was level with its peers.
     kept_up_at: Duration,
     exiled_until: Duration,
@@ -72,7 +74,21 @@ impl Roster {
             heard.kept_up_at = now;
         }
         (heard.beat, heard.at, heard.usage, heard.report) = (beat, now, usage, report);
+        heard.hung_up = false;
         Some(heard)
+    }
+
+    /// Notes that the node at `address` has closed its connection. A living one soon opens another.
+    pub fn note_hangup(&mut self, address: &str) {
+        for (node, heard) in &mut self.heard {
+            heard.hung_up |= *node.address == *address;
+        }
+    }
+
+    /// Whether `node` has hung up and stayed away, which silence alone would take longer to show.
+    pub fn has_left(&self, node: &Node) -> bool {
+        self.heard.get(node).is_some_and(|heard| heard.hung_up)
+            && self.silence(node) > REPLACED_AFTER
     }
 
     /// Forgets the long dead, and exiles nodes that are alive but cut off from their peers.
@@ -152,7 +168,7 @@ impl Roster {
             } else {
                 DEAD_AFTER
             }
-            || (silence > REPLACED_AFTER && replaced())
+            || (silence > REPLACED_AFTER && (self.has_left(node) || replaced()))
     }
 
     /// Whether `node` can keep its duties.
@@ -163,7 +179,9 @@ impl Roster {
     /// Why `node` was found unfit, for the operator.
     pub fn grievance(&self, node: &Node) -> String {
         let report = self.report(node);
-        if self.is_dead(node) || !self.is_exiled(node) {
+        if self.has_left(node) {
+            "it closed its connection, and opened no other".into()
+        } else if self.is_dead(node) || !self.is_exiled(node) {
             format!("no heartbeat for {} ms", self.silence(node).as_millis())
         } else if report.is_some_and(|report| report.deaf) {
             "it reaches no worker".into()

@@ -162,7 +162,8 @@ impl Shell {
         let address = self.config.listen;
         let listener = tcp::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let listener = Listener::new(listener, self.config.tls.clone().map(|tls| tls.acceptor));
-        tokio::spawn(tcp::listen(listener, self.inbox.clone()));
+        let tells_hangups = self.node.role == Role::Coordinator;
+        tokio::spawn(tcp::listen(listener, self.inbox.clone(), tells_hangups));
         Ok(Endpoint::new(
             self.node.clone(),
             &self.config.coordinators,

@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
 use crate::endpoint::lock;
+use crate::message::hangup;
 
 const MOST_MESSAGE_BYTES: usize = 1 << 30;
 /// A queue holds this much, or one message of any size.
@@ -158,19 +159,34 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-/// Accepts connections for ever, and puts their messages in `inbox`.
-pub async fn listen(mut listener: Listener, inbox: mpsc::Sender<Bytes>) {
+/// Accepts connections for ever, and puts their messages in `inbox`. With `tells_hangups`, it also
+/// says when a sender closes one, as the kernel does for a process that dies.
+pub async fn listen(mut listener: Listener, inbox: mpsc::Sender<Bytes>, tells_hangups: bool) {
     loop {
         let (stream, peer) = listener.accept().await;
         let inbox = inbox.clone();
         tokio::spawn(async move {
-            let Err(error) = receive(stream, inbox).await;
+            let mut last = None;
+            let note = |message: &Bytes| last = tells_hangups.then(|| message.clone());
+            let Err(error) = receive(stream, &inbox, note).await;
             tracing::debug!("the connection from {peer} ended: {error}");
+            if matches!(
+                error.kind(),
+                io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset
+            ) && let Some(message) = last.and_then(|last| hangup(&last))
+            {
+                // A node that has ended needs no news.
+                let _ = inbox.send(message).await;
+            }
         });
     }
 }
 
-async fn receive(stream: Connection, inbox: mpsc::Sender<Bytes>) -> io::Result<Infallible> {
+async fn receive(
+    stream: Connection,
+    inbox: &mpsc::Sender<Bytes>,
+    mut note: impl FnMut(&Bytes),
+) -> io::Result<Infallible> {
     // Finds the connections of senders that vanished without closing them.
     rustix::net::sockopt::set_socket_keepalive(stream.socket()?, true)?;
     let mut stream = BufReader::with_capacity(16 << 10, stream);
@@ -193,9 +209,8 @@ async fn receive(stream: Connection, inbox: mpsc::Sender<Bytes>) -> io::Result<I
         if crc32fast::hash(&message) != checksum {
             return Err(io::Error::other("a message's checksum is wrong"));
         }
-        inbox
-            .send(message.freeze())
-            .await
-            .map_err(io::Error::other)?;
+        let message = message.freeze();
+        note(&message);
+        inbox.send(message).await.map_err(io::Error::other)?;
     }
 }

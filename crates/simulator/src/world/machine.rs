@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use skewproof_cluster::{Host, Mark, Role, Usage};
+use skewproof_cluster::{Host, Mark, Role, Usage, hangup};
 use tokio::time::Instant;
 
 use super::network::Network;
@@ -20,6 +20,7 @@ pub struct Machine {
     skew_micros: Mutex<i64>,
     /// Every mark that the disk has held.
     marks: Mutex<Vec<Mark>>,
+    last_sent: Mutex<Bytes>,
 }
 
 impl Machine {
@@ -31,11 +32,19 @@ impl Machine {
             started: Instant::now(),
             skew_micros: Mutex::default(),
             marks: Mutex::default(),
+            last_sent: Mutex::default(),
         }
     }
 
     pub fn skew_clock(&self, micros: i64) {
         *lock(&self.skew_micros) = micros;
+    }
+
+    /// Closes its connection to a coordinator.
+    pub fn hang_up_on(&self, coordinator: &Self) {
+        if let Some(message) = hangup(&lock(&self.last_sent)) {
+            self.network.send(&self.name, &coordinator.name, message);
+        }
     }
 
     pub fn empty_disk(&self) {
@@ -52,6 +61,7 @@ impl Machine {
 
 impl Host for Machine {
     fn send(&self, to: &str, message: Bytes) {
+        *lock(&self.last_sent) = message.clone();
         self.network.send(&self.name, to, message);
     }
 

@@ -101,6 +101,17 @@ impl World {
     pub fn kill(&self, machine: &Machine) {
         if let Some(running) = self.running.borrow_mut().remove(&machine.name) {
             running.process.kill();
+            // A machine that loses its power closes nothing.
+            if self.dice.chance(0.5) {
+                self.hang_up(machine);
+            }
+        }
+    }
+
+    /// Closes the machine's connections to the coordinators.
+    pub fn hang_up(&self, machine: &Machine) {
+        for coordinator in self.machines_of(Role::Coordinator) {
+            machine.hang_up_on(&coordinator);
         }
     }
 
