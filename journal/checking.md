@@ -30,8 +30,8 @@ No wrong answer, lost record or backward read, in any run. It found four ways to
 | A leader cut off from every worker evicted them all, and then led an empty cluster. | It still logged signs of life, so the standby waited. | A standby that hears workers claims when the layout has had none for 1.5 s. |
 | Under overload, versions stopped for 15, 19, 21, 28 and 34 s, and again for 29 s at an eighth of the load. | The view was many-to-many, and a migration inserted a piece of history in one step. 400 rows can join with the whole cell. | History goes in by strides of about 10 ms (`worker/loader.rs`). |
 
-One remains: a broker that can connect out but accepts no connections keeps its leaderships, and nothing
-moves until that heals.
+A fifth was Kafka's: a broker that can connect out but accepts no connections kept its leaderships. Its guard
+now [takes it out of service](kafka.md#a-broker-that-answers-nobody).
 
 ## What was wrong with the checker
 

@@ -53,6 +53,27 @@ Each has a test that we saw fail with its fix taken out.
 A third failure was ours: a broker found its port taken, most likely by one of five clusters being
 created at once. A cluster's ports are now reserved for as long as its directory exists.
 
+## A broker that answers nobody
+
+Kafka judges a broker by the heartbeats that it sends. One that accepts no connections still sends them, and so
+went on leading. Our clients can do nothing about that, since a partition has one leader.
+
+| option | why not, or why |
+|---|---|
+| Another guard moves its leaderships | It drops the followers that cannot fetch from it. It is then the only replica in sync, and only fencing it frees the partition. |
+| It exits | It needs a supervisor, and a restart waits for every other guard. A wrong judgement under load could cause an outage. |
+| **It holds its heartbeats back** | Kafka sees a network fault, which it already handles, and it ends as soon as the fault does. It costs one more use of Kafka's internals. |
+
+A broker stands aside only if two others fail to get an answer from it while it gets answers from them, so brokers that
+are all overloaded all stay. In `useless-broker`, the old guard made no progress in 180 s at the second of six faults.
+The new one went on through all six, in about 10 s each, of which the test waits the first 5.
+
+## A clock that is set back
+
+On separate machines, a controller's clock was an hour ahead for 5 s. When the active controller later died, there was
+none for 98 s, until we set that clock forward again. Kafka's timers remember the latest time of day that they have
+seen, so that controller still believed in its leader and refused every vote. The guard now gives Kafka a steady clock.
+
 ## The client
 
 Each topic has its own producers and consumers, since a broker serves one request at a time on a

@@ -27,8 +27,8 @@ first six seconds, because a view's first plan is made before any record has bee
 At 20 Mbit/s a worker, `task_peaks` collapsed to a third of the feed and did not recover in 100 s. A balanced worker
 needs 2.4 Mbit/s for its frames, so the plan is not the trouble. We did not find what is. Under the first plan the hot
 job's worker is sent seven times what its link can carry, and its heartbeats, layouts and migration share that link;
-an eviction would then start a recovery, which needs the link again. The coordinator does not log evictions, which
-is the first thing to mend. We also deleted old topics as that run began, which may have hurt it.
+an eviction would then start a recovery, which needs the link again. The coordinator did not then log evictions, so
+we cannot tell. We also deleted old topics as that run began, which may have hurt it.
 
 ## Not explained
 
@@ -36,7 +36,7 @@ In our first run with 1,000 workers, every round of subscriptions after the firs
 this version", for 90 s, before any record was sent. Nothing wrong was published. That cluster had been started on the
 ports of another, a second after it was killed, and **messages carry no mark of their cluster**, so a stray one is our
 suspect. But we could not work out how one would cause this. Two later views, on a cluster started after a longer
-pause, did not show it. Treat it as an open bug.
+pause, did not show it. We later found and closed [two possible causes](strangers-and-witnesses.md).
 
 ## Runs that we spoiled
 

@@ -30,7 +30,7 @@ run. The bugs were in a log that lost data, in nodes that half fail, and in trus
 | scenario, seeds | what happened | fix |
 |---|---|---|
 | shortened-log 31, 46, 67 (10 of the first 198) | An input partition lost its tail and grew past a checkpoint's offset again before the router returned. The router went on from the checkpoint's checksum, so every later cut matched. **Acknowledged records were skipped, with no halt.** | A checkpoint holds its last entry's checksum, and a reader compares that entry first (3c8aecb) |
-| shortened-log 290 | A gateway with an empty disk read version 56 after 57, 2 ms after the witness noticed and before its halt landed. | A starting gateway waits 300 ms (d99b5c6). This narrows the race and cannot close it |
+| shortened-log 290 | A gateway with an empty disk read version 56 after 57, 2 ms after the witness noticed and before its halt landed. | A starting gateway waited 300 ms (d99b5c6), which only narrowed the race. It now [waits for the witnesses](strangers-and-witnesses.md) |
 | shortened-log 497 | The log was emptied under running nodes. They read on for ever, buffering, in search of a snapshot, and never said why. | The search stops at the log's end, and the node says that it has halted (e4500eb) |
 | loss 5, 12, 19 (24 of 300 failed; all 13 that we read were this) | A router could send but not receive. Its heartbeats and frames looked healthy, so it kept its partitions while its calls went unanswered. | Coordinators answer routers' heartbeats, and a router reports silence (6f42aa2) |
 | loss 291 | Recovery from a leader that could not receive took 9.5 s. It took the silence for everybody else's, and so kept the lead for 6 s. | A leader that hears nobody decides nothing (6f42aa2) |
