@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use skewproof_query::SqlError;
 
-use crate::delta::{Buffers, DeltaJoin, Meetings};
+use crate::delta::{Buffers, DeltaJoin, Meetings, Output, StarJoin};
 use crate::payload::keep_least;
 use crate::plan::{Home, Relation};
 use crate::storage::{Batch, Block, Factor, STRIDE, Table, UNSEALED};
-use crate::word::{Boxes, Dictionary, NULL};
+use crate::word::{Dictionary, NULL};
 use crate::{Inputs, Page, Program, Reading};
 
 /// The join of all the [`Inputs`] inserted, readable at recent and pinned versions.
@@ -82,8 +82,7 @@ impl Cell {
     }
 
     /// Stores a change to a relation, and returns the change that it makes to the relation above,
-    /// unless that is a factor and has it already. Equal keys in it are combined, or fan-outs
-    /// would multiply from level to level.
+    /// unless that is a factor and has it already.
     fn apply<'a>(
         &mut self,
         number: usize,
@@ -108,38 +107,48 @@ impl Cell {
                 return None;
             }
         };
-        let output = &program.relations[node.output];
-        let shape = output.delta_shape();
-        let mut above = Table::new(&shape);
-        let emit = &mut |rows: Batch<'_>, boxes: &Boxes| match output.home {
-            Home::Factor(factor) => factors[factor].combine(rows, &output.layout, boxes),
-            Home::Operand { .. } => above.combine(rows, &output.layout, boxes),
+        let shape = program.relations[node.output].delta_shape();
+        let mut output = match program.relations[node.output].home {
+            Home::Factor(factor) => Output::Factor(&mut factors[factor]),
+            Home::Operand { .. } => Output::Change(Table::new(&shape)),
         };
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
-            let table = &mut tables[node.sources[source].table];
+            let (table, boxes) = (&mut tables[node.sources[source].table], dictionary.boxes());
             let rows = table.locate(change, found);
-            table.add(
-                rows,
-                relation.place,
-                change,
-                &relation.layout,
-                dictionary.boxes(),
-            );
-            DeltaJoin {
-                program,
-                node,
-                tables,
-                dictionary,
-                meetings,
-                relation: number,
-                change,
-                buffers,
-                emit,
+            let pairs = rows.iter().copied().enumerate();
+            table.add(pairs, relation.place, change, &relation.layout, boxes);
+            match &node.star {
+                Some(star) => StarJoin {
+                    program,
+                    node,
+                    star,
+                    tables,
+                    boxes,
+                    relation: number,
+                    change,
+                    buffers,
+                    output: &mut output,
+                }
+                .run(source, rows),
+                None => DeltaJoin {
+                    program,
+                    node,
+                    tables,
+                    dictionary,
+                    meetings,
+                    relation: number,
+                    change,
+                    buffers,
+                    output: &mut output,
+                }
+                .run(source, rows),
             }
-            .run(source, rows);
         }
-        (above.rows.len() > 0).then_some((node.output, above))
+        match output {
+            Output::Change(above) if above.rows.len() > 0 => Some((node.output, above)),
+            _ => None,
+        }
     }
 
     /// Rewrites rows to use this cell's words for boxed values. A boxed MIN or MAX that changes

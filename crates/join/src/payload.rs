@@ -36,6 +36,63 @@ pub(crate) struct Layout {
     pub sums: Vec<usize>,
 }
 
+/// What a loop over payloads must know of their layout.
+#[derive(Clone, Copy)]
+pub(crate) struct Form {
+    pub wide: bool,
+    pub counters: usize,
+    pub extremes: usize,
+}
+
+impl Form {
+    /// The first word after the counts.
+    #[inline(always)]
+    fn extremes_at(self) -> usize {
+        (1 + self.counters) << usize::from(self.wide)
+    }
+
+    #[inline(always)]
+    fn count(self, words: &[Word], position: usize) -> Count {
+        if self.wide {
+            wide(words, position)
+        } else {
+            words[position].into()
+        }
+    }
+
+    #[inline(always)]
+    fn add_count(self, total: &mut [Word], term: &[Word], position: usize) -> Count {
+        if self.wide {
+            let sum = wide(total, position).saturating_add(wide(term, position));
+            set_wide(total, position, sum);
+            sum
+        } else {
+            total[position] = total[position].saturating_add(term[position]);
+            total[position].into()
+        }
+    }
+}
+
+/// Compiles a loop once for each usual form of payload, so that the loops within it unroll.
+macro_rules! with_form {
+    ($layout:expr, |$form:ident| $body:expr) => {
+        with_form!($layout, $form, $body,
+            (false, 0, 0) (false, 0, 1) (false, 0, 2) (false, 1, 0)
+            (true, 0, 0) (true, 0, 1) (true, 0, 2) (true, 1, 0))
+    };
+    ($layout:expr, $form:ident, $body:expr, $(($wide:tt, $counters:tt, $extremes:tt))*) => {{
+        use $crate::payload::Form;
+        match $layout.form() {
+            $(Form { wide: $wide, counters: $counters, extremes: $extremes } => {
+                let $form = Form { wide: $wide, counters: $counters, extremes: $extremes };
+                $body
+            })*
+            $form => $body,
+        }
+    }};
+}
+pub(crate) use with_form;
+
 impl Layout {
     /// The layout for the values of some aggregates' arguments.
     pub fn of(view: &View, aggregates: &[usize], can_fail: bool) -> Self {
@@ -85,6 +142,15 @@ impl Layout {
         product
     }
 
+    #[inline(always)]
+    pub fn form(&self) -> Form {
+        Form {
+            wide: self.wide,
+            counters: self.counters.len(),
+            extremes: self.extremes.len(),
+        }
+    }
+
     /// How many words a count takes.
     pub fn count_words(&self) -> usize {
         1 + usize::from(self.wide)
@@ -93,7 +159,7 @@ impl Layout {
     /// The first word after the counts.
     #[inline]
     pub fn extremes_at(&self) -> usize {
-        (1 + self.counters.len()) << usize::from(self.wide)
+        self.form().extremes_at()
     }
 
     #[inline]
@@ -107,11 +173,7 @@ impl Layout {
     /// The row's count at position 0, or a counter at 1 and after.
     #[inline]
     pub fn count(&self, words: &[Word], position: usize) -> Count {
-        if self.wide {
-            wide(words, position)
-        } else {
-            words[position].into()
-        }
+        self.form().count(words, position)
     }
 
     pub fn can_fail(&self) -> bool {
@@ -127,37 +189,23 @@ impl Layout {
             .map(|(_, word)| *word)
     }
 
+    /// Returns the new count. `form` must be this layout's.
     #[inline(always)]
-    pub fn add(&self, total: RowMut<'_>, term: Row<'_>, boxes: &Boxes) {
-        self.add_count(total.words, term.words, 0);
-        for (at, extreme) in (self.extremes_at()..).zip(&self.extremes) {
-            let held = &mut total.words[at];
-            *held = extreme.winner(*held, term.words[at], boxes);
+    pub fn add(&self, form: Form, total: RowMut<'_>, term: Row<'_>, boxes: &Boxes) -> Count {
+        let (first, width) = (form.extremes_at(), form.extremes_at() + form.extremes);
+        let (held, offered) = (&mut total.words[..width], &term.words[..width]);
+        for (at, extreme) in (first..).zip(&self.extremes[..form.extremes]) {
+            held[at] = extreme.winner(held[at], offered[at], boxes);
         }
-        if !self.counters.is_empty() {
-            self.add_counters_and_sums(total, term);
+        if form.counters > 0 {
+            for position in 1..1 + form.counters {
+                form.add_count(held, offered, position);
+            }
+            for at in 0..self.sums.len() {
+                total.sums[at].add(&term.sums[at]);
+            }
         }
-    }
-
-    #[inline(always)]
-    fn add_count(&self, total: &mut [Word], term: &[Word], position: usize) {
-        if self.wide {
-            let sum = self
-                .count(total, position)
-                .saturating_add(self.count(term, position));
-            set_wide(total, position, sum);
-        } else {
-            total[position] = total[position].saturating_add(term[position]);
-        }
-    }
-
-    fn add_counters_and_sums(&self, total: RowMut<'_>, term: Row<'_>) {
-        for position in 1..=self.counters.len() {
-            self.add_count(total.words, term.words, position);
-        }
-        for at in 0..self.sums.len() {
-            total.sums[at].add(&term.sums[at]);
-        }
+        form.add_count(held, offered, 0)
     }
 }
 
@@ -207,8 +255,9 @@ pub(crate) struct Product<'a> {
 }
 
 impl<'a> Product<'a> {
-    /// Each of `rows` must be a key and a payload of zeros.
-    pub fn new(rows: &'a mut Block, key: Width, layout: &Layout) -> Self {
+    /// Makes `rows` into `len` rows with a count of one, after room for a key.
+    pub fn new(rows: &'a mut Block, len: usize, key: Width, layout: &Layout) -> Self {
+        rows.reset(len);
         rows.column_mut(key.words).for_each(|count| *count = 1);
         Self {
             rows,
@@ -220,28 +269,33 @@ impl<'a> Product<'a> {
     }
 
     /// Makes each row the payload of every way to take one of its combinations and one of its
-    /// operand's. Operands must come in the order that [`Layout::product`] was given.
+    /// operand's, which is at `place`. Operands must come in the order that [`Layout::product`]
+    /// was given.
     #[inline(always)]
-    pub fn multiply<'r>(&mut self, layout: &Layout, operands: impl Iterator<Item = Row<'r>>) {
-        let (first, extremes) = (layout.extremes_at(), layout.extremes.len());
-        let has_counters = self.counters > 1 || !layout.counters.is_empty();
-        for (index, operand) in operands.enumerate() {
-            let product = self.rows.row_mut(index).after(self.key);
-            let held = wide(product.words, 0);
-            set_wide(
-                product.words,
-                0,
-                times(held, layout.count(operand.words, 0)),
-            );
-            for at in 0..extremes {
-                product.words[self.extremes + at] = operand.words[first + at];
-            }
-            if has_counters {
+    pub fn multiply<'r>(
+        &mut self,
+        layout: &Layout,
+        place: Width,
+        operands: impl Iterator<Item = Row<'r>>,
+    ) {
+        if self.counters > 1 || !layout.counters.is_empty() {
+            for (index, operand) in operands.enumerate() {
+                let (key, operand) = (self.key, operand.after(place));
+                let product = self.rows.row_mut(index).after(key);
+                let held = multiply_words(layout.form(), product.words, self.extremes, operand.words);
                 self.multiply_counters_and_sums(index, held, layout, operand);
             }
+        } else {
+            let (key, extremes) = (self.key.words, self.extremes);
+            with_form!(layout, |form| {
+                for (product, operand) in self.rows.words_mut().zip(operands) {
+                    let operand = &operand.words[place.words..];
+                    multiply_words(form, &mut product[key..], extremes, operand);
+                }
+            });
         }
         self.counters += layout.counters.len();
-        self.extremes += extremes;
+        self.extremes += layout.extremes.len();
         self.sums += layout.sums.len();
     }
 
@@ -277,6 +331,16 @@ impl<'a> Product<'a> {
             };
         }
     }
+}
+
+/// Multiplies the counts, and copies the operand's extremes to `extremes`. Returns the old count.
+#[inline(always)]
+fn multiply_words(form: Form, product: &mut [Word], extremes: usize, operand: &[Word]) -> Count {
+    let held = wide(product, 0);
+    set_wide(product, 0, times(held, form.count(operand, 0)));
+    product[extremes..][..form.extremes]
+        .copy_from_slice(&operand[form.extremes_at()..][..form.extremes]);
+    held
 }
 
 /// The expression that an aggregate measures, unless it follows from counts and keys.

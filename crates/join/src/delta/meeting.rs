@@ -8,9 +8,9 @@
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use super::{DeltaJoin, gather};
+use super::search::{DeltaJoin, gather};
 use crate::plan::Choice;
-use crate::storage::{Chain, STRIDE};
+use crate::storage::{NO_ROW, STRIDE};
 use crate::word::Word;
 
 /// What a meeting costs besides its rows.
@@ -51,7 +51,7 @@ pub(super) fn is_intersection(choices: &[Choice]) -> bool {
     choices.len() > 1 && choices.is_sorted_by(|a, b| a.then.stage == b.then.stage)
 }
 
-impl<'a> DeltaJoin<'a> {
+impl<'a> DeltaJoin<'a, '_> {
     /// The rows of a stage's first choice that extend a tuple and match all its other choices. The
     /// stage must be an intersection, and all the tuple's chains must be long enough to be listed.
     pub(super) fn meet(&mut self, stage: usize, tuple: &[Word]) -> Vec<u32> {
@@ -108,14 +108,14 @@ impl<'a> DeltaJoin<'a> {
     }
 
     fn list(&mut self, choice: &Choice, tuple: &[Word]) -> &'a [u32] {
-        let (table, found) = (self.table(choice.source), &mut [Chain::EMPTY]);
+        let lookup = self.table(choice.source).lookup(choice.lookup);
         gather(
             &mut self.buffers.keys,
             std::iter::once(tuple),
             &choice.known,
         );
-        table.lookups[choice.lookup].chains(&self.buffers.keys, &table.rows, found);
-        found[0].list
+        let row = lookup.find(&self.buffers.keys);
+        lookup.chain(row.unwrap_or(NO_ROW)).list
     }
 
     /// For each of one choice's `rows` that all the others match, notes the first choice's row.

@@ -8,6 +8,7 @@
 //! The plan depends on the view alone, never on data, so every process makes the same one.
 
 mod order;
+mod star;
 mod tree;
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use skewproof_query::{Type, Variable, View};
 
 pub(crate) use order::{Choice, Step};
+pub(crate) use star::Star;
 
 use crate::payload::Layout;
 use crate::storage::{TableShape, Width};
@@ -110,7 +112,9 @@ impl Source {
 /// It works on *tuples*, which have a slot for each of its variables.
 pub(crate) struct Node {
     pub sources: Vec<Source>,
-    /// The ways to go on from each set of bound variables. With none, a tuple is complete.
+    pub star: Option<Star>,
+    /// Unless it is a star, the ways to go on from each set of bound variables. With none,
+    /// a tuple is complete.
     pub stages: Vec<Vec<Choice>>,
     pub slots: usize,
     pub expressions: Option<Expressions>,

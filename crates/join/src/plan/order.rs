@@ -90,7 +90,7 @@ impl Planner<'_> {
                 .filter(|(_, slot)| bound.contains(slot))
                 .unzip();
             let lookup = self.tables[*table].lookup(columns);
-            self.tables[*table].lookups[lookup].is_counted |= candidates.len() > 1;
+            self.tables[*table].lookups[lookup].is_listed |= candidates.len() > 1;
             choices.push(Choice {
                 source,
                 lookup,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use skewproof_query::{Argument, Expr, Variable, View};
 
-use super::{Expressions, FactorPlan, Home, Node, Program, Relation, Source, Step, order};
+use super::{Expressions, FactorPlan, Home, Node, Program, Relation, Source, Step, order, star};
 use crate::payload::Layout;
 use crate::storage::{TableShape, Width};
 
@@ -237,20 +237,25 @@ impl Builder {
             }
         }
         let mut sources = self.store(members, &bound);
-        let stages = order::plan(&mut sources, &mut self.program.tables);
         let expressions = (!due.is_empty()).then(|| expressions(&self.program.view, &due, &bound));
         let operands = sources.iter().flat_map(|source| &source.relations);
         let layouts = operands.map(|&relation| &self.program.relations[relation].layout);
         let layout = Layout::product(layouts.chain(expressions.iter().map(|own| &own.layout)));
-        let output_slots = keys
+        let output_slots: Vec<_> = keys
             .iter()
             .map(|&variable| slot(&bound, variable))
             .collect();
         self.open.retain(|relation| !members.contains(relation));
         let output = self.add_relation(keys.into_iter().collect(), layout);
-        let slots = bound.len();
+        let (slots, tables) = (bound.len(), &mut self.program.tables);
+        let star = (due.is_empty()).then(|| star::plan(&sources, slots, &output_slots, tables));
+        let (star, stages) = match star.flatten() {
+            None => (None, order::plan(&mut sources, tables)),
+            star => (star, Vec::new()),
+        };
         self.program.nodes.push(Node {
             sources,
+            star,
             stages,
             slots,
             expressions,

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
 use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
-use crate::payload::Layout;
+use crate::payload::{Layout, with_form};
 use crate::word::Boxes;
 
 /// Undo records are allocated, and freed, this many at a time.
@@ -58,7 +58,7 @@ impl Copies {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, number: u32, row: Row<'_>) {
         self.rows.push(row);
         self.numbers.push(number);
@@ -79,19 +79,25 @@ struct Undo {
 }
 
 impl Undo {
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, width: Width, number: u32, row: Row<'_>) {
         if self.end.is_multiple_of(UNDO_PAGE) {
-            let mut page = Copies::new(width);
-            if self.end > 0 {
-                page.rows.reserve(UNDO_PAGE as usize);
-                page.numbers.reserve_exact(UNDO_PAGE as usize);
-            }
-            self.pages.push_back(page);
+            self.add_page(width);
         }
-        let last = self.pages.len() - 1;
-        self.pages[last].push(number, row);
+        if let Some(page) = self.pages.back_mut() {
+            page.push(number, row);
+        }
         self.end += 1;
+    }
+
+    #[cold]
+    fn add_page(&mut self, width: Width) {
+        let mut page = Copies::new(width);
+        if self.end > 0 {
+            page.rows.reserve(UNDO_PAGE as usize);
+            page.numbers.reserve_exact(UNDO_PAGE as usize);
+        }
+        self.pages.push_back(page);
     }
 
     #[inline]
@@ -155,8 +161,21 @@ impl Factor {
     /// Adds at most a stride of rows.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let found = &mut [0; STRIDE];
-        let key = self.table.key_width();
-        for (index, &number) in self.table.locate(batch, found).iter().enumerate() {
+        let rows = self.table.locate(batch, found);
+        self.add(rows.iter().copied(), batch, layout, boxes);
+    }
+
+    /// Adds the payloads of `batch` to some rows. Its keys are not read.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        rows: impl Iterator<Item = u32>,
+        batch: Batch<'_>,
+        layout: &Layout,
+        boxes: &Boxes,
+    ) {
+        let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
+        with_form!(layout, |form| for (index, number) in rows.enumerate() {
             let row = self.table.rows.get_mut(number);
             let old = Row {
                 words: row.words,
@@ -166,13 +185,10 @@ impl Factor {
                 self.undo.push(self.width, number, old);
                 row.words[self.width.words - 1] = self.undo.end;
             }
-            let term = batch.row(index).after(key);
-            let count = layout
-                .count(&row.words[key.words..], 0)
-                .saturating_add(layout.count(term.words, 0));
-            self.greatest_count = self.greatest_count.max(count);
-            layout.add(row.after(key), term, boxes);
-        }
+            let count = layout.add(form, row.after(key), batch.row(index).after(key), boxes);
+            greatest = greatest.max(count);
+        });
+        self.greatest_count = greatest;
     }
 
     /// No row has ever had a count above this.

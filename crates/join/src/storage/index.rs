@@ -3,22 +3,31 @@
 //! A bucket is one cache line of hashes and rows, and is searched without a branch. Only a full
 //! one spills into the next. A bucket's place follows from the top of the hash, so growing is one
 //! pass in order that reads no row.
+//!
+//! A large index is in shards of unequal sizes, which therefore grow one at a time. No insert waits
+//! for the whole index to be copied, and each shard can take the memory that another has left.
 
-use super::{NO_ROW, STRIDE, prefetch};
+use super::{NO_ROW, prefetch};
 use crate::word::Word;
 
 const LANES: usize = 8;
 const EMPTY: u32 = 0;
 
+/// A shard grows when it has more keys than this for each bucket.
+const KEYS_A_BUCKET: usize = 6;
+
+const SHARDS: usize = 32;
+
+/// A lone shard of this many buckets is split instead of grown.
+const SPLIT_BUCKETS: usize = 4096;
+
 /// Never [`EMPTY`].
-#[inline]
-pub(super) fn hash(key: impl IntoIterator<Item = Word>) -> u32 {
-    let mixed = key
-        .into_iter()
-        .fold(0x2545_f491_4f6c_dd1d, |state: u64, word| {
-            let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
-            product as u64 ^ (product >> 64) as u64
-        });
+#[inline(always)]
+pub(super) fn hash(key: &[Word]) -> u32 {
+    let mixed = key.iter().fold(0x2545_f491_4f6c_dd1d, |state: u64, word| {
+        let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
+        product as u64 ^ (product >> 64) as u64
+    });
     (mixed >> 32) as u32 | 1
 }
 
@@ -32,150 +41,181 @@ struct Bucket {
 
 impl Bucket {
     /// A bit for each lane that has this hash.
-    #[inline]
+    #[inline(always)]
     fn lanes(&self, hash: u32) -> u32 {
         let equal = wide::u32x8::from_array(self.hashes).simd_eq(wide::u32x8::splat(hash));
         equal.to_bitmask()
     }
-}
 
-#[derive(Default)]
-pub(super) struct Index {
-    /// At least a quarter of the lanes are empty. There are 2^k, or half as many again.
-    buckets: Vec<Bucket>,
-    used: usize,
-}
-
-/// A search that [`Index::warm`] began.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Search {
-    pub hash: u32,
-    /// The first row with that hash, or [`NO_ROW`].
-    guess: u32,
-}
-
-/// Where a search ended.
-pub(super) struct Found {
-    bucket: usize,
-    lane: usize,
-    pub row: Option<u32>,
-}
-
-impl Search {
-    /// The row, if the guess was right. It nearly always is, unless the key is absent.
-    #[inline]
-    pub fn hit(self, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        Some(self.guess).filter(|&row| row != NO_ROW && is_it(row))
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.hashes[LANES - 1] != EMPTY
     }
 }
 
-impl Index {
-    #[inline]
+#[derive(Clone)]
+struct Shard {
+    /// At least one, and never all full.
+    buckets: Box<[Bucket]>,
+    used: usize,
+}
+
+impl Shard {
+    fn new(buckets: usize) -> Self {
+        Self {
+            buckets: vec![Bucket::default(); buckets].into(),
+            used: 0,
+        }
+    }
+
+    #[inline(always)]
     fn home(&self, hash: u32) -> usize {
         ((u64::from(hash) * self.buckets.len() as u64) >> 32) as usize
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Found {
+    fn after(&self, bucket: usize) -> usize {
+        if bucket + 1 == self.buckets.len() {
+            0
+        } else {
+            bucket + 1
+        }
+    }
+
+    /// The row, or else the bucket that would take it.
+    #[inline(always)]
+    fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Result<u32, usize> {
         let mut bucket = self.home(hash);
-        let found = |bucket, lane, row| Found { bucket, lane, row };
-        while let Some(held) = self.buckets.get(bucket) {
+        loop {
+            let held = &self.buckets[bucket];
             let mut lanes = held.lanes(hash);
             while lanes != 0 {
-                let lane = lanes.trailing_zeros() as usize % LANES;
-                if is_it(held.rows[lane]) {
-                    return found(bucket, lane, Some(held.rows[lane]));
+                let row = held.rows[lanes.trailing_zeros() as usize % LANES];
+                if is_it(row) {
+                    return Ok(row);
                 }
                 lanes &= lanes - 1;
             }
-            if held.hashes[LANES - 1] == EMPTY {
-                return found(bucket, held.lanes(EMPTY).trailing_zeros() as usize, None);
+            if !held.is_full() {
+                return Err(bucket);
             }
-            bucket = if bucket + 1 == self.buckets.len() {
-                0
-            } else {
-                bucket + 1
-            };
-        }
-        found(0, 0, None)
-    }
-
-    /// Ends a search, if no row has been put since it began.
-    #[inline(always)]
-    pub fn finish(&self, search: Search, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        match search.guess {
-            NO_ROW => None,
-            guess if is_it(guess) => Some(guess),
-            _ => self.find(search.hash, is_it).row,
+            bucket = self.after(bucket);
         }
     }
 
-    /// Puts a row where a search ended, in place of any it found. Room must have been reserved.
-    #[inline]
-    pub fn put(&mut self, found: &Found, hash: u32, row: u32) {
-        self.used += usize::from(found.row.is_none());
-        let bucket = &mut self.buckets[found.bucket];
-        (bucket.hashes[found.lane], bucket.rows[found.lane]) = (hash, row);
+    fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
+        let lanes = (self.buckets.iter()).flat_map(|held| held.hashes.iter().zip(&held.rows));
+        lanes.filter_map(|(&hash, &row)| (hash != EMPTY).then_some((hash, row)))
     }
 
-    /// Begins a search for each of at most a stride of hashes: prefetches their buckets, then lets
-    /// `touch` prefetch the rows that those name.
-    #[inline(always)]
-    pub fn warm<'a>(
-        &self,
-        hashes: impl Iterator<Item = u32>,
-        searches: &'a mut [Search; STRIDE],
-        touch: impl Fn(u32),
-    ) -> &'a [Search] {
-        let mut len = 0;
-        for (search, hash) in searches.iter_mut().zip(hashes) {
-            self.buckets.get(self.home(hash)).map(prefetch);
-            search.hash = hash;
-            len += 1;
-        }
-        for search in &mut searches[..len] {
-            let guess = self.find(search.hash, |_| true).row;
-            search.guess = guess.unwrap_or(NO_ROW);
-            if let Some(row) = guess {
-                touch(row);
+    fn resize(&mut self, buckets: usize) {
+        let mut new = Self {
+            used: self.used,
+            ..Self::new(buckets)
+        };
+        // Counting here saves reading back a bucket that has only just been written.
+        let mut filled = vec![0_u8; buckets];
+        self.entries().for_each(|(hash, row)| {
+            let mut bucket = new.home(hash);
+            while usize::from(filled[bucket]) == LANES {
+                bucket = new.after(bucket);
             }
+            let (held, lane) = (&mut new.buckets[bucket], usize::from(filled[bucket]));
+            (held.hashes[lane], held.rows[lane]) = (hash, row);
+            filled[bucket] += 1;
+        });
+        *self = new;
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Index {
+    /// One, or [`SHARDS`].
+    shards: Vec<Shard>,
+}
+
+impl Index {
+    pub fn new() -> Self {
+        Self {
+            shards: vec![Shard::new(1)],
         }
-        &searches[..len]
     }
 
-    #[inline]
+    #[inline(always)]
+    fn shard(&self, hash: u32) -> usize {
+        (hash >> 1) as usize & (self.shards.len() - 1)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, hash: u32) {
+        let shard = &self.shards[self.shard(hash)];
+        prefetch(shard.buckets.as_ptr().wrapping_add(shard.home(hash)));
+    }
+
+    /// The first row with this hash, or [`NO_ROW`]. It seldom branches on what it reads, so many
+    /// of these can wait for memory at once.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32) -> u32 {
+        let shard = &self.shards[self.shard(hash)];
+        let held = &shard.buckets[shard.home(hash)];
+        let lanes = held.lanes(hash);
+        if lanes | u32::from(!held.is_full()) == 0 {
+            return shard.find(hash, |_| true).unwrap_or(NO_ROW);
+        }
+        let row = held.rows[lanes.trailing_zeros() as usize % LANES];
+        std::hint::select_unpredictable(lanes == 0, NO_ROW, row)
+    }
+
+    #[inline(always)]
+    pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+        self.shards[self.shard(hash)].find(hash, is_it).ok()
+    }
+
+    /// The row that `is_it`. If there is none, `new` is put in.
+    #[inline(always)]
+    pub fn find_or_put(&mut self, hash: u32, new: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
+        let number = self.shard(hash);
+        let shard = &mut self.shards[number];
+        let held = match shard.find(hash, is_it) {
+            Ok(row) => return Some(row),
+            Err(bucket) => &mut shard.buckets[bucket],
+        };
+        let lane = held.lanes(EMPTY).trailing_zeros() as usize % LANES;
+        (held.hashes[lane], held.rows[lane]) = (hash, new);
+        shard.used += 1;
+        if shard.used > shard.buckets.len() * KEYS_A_BUCKET {
+            self.grow(number);
+        }
+        None
+    }
+
+    /// Makes room in a small index for this many more keys.
     pub fn reserve(&mut self, more: usize) {
-        let needed = ((self.used + more) * 4).div_ceil(3 * LANES);
-        if needed > self.buckets.len() {
-            let power = needed.next_power_of_two();
-            self.grow(if needed > power / 4 * 3 {
-                power
-            } else {
-                power / 4 * 3
-            });
+        if let [shard] = &mut self.shards[..] {
+            let needed = (shard.used + more).div_ceil(KEYS_A_BUCKET);
+            if needed > shard.buckets.len() {
+                shard.resize(needed);
+            }
         }
     }
 
     #[cold]
-    fn grow(&mut self, buckets: usize) {
-        let old = std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets]);
-        // Counting here saves reading back a bucket that has only just been written.
-        let mut filled = vec![0_u8; buckets];
-        let entries = old.iter().flat_map(|old| old.hashes.iter().zip(&old.rows));
-        entries
-            .filter(|(hash, _)| **hash != EMPTY)
-            .for_each(|(&hash, &row)| {
-                let mut bucket = self.home(hash);
-                while usize::from(filled[bucket]) == LANES {
-                    bucket = (bucket + 1) % buckets;
-                }
-                let (held, lane) = (&mut self.buckets[bucket], usize::from(filled[bucket]));
-                (held.hashes[lane], held.rows[lane]) = (hash, row);
-                filled[bucket] += 1;
-            });
+    #[inline(never)]
+    fn grow(&mut self, shard: usize) {
+        let buckets = self.shards[shard].buckets.len();
+        if self.shards.len() == SHARDS || buckets < SPLIT_BUCKETS {
+            return self.shards[shard].resize(buckets * 2);
+        }
+        let size = |shard: usize| buckets * (SHARDS + 1 + shard) / SHARDS / SHARDS;
+        let shards = (0..SHARDS).map(size).map(Shard::new).collect();
+        let whole = std::mem::replace(&mut self.shards, shards);
+        for (hash, row) in whole[0].entries() {
+            self.find_or_put(hash, row, |_| false);
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.buckets[..])
+        let shards = self.shards.iter();
+        shards.map(|shard| size_of_val(&shard.buckets[..])).sum()
     }
 }

@@ -3,14 +3,14 @@
 //! Tables outgrow the processor's caches, so work is done a [`STRIDE`] of rows at a time: first ask
 //! for every index slot, then for every row, and only then use them. The misses overlap.
 
+mod chains;
 mod factor;
 mod index;
-mod lookup;
 mod rows;
 mod table;
 
 pub(crate) use factor::{Factor, Mark};
-pub(crate) use lookup::Chain;
+pub(crate) use chains::{Chain, Chains};
 pub(crate) use rows::{Batch, Block, Row, RowMut, Rows, UNSEALED, Width};
 pub(crate) use table::{Table, TableShape};
 
@@ -23,14 +23,14 @@ pub(crate) const STRIDE: usize = 128;
 pub(crate) const LOOKAHEAD: usize = 16;
 
 /// Asks for memory that is about to be used.
-#[inline]
+#[inline(always)]
 #[allow(unsafe_code)]
-fn prefetch<T>(item: &T) {
+fn prefetch<T>(item: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint and cannot fault. Every x86-64 processor has SSE.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(item).cast());
+        _mm_prefetch::<_MM_HINT_T0>(item.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = item;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use skewproof_aggregate::ExactSum;
 
-use super::prefetch;
+use super::{NO_ROW, prefetch};
 use crate::word::Word;
 
 const PAGE_ROWS: usize = 4096;
@@ -37,7 +37,8 @@ impl Add for Width {
     }
 }
 
-/// A row, or what follows some place in it.
+/// A row, or what follows some place in it. Its sums are sliced without a panic, so that code which
+/// reads none of them compiles to less.
 #[derive(Clone, Copy)]
 pub(crate) struct Row<'a> {
     pub words: &'a [Word],
@@ -49,7 +50,7 @@ impl Row<'_> {
     pub fn after(self, place: Width) -> Self {
         Self {
             words: &self.words[place.words..],
-            sums: &self.sums[place.sums..],
+            sums: self.sums.get(place.sums..).unwrap_or_default(),
         }
     }
 }
@@ -64,7 +65,7 @@ impl RowMut<'_> {
     pub fn after(self, place: Width) -> Self {
         Self {
             words: &mut self.words[place.words..],
-            sums: &mut self.sums[place.sums..],
+            sums: self.sums.get_mut(place.sums..).unwrap_or_default(),
         }
     }
 }
@@ -87,7 +88,7 @@ impl<'a> Batch<'a> {
         let Width { words, sums } = self.width;
         Row {
             words: &self.words[row * words..][..words],
-            sums: &self.sums[row * sums..][..sums],
+            sums: (self.sums.get(row * sums..(row + 1) * sums)).unwrap_or_default(),
         }
     }
 
@@ -169,16 +170,20 @@ impl Block {
         let Width { words, sums } = self.width;
         RowMut {
             words: &mut self.words[row * words..][..words],
-            sums: &mut self.sums[row * sums..][..sums],
+            sums: (self.sums.get_mut(row * sums..(row + 1) * sums)).unwrap_or_default(),
         }
+    }
+
+    /// The words of each row.
+    #[inline]
+    pub fn words_mut(&mut self) -> impl Iterator<Item = &mut [Word]> {
+        self.words.chunks_exact_mut(self.width.words)
     }
 
     /// One word of every row.
     #[inline]
     pub fn column_mut(&mut self, column: usize) -> impl Iterator<Item = &mut Word> {
-        self.words
-            .chunks_exact_mut(self.width.words)
-            .map(move |row| &mut row[column])
+        self.words_mut().map(move |row| &mut row[column])
     }
 
     pub fn bytes(&self) -> usize {
@@ -195,12 +200,12 @@ struct Page {
 }
 
 impl Page {
-    #[inline]
+    #[inline(always)]
     fn block(&self) -> &Block {
         self.shared.as_deref().unwrap_or(&self.own)
     }
 
-    #[inline]
+    #[inline(always)]
     fn block_mut(&mut self) -> &mut Block {
         if self.shared.is_some() {
             self.take_back();
@@ -253,6 +258,12 @@ impl Rows {
         let block = self.grow();
         block.extend(1);
         block.row_mut(position)
+    }
+
+    /// Appends a key, and zeros after it.
+    #[inline(always)]
+    pub fn push_key(&mut self, key: &[Word]) {
+        self.push_zeros().words[..key.len()].copy_from_slice(key);
     }
 
     /// Counts one more row, and returns the block that must take it.
@@ -313,13 +324,19 @@ impl Rows {
             .row_mut(row as usize % PAGE_ROWS)
     }
 
+    /// For [`NO_ROW`] it asks for the first row, which costs less than a branch.
     #[inline(always)]
     pub fn prefetch(&self, row: u32) {
-        let words = self.words(row);
-        prefetch(&words[0]);
-        prefetch(&words[words.len() - 1]);
-        if self.width.sums > 0 {
-            prefetch(&self.get(row).sums[0]);
+        let row = std::hint::select_unpredictable(row == NO_ROW, 0, row as usize);
+        let Some(page) = self.pages.get(row / PAGE_ROWS) else {
+            return;
+        };
+        let (block, Width { words, sums }) = (page.block(), self.width);
+        let first = block.words.as_ptr().wrapping_add(row % PAGE_ROWS * words);
+        prefetch(first);
+        prefetch(first.wrapping_add(words - 1));
+        if sums > 0 {
+            prefetch(block.sums.as_ptr().wrapping_add(row % PAGE_ROWS * sums));
         }
     }
 

@@ -1,9 +1,12 @@
 //! Rows that start with a unique key, found by all of the key or by some of its columns.
+//!
+//! A table can be the *parent* of another, whose key has all of its columns. The last word of each
+//! of its rows is then the head of a chain: the child's rows that have that key. A lookup is a
+//! parent that holds nothing else.
 
-use super::index::{Index, Search, hash};
-use super::lookup::{Lookup, LookupShape};
-use super::{Batch, NO_ROW, Rows, STRIDE, Width};
-use crate::payload::Layout;
+use super::index::{Index, hash};
+use super::{Batch, Chain, Chains, NO_ROW, Rows, STRIDE, Width};
+use crate::payload::{Layout, with_form};
 use crate::word::{Boxes, Word};
 
 /// Compiles a call once for each usual width of key, so that its loops over a key unroll.
@@ -26,6 +29,13 @@ pub(crate) struct TableShape {
     pub lookups: Vec<LookupShape>,
 }
 
+#[derive(Clone)]
+pub(crate) struct LookupShape {
+    pub columns: Vec<usize>,
+    /// Whether its long chains get lists.
+    pub is_listed: bool,
+}
+
 impl TableShape {
     /// For rows that are a key and one payload.
     pub fn simple(keys: usize, layout: &Layout) -> Self {
@@ -45,27 +55,70 @@ impl TableShape {
         known.unwrap_or_else(|| {
             self.lookups.push(LookupShape {
                 columns,
-                is_counted: false,
+                is_listed: false,
             });
             self.lookups.len() - 1
         })
     }
 }
 
+/// At most a stride of keys, which start `step` words apart.
+#[derive(Clone, Copy)]
+struct Keys<'a> {
+    words: &'a [Word],
+    step: usize,
+}
+
+impl<'a> Keys<'a> {
+    fn of(batch: Batch<'a>) -> Self {
+        Self {
+            words: batch.words,
+            step: batch.width.words,
+        }
+    }
+
+    #[inline(always)]
+    fn get(self, index: usize, width: usize) -> &'a [Word] {
+        &self.words[index * self.step..][..width]
+    }
+}
+
+struct Lookup {
+    columns: Vec<usize>,
+    parent: Table,
+}
+
 pub(crate) struct Table {
     pub rows: Rows,
     keys: usize,
     index: Index,
-    pub lookups: Vec<Lookup>,
+    /// Of its child's rows, if it is a parent.
+    pub chains: Chains,
+    lookups: Vec<Lookup>,
 }
 
 impl Table {
     pub fn new(shape: &TableShape) -> Self {
+        let lookup = |LookupShape { columns, is_listed }: &LookupShape| {
+            let width = Width::of_words(columns.len() + 1);
+            Lookup {
+                columns: columns.clone(),
+                parent: Self::empty(columns.len(), width, *is_listed),
+            }
+        };
         Self {
-            rows: Rows::new(shape.width),
-            keys: shape.keys,
-            index: Index::default(),
-            lookups: shape.lookups.iter().map(Lookup::new).collect(),
+            lookups: shape.lookups.iter().map(lookup).collect(),
+            ..Self::empty(shape.keys, shape.width, false)
+        }
+    }
+
+    fn empty(keys: usize, width: Width, is_listed: bool) -> Self {
+        Self {
+            rows: Rows::new(width),
+            keys,
+            index: Index::new(),
+            chains: Chains::new(is_listed),
+            lookups: Vec::new(),
         }
     }
 
@@ -83,149 +136,176 @@ impl Table {
     /// The row for the key of each of at most a stride of rows. A new key gets a row of zeros.
     pub fn locate<'a>(&mut self, batch: Batch<'_>, found: &'a mut [u32; STRIDE]) -> &'a [u32] {
         let found = &mut found[..batch.len()];
-        self.locate_or(batch, found, |rows, key, _| {
-            rows.push_zeros().words[..key.len()].copy_from_slice(key)
-        });
+        self.locate_keys(Keys::of(batch), found);
         found
     }
 
-    /// For a new key, `push` must append a row. It is also told the key's position in the batch.
-    #[inline(always)]
-    fn locate_or(
-        &mut self,
-        batch: Batch<'_>,
-        found: &mut [u32],
-        push: impl Fn(&mut Rows, &[Word], usize),
-    ) {
-        self.index.reserve(found.len());
-        let before = self.rows.len();
-        unrolled!(self.keys, |keys| self
-            .locate_keys(keys, batch, found, &push));
+    /// The same for the keys that are in some `columns` of some of another table's `rows`.
+    pub fn locate_parents(&mut self, child: &Rows, columns: &[usize], rows: &mut [u32]) {
+        let mut words = Vec::with_capacity(rows.len() * columns.len());
+        for &row in rows.iter() {
+            let row = child.words(row);
+            words.extend(columns.iter().map(|&column| row[column]));
+        }
+        let (words, step) = (&words[..], columns.len());
+        self.locate_keys(Keys { words, step }, rows);
+    }
+
+    fn locate_keys(&mut self, keys: Keys<'_>, found: &mut [u32]) {
+        let (before, hashes) = (self.rows.len(), &mut [0; STRIDE][..found.len()]);
+        unrolled!(self.keys, |width| {
+            self.guess(keys, width, hashes, found);
+            for (index, (slot, &hash)) in found.iter_mut().zip(&*hashes).enumerate() {
+                let key = keys.get(index, width);
+                if *slot == NO_ROW || !starts_with(self.rows.words(*slot), key) {
+                    *slot = self.find_or_put(hash, key).unwrap_or_else(|| {
+                        self.rows.push_key(key);
+                        self.rows.len() - 1
+                    });
+                }
+            }
+        });
         if self.rows.len() > before {
-            self.lookups
-                .iter_mut()
-                .for_each(|lookup| lookup.catch_up(&self.rows));
+            for Lookup { columns, parent } in &mut self.lookups {
+                parent.adopt(&self.rows, columns, &mut [0; STRIDE]);
+            }
         }
     }
 
+    /// The key's row. If it has none, the next row that is pushed must be its.
     #[inline(always)]
-    fn locate_keys(
-        &mut self,
-        keys: usize,
-        batch: Batch<'_>,
-        found: &mut [u32],
-        push: &impl Fn(&mut Rows, &[Word], usize),
-    ) {
-        let all = || {
-            batch
-                .words
-                .chunks_exact(batch.width.words)
-                .map(|row| &row[..keys])
-        };
-        let hashes = all().map(|key| hash(key.iter().copied()));
-        let searches = &mut [Search::default(); STRIDE];
-        let searches = self.index.warm(
-            hashes,
-            searches,
-            #[inline(always)]
-            |row| self.rows.prefetch(row),
-        );
-        for (index, ((slot, key), &search)) in found.iter_mut().zip(all()).zip(searches).enumerate()
-        {
-            let is_it = |row| starts_with(self.rows.words(row), key);
-            if let Some(row) = search.hit(is_it) {
-                *slot = row;
-                continue;
-            }
-            let place = self.index.find(search.hash, is_it);
-            *slot = place.row.unwrap_or(self.rows.len());
-            if place.row.is_none() {
-                push(&mut self.rows, key, index);
-                self.index.put(&place, search.hash, *slot);
-            }
+    fn find_or_put(&mut self, hash: u32, key: &[Word]) -> Option<u32> {
+        let Self { index, rows, .. } = self;
+        index.find_or_put(hash, rows.len(), |row| starts_with(rows.words(row), key))
+    }
+
+    /// Hashes the keys, and prefetches their buckets.
+    #[inline(always)]
+    fn hash_all(&self, keys: Keys<'_>, width: usize, hashes: &mut [u32]) {
+        for (index, slot) in hashes.iter_mut().enumerate() {
+            *slot = hash(keys.get(index, width));
+            self.index.prefetch(*slot);
         }
     }
 
-    /// Adds the payloads of `batch` to those at `place` in the rows that `locate` gave.
+    /// Gives each key its hash, and prefetches the first row with that hash, if there is one. That
+    /// is nearly always the key's row.
+    #[inline(always)]
+    fn guess(&self, keys: Keys<'_>, width: usize, hashes: &mut [u32], guesses: &mut [u32]) {
+        self.hash_all(keys, width, hashes);
+        for (guess, &hash) in guesses.iter_mut().zip(&*hashes) {
+            *guess = self.index.guess(hash);
+            self.rows.prefetch(*guess);
+        }
+    }
+
+    /// Chains the rows that its child has gained, at most a stride, and returns the parent of each.
+    pub fn adopt<'a>(
+        &mut self,
+        child: &Rows,
+        columns: &[usize],
+        found: &'a mut [u32; STRIDE],
+    ) -> &'a [u32] {
+        let new = self.chains.len()..child.len();
+        let found = &mut found[..new.len()];
+        found.iter_mut().zip(new).for_each(|(slot, row)| *slot = row);
+        self.locate_parents(child, columns, found);
+        for &row in found.iter() {
+            if let Some(head) = self.rows.get_mut(row).words.last_mut() {
+                *head = self.chains.link(*head);
+            }
+        }
+        found
+    }
+
+    /// The child's rows under one row of a parent, or under [`NO_ROW`].
+    #[inline]
+    pub fn chain(&self, row: u32) -> Chain<'_> {
+        let head = (row != NO_ROW).then(|| self.rows.words(row).last());
+        self.chains.get(head.flatten().map_or(0, |head| *head))
+    }
+
+    /// For each position in `batch` and row here, adds the one's payload to the other's at `place`.
+    #[inline(always)]
     pub fn add(
         &mut self,
-        rows: &[u32],
+        pairs: impl Iterator<Item = (usize, u32)>,
         place: Width,
         batch: Batch<'_>,
         layout: &Layout,
         boxes: &Boxes,
     ) {
         let key = self.key_width();
-        for (index, &row) in rows.iter().enumerate() {
-            layout.add(
-                self.rows.get_mut(row).after(place),
-                batch.row(index).after(key),
-                boxes,
-            );
-        }
+        with_form!(layout, |form| for (index, row) in pairs {
+            let total = self.rows.get_mut(row).after(place);
+            layout.add(form, total, batch.row(index).after(key), boxes);
+        });
     }
 
-    /// Adds at most a stride of rows to a table that has their shape. The first row with a new
-    /// key is copied whole.
+    /// Adds at most a stride of rows to a small table that has their shape and no lookups. The
+    /// first row with a new key is copied whole.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
-        let found = &mut [0; STRIDE][..batch.len()];
-        let (key, mut copied) = (self.key_width(), self.rows.len());
-        self.locate_or(batch, found, |rows, _, index| rows.push(batch.row(index)));
-        for (index, &row) in found.iter().enumerate() {
-            if row == copied {
-                copied += 1;
-            } else {
-                layout.add(
-                    self.rows.get_mut(row).after(key),
-                    batch.row(index).after(key),
-                    boxes,
-                );
+        let (keys, hashes) = (Keys::of(batch), &mut [0; STRIDE][..batch.len()]);
+        let (repeats, mut len) = (&mut [(0, 0); STRIDE], 0);
+        unrolled!(self.keys, |width| {
+            self.hash_all(keys, width, hashes);
+            for (index, &hash) in hashes.iter().enumerate() {
+                if let Some(row) = self.find_or_put(hash, keys.get(index, width)) {
+                    repeats[len] = (index as u32, row);
+                    len += 1;
+                } else {
+                    self.rows.push(batch.row(index));
+                }
             }
-        }
+        });
+        let repeats = repeats[..len].iter();
+        let pairs = repeats.map(|&(index, row)| (index as usize, row));
+        self.add(pairs, self.key_width(), batch, layout, boxes);
     }
 
     #[inline]
     pub fn find(&self, key: &[Word]) -> Option<u32> {
         self.index
-            .find(hash(key.iter().copied()), |row| {
-                starts_with(self.rows.words(row), key)
-            })
-            .row
+            .find(hash(key), |row| starts_with(self.rows.words(row), key))
     }
 
-    /// Fills `found` with the row, or [`NO_ROW`], for each of the keys that lie in `keys`.
-    pub fn find_all(&self, keys: &[Word], found: &mut [u32]) {
-        unrolled!(self.keys, |width| self.find_keys(width, keys, found));
+    /// Fills `found` with the row, or [`NO_ROW`], for each of the keys that lie in `words`.
+    pub fn find_all(&self, words: &[Word], found: &mut [u32]) {
+        let hashes = &mut [0; STRIDE][..found.len()];
+        unrolled!(self.keys, |step| {
+            let keys = Keys { words, step };
+            self.guess(keys, step, hashes, found);
+            for (index, (slot, &hash)) in found.iter_mut().zip(&*hashes).enumerate() {
+                let is_it = |row| starts_with(self.rows.words(row), keys.get(index, step));
+                if *slot != NO_ROW && !is_it(*slot) {
+                    *slot = self.index.find(hash, is_it).unwrap_or(NO_ROW);
+                }
+            }
+        });
     }
 
-    #[inline(always)]
-    fn find_keys(&self, width: usize, keys: &[Word], found: &mut [u32]) {
-        let key = |index: usize| &keys[index * width..][..width];
-        let hashes = (0..found.len()).map(|index| hash(key(index).iter().copied()));
-        let searches = &mut [Search::default(); STRIDE];
-        let searches = self
-            .index
-            .warm(hashes, searches, |row| self.rows.prefetch(row));
-        for (index, (slot, &search)) in found.iter_mut().zip(searches).enumerate() {
-            let is_it = |row| starts_with(self.rows.words(row), key(index));
-            *slot = self.index.finish(search, is_it).unwrap_or(NO_ROW);
-        }
+    /// The parent that a lookup is.
+    #[inline]
+    pub fn lookup(&self, lookup: usize) -> &Self {
+        &self.lookups[lookup].parent
     }
 
     /// The rows with these values in a lookup's columns.
     pub fn walk<'a>(&'a self, lookup: usize, key: &[Word]) -> impl Iterator<Item = u32> + use<'a> {
-        self.lookups[lookup].walk(key, &self.rows)
+        let parent = self.lookup(lookup);
+        let chain = parent.chain(parent.find(key).unwrap_or(NO_ROW));
+        parent.chains.rows(chain)
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.bytes()
-            + self.index.bytes()
-            + self.lookups.iter().map(Lookup::bytes).sum::<usize>()
+        let lookups = self.lookups.iter().map(|lookup| lookup.parent.bytes());
+        self.rows.bytes() + self.index.bytes() + self.chains.bytes() + lookups.sum::<usize>()
     }
 }
 
 /// Keys are a few words, for which a loop beats a call to `memcmp`.
 #[inline(always)]
 fn starts_with(row: &[Word], key: &[Word]) -> bool {
-    row[..key.len()].iter().zip(key).all(|(a, b)| a == b)
+    let pairs = row[..key.len()].iter().zip(key);
+    pairs.fold(0, |differ, (a, b)| differ | (a ^ b)) == 0
 }
