@@ -84,26 +84,8 @@ impl StarJoin<'_, '_> {
         let products = &mut self.buffers.output;
         match self.output {
             Output::Factor(factor) => {
-                let (unlinked, mut len) = (&mut [0; STRIDE], 0);
-                for pair in pairs.iter() {
-                    unlinked[len] = pair.hub;
-                    len += usize::from(pair.target == NO_ROW);
-                }
-                if len > 0 {
-                    let mut targets = *unlinked;
-                    (factor.table).locate_parents(hub, columns, &mut targets[..len]);
-                    for (&row, target) in unlinked[..len].iter().zip(targets) {
-                        self.star.output.set(hub.get_mut(row).words, target);
-                    }
-                    let mut next = 0;
-                    for pair in pairs.iter_mut() {
-                        let is_unlinked = pair.target == NO_ROW;
-                        pair.target =
-                            std::hint::select_unpredictable(is_unlinked, targets[next], pair.target);
-                        next += usize::from(is_unlinked);
-                    }
-                }
-                let targets = pairs.iter().map(|pair| pair.target);
+                let targets = &mut [0; STRIDE][..pairs.len()];
+                link_targets(self.star, pairs, hub, &mut factor.table, targets);
                 factor.add(targets, products.batch(), layout, self.boxes);
             }
             Output::Change(above) => {
@@ -118,16 +100,13 @@ impl StarJoin<'_, '_> {
         }
     }
 
-    /// The pairs for which every operand has a record. Their targets are read and prefetched.
+    /// The pairs for which every operand has a record. Their targets are read.
     fn keep_full<'p>(&self, changed: usize, pairs: &'p mut [Pair]) -> &'p mut [Pair] {
         let (star, hub) = (self.star, self.rows(self.star.hub));
         let source = &self.node.sources[star.hub];
         let mut pairs = keep(pairs, |pair| {
             let row = hub.words(pair.hub);
             pair.target = star.output.get(row);
-            if let Output::Factor(factor) = &self.output {
-                factor.table.rows.prefetch(pair.target);
-            }
             source.is_full(row)
         });
         for spoke in star.spokes.iter().filter(|spoke| spoke.source != changed) {
@@ -163,6 +142,23 @@ impl StarJoin<'_, '_> {
                 }
             }
         }
+    }
+}
+
+/// Fills in each pair's row of a factor, and links the rows of the hub that have none yet.
+fn link_targets(star: &Star, pairs: &[Pair], hub: &mut Rows, factor: &mut Table, targets: &mut [u32]) {
+    let (unlinked, found, mut len) = (&mut [0; STRIDE], &mut [0; STRIDE], 0);
+    for (index, (pair, target)) in pairs.iter().zip(&mut *targets).enumerate() {
+        (*target, unlinked[len], found[len]) = (pair.target, index as u16, pair.hub);
+        len += usize::from(pair.target == NO_ROW);
+    }
+    if len > 0 {
+        factor.locate_parents(hub, &star.output_columns, &mut found[..len]);
+    }
+    for (&index, &row) in unlinked.iter().zip(&found[..len]) {
+        let index = usize::from(index);
+        targets[index] = row;
+        star.output.set(hub.get_mut(pairs[index].hub).words, row);
     }
 }
 

@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
-use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
+use super::{Batch, Block, LOOKAHEAD, Row, STRIDE, Table, TableShape, Width};
 use crate::payload::{Layout, with_form};
 use crate::word::Boxes;
 
@@ -162,20 +162,25 @@ impl Factor {
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let found = &mut [0; STRIDE];
         let rows = self.table.locate(batch, found);
-        self.add(rows.iter().copied(), batch, layout, boxes);
+        self.add(rows, batch, layout, boxes);
     }
 
     /// Adds the payloads of `batch` to some rows. Its keys are not read.
-    #[inline(always)]
     pub fn add(
         &mut self,
-        rows: impl Iterator<Item = u32>,
+        rows: &[u32],
         batch: Batch<'_>,
         layout: &Layout,
         boxes: &Boxes,
     ) {
         let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
-        with_form!(layout, |form| for (index, number) in rows.enumerate() {
+        for &number in rows.iter().take(LOOKAHEAD) {
+            self.table.rows.prefetch(number);
+        }
+        with_form!(layout, |form| for (index, &number) in rows.iter().enumerate() {
+            if let Some(&later) = rows.get(index + LOOKAHEAD) {
+                self.table.rows.prefetch(later);
+            }
             let row = self.table.rows.get_mut(number);
             let old = Row {
                 words: row.words,

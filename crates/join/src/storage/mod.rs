@@ -17,7 +17,7 @@ pub(crate) use table::{Table, TableShape};
 pub(crate) const NO_ROW: u32 = u32::MAX;
 
 /// Rows handled together: enough to hide memory's delay, few enough to stay in the first cache.
-pub(crate) const STRIDE: usize = 128;
+pub(crate) const STRIDE: usize = 256;
 
 /// In a pass over known rows, how far ahead to prefetch.
 pub(crate) const LOOKAHEAD: usize = 16;
@@ -29,8 +29,8 @@ fn prefetch<T>(item: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint and cannot fault. Every x86-64 processor has SSE.
     unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(item.cast());
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(item.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = item;
