@@ -1,41 +1,10 @@
 //! Where a view meets its plan: from stored inputs to the rows that each cell gets.
 
 use bytes::Bytes;
-use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Transfer};
-use skewproof_join::Inputs;
-use skewproof_query::{Value, Variable, View};
-
-/// The part of a view that planning and routing need.
-pub fn join_graph(view: &View) -> JoinGraph {
-    JoinGraph {
-        variables: view.variables[..routed_variables(view)]
-            .iter()
-            .map(|variable| variable.name.clone())
-            .collect(),
-        aliases: (0..view.aliases.len())
-            .map(|alias| routed_by(view, alias).collect())
-            .collect(),
-        grouped: view
-            .keys
-            .iter()
-            .take(view.group_keys)
-            .filter_map(|key| key.as_column())
-            .collect(),
-    }
-}
-
-/// The ranges' variables, which come last, would spread no load: live records all share one step.
-fn routed_variables(view: &View) -> usize {
-    view.variables.len() - view.ranges.len()
-}
-
-fn routed_by(view: &View, alias: usize) -> impl Iterator<Item = Variable> {
-    let variables = view.aliases[alias]
-        .bindings
-        .iter()
-        .map(|(variable, _)| *variable);
-    variables.filter(|variable| *variable < routed_variables(view))
-}
+use skewproof_hypercube::{CellIndex, Routes, Transfer};
+pub use skewproof_join::join_graph;
+use skewproof_join::{Inputs, routed_by};
+use skewproof_query::{Value, View};
 
 /// Inputs with the fingerprints by which they are routed.
 pub struct Routable {

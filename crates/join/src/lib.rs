@@ -13,12 +13,13 @@
 //! | `word`, `payload` | how values and partial aggregates are packed |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
-//! | `project`, `inputs`, `wire` | the router's side |
+//! | `graph`, `project`, `inputs`, `wire` | the router's side |
 //! | `cell`, `delta`, `page` | the worker's side |
 //! | `read` | lookups, changes, and scores for ranking |
 
 mod cell;
 mod delta;
+mod graph;
 mod inputs;
 mod page;
 mod payload;
@@ -30,6 +31,7 @@ mod wire;
 mod word;
 
 pub use cell::Cell;
+pub use graph::{join_graph, routed_by};
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;

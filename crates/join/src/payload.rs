@@ -282,7 +282,8 @@ impl<'a> Product<'a> {
             for (index, operand) in operands.enumerate() {
                 let (key, operand) = (self.key, operand.after(place));
                 let product = self.rows.row_mut(index).after(key);
-                let held = multiply_words(layout.form(), product.words, self.extremes, operand.words);
+                let held =
+                    multiply_words(layout.form(), product.words, self.extremes, operand.words);
                 self.multiply_counters_and_sums(index, held, layout, operand);
             }
         } else {

@@ -29,7 +29,9 @@ impl Program {
                 .iter()
                 .map(RecordBatch::num_rows)
                 .sum::<usize>()
-                .min(RESERVED_KEYS) * 3 / 2,
+                .min(RESERVED_KEYS)
+                * 3
+                / 2,
         );
         let (mut dictionary, mut block, mut failure) =
             (Dictionary::default(), Block::new(shape.width), None);

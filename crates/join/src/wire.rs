@@ -11,10 +11,13 @@
 //!
 //! The view and the alias say which columns there are. Decoding checks all that a cell relies on.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use skewproof_query::{Type, Value};
 
+use crate::payload::keep_least;
 use crate::plan::Relation;
 use crate::storage::{LOOKAHEAD, Rows};
 use crate::word::{SIGN, Word, fits, is_plain, plain_words};
@@ -82,39 +85,64 @@ impl Inputs {
 
 impl Program {
     /// Reads exactly what one call to [`Inputs::encode`] wrote.
-    pub fn decode(&self, alias: usize, mut bytes: &[u8]) -> Result<Inputs, Malformed> {
+    pub fn decode(&self, alias: usize, bytes: &[u8]) -> Result<Inputs, Malformed> {
+        self.decode_all(alias, &[bytes])
+    }
+
+    /// Reads what several calls wrote, as one batch. A cell inserts that faster than its parts.
+    pub fn decode_all(
+        &self,
+        alias: usize,
+        parts: &[impl AsRef<[u8]>],
+    ) -> Result<Inputs, Malformed> {
         let relation = self.relations[..self.view.aliases.len()].get(alias);
         let relation = relation.ok_or(Malformed("the view has no such alias"))?;
-        let len: u32 = take(&mut bytes)?;
-        let failure = take(&mut bytes)?;
-        let width = relation.delta_shape().width;
-        // Everything takes a byte at least, which bounds the memory that bad bytes can claim.
-        if len as usize * (width.words + width.sums) > bytes.len() {
-            return Err(CUT_SHORT);
-        }
-        let mut inputs = Inputs {
-            failure,
-            ..Inputs::new(relation, alias, Rows::zeros(width, len))
-        };
-        if len > 0 {
-            for (column, ty) in column_types(relation).enumerate() {
-                take_column(&mut bytes, &mut inputs, column, ty)?;
+        let (width, mut total) = (relation.delta_shape().width, 0_u32);
+        for mut bytes in parts.iter().map(AsRef::as_ref) {
+            let len: u32 = take(&mut bytes)?;
+            // Everything takes a byte at least, which bounds the memory that bad bytes can claim.
+            if len as usize * (width.words + width.sums) > bytes.len() {
+                return Err(CUT_SHORT);
             }
+            total = (total.checked_add(len)).ok_or(Malformed("there are too many rows"))?;
         }
-        for row in 0..len {
-            let row = inputs.rows.get_mut(row);
-            if row.words[relation.keys.len()] == 0 {
-                return Err(Malformed("a row stands for no records"));
-            }
-            for sum in row.sums {
-                *sum = take(&mut bytes)?;
-            }
+        let (mut inputs, mut end) = (Inputs::new(relation, alias, Rows::zeros(width, total)), 0);
+        for bytes in parts {
+            end = take_part(bytes.as_ref(), relation, &mut inputs, end)?;
         }
-        if bytes.is_empty() {
-            Ok(inputs)
-        } else {
-            Err(Malformed("bytes follow their end"))
+        Ok(inputs)
+    }
+}
+
+/// Fills the rows from `first` on, and returns where they end.
+fn take_part(
+    mut bytes: &[u8],
+    relation: &Relation,
+    inputs: &mut Inputs,
+    first: u32,
+) -> Result<u32, Malformed> {
+    let rows = first..first + take::<u32>(&mut bytes)?;
+    if let Some(error) = take(&mut bytes)? {
+        keep_least(&mut inputs.failure, &error);
+    }
+    if !rows.is_empty() {
+        for (column, ty) in column_types(relation).enumerate() {
+            take_column(&mut bytes, inputs, rows.clone(), column, ty)?;
         }
+    }
+    for row in rows.clone() {
+        let row = inputs.rows.get_mut(row);
+        if row.words[relation.keys.len()] == 0 {
+            return Err(Malformed("a row stands for no records"));
+        }
+        for sum in row.sums {
+            *sum = take(&mut bytes)?;
+        }
+    }
+    if bytes.is_empty() {
+        Ok(rows.end)
+    } else {
+        Err(Malformed("bytes follow their end"))
     }
 }
 
@@ -151,11 +179,12 @@ fn put_numbers(out: &mut Vec<u8>, numbers: &[u64]) {
 fn take_column(
     bytes: &mut &[u8],
     inputs: &mut Inputs,
+    rows: Range<u32>,
     column: usize,
     ty: Option<Type>,
 ) -> Result<(), Malformed> {
-    let len = inputs.rows.len() as usize;
-    let words = inputs.rows.column_mut(column);
+    let len = rows.len();
+    let words = inputs.rows.column_mut(rows, column);
     match (*bytes.split_off_first().ok_or(CUT_SHORT)?, ty) {
         (VALUES, Some(ty)) => {
             for word in words {
@@ -167,11 +196,12 @@ fn take_column(
             }
         }
         (size @ 1..=8, _) => {
-            let (size, all) = (usize::from(size), *bytes);
+            let (size, mut rest) = (usize::from(size), *bytes);
             bytes.split_off(..len * size).ok_or(CUT_SHORT)?;
             let (mut least, mut most) = (Word::MAX, 0);
-            words.enumerate().for_each(|(row, word)| {
-                let number = number_at(&all[row * size..], size);
+            words.for_each(|word| {
+                let number = number_at(rest, size);
+                rest = &rest[size..];
                 *word = if ty.is_some() {
                     unzigzag(number)
                 } else {

@@ -51,12 +51,17 @@ impl Hosted {
 
     /// Returns the number of rows. Bytes that passed their checksum and still cannot be decoded
     /// leave the cell incomplete, so the error must end the worker.
-    fn insert(&mut self, section: &Section) -> anyhow::Result<usize> {
+    fn insert(
+        &mut self,
+        alias: usize,
+        amendment: Option<GridId>,
+        rows: &[&[u8]],
+    ) -> anyhow::Result<usize> {
         let started = Instant::now();
-        let inputs = (self.cell.program().decode(section.alias, &section.rows))
-            .context("rows from another node")?;
+        let inputs =
+            (self.cell.program().decode_all(alias, rows)).context("rows from another node")?;
         let rows = inputs.len();
-        match section.amendment {
+        match amendment {
             None => {
                 self.cell.insert(&inputs);
                 self.inserted = (self.inserted.0 + rows, self.inserted.1 + started.elapsed());
@@ -147,16 +152,22 @@ impl Cells {
     }
 
     pub fn apply(&mut self, version: Version, parts: &Parts) -> anyhow::Result<()> {
-        for section in parts.lanes.values().flatten() {
-            let hosted = self.cells.get_mut(&section.cell);
+        // What all the routers sent for an alias is one batch, whose cache misses can overlap.
+        let kind = |section: &&Section| (section.cell, section.alias, section.amendment);
+        let mut sections: Vec<_> = parts.lanes.values().flatten().collect();
+        sections.sort_by_key(kind);
+        for batch in sections.chunk_by(|a, b| kind(a) == kind(b)) {
+            let (cell, alias, amendment) = kind(&batch[0]);
+            let hosted = self.cells.get_mut(&cell);
             let Some(hosted) = hosted.filter(|hosted| hosted.takes(version)) else {
                 continue;
             };
             let started = Instant::now();
-            let rows = hosted.insert(section)?;
+            let encoded: Vec<_> = batch.iter().map(|section| &section.rows[..]).collect();
+            let rows = hosted.insert(alias, amendment, &encoded)?;
             let work = self.work.entry(hosted.view).or_default();
             work.records += rows as u64;
-            work.bytes += section.rows.len() as u64;
+            work.bytes += encoded.iter().map(|rows| rows.len() as u64).sum::<u64>();
             if version >= hosted.from {
                 work.apply_seconds += started.elapsed().as_secs_f64();
             }

@@ -96,4 +96,3 @@ fn record(
         add_to_sum(sum, &arguments[index]);
     }
 }
-

@@ -68,7 +68,12 @@ impl<'a> DeltaJoin<'a, '_> {
     }
 
     /// Keeps the tuples for which a source has a row that passes the test.
-    pub(super) fn probe(&mut self, source: usize, tuples: &mut Vec<Word>, test: impl Fn(&[Word]) -> bool) {
+    pub(super) fn probe(
+        &mut self,
+        source: usize,
+        tuples: &mut Vec<Word>,
+        test: impl Fn(&[Word]) -> bool,
+    ) {
         let (width, table) = (self.width(), self.table(source));
         gather(
             &mut self.buffers.keys,
@@ -195,12 +200,15 @@ impl<'a> DeltaJoin<'a, '_> {
         }
         (self.output).combine(products.batch(), layout, self.dictionary.boxes());
     }
-
 }
 
 /// Lays some slots of each tuple side by side.
 #[inline]
-pub(super) fn gather<'a>(keys: &mut Vec<Word>, tuples: impl Iterator<Item = &'a [Word]>, slots: &[usize]) {
+pub(super) fn gather<'a>(
+    keys: &mut Vec<Word>,
+    tuples: impl Iterator<Item = &'a [Word]>,
+    slots: &[usize],
+) {
     keys.clear();
     for tuple in tuples {
         keys.extend(slots.iter().map(|&slot| tuple[slot]));
@@ -209,7 +217,11 @@ pub(super) fn gather<'a>(keys: &mut Vec<Word>, tuples: impl Iterator<Item = &'a 
 
 /// `Vec::retain_mut` for tuples. The test also gets each one's position.
 #[inline]
-pub(super) fn keep(tuples: &mut Vec<Word>, width: usize, mut test: impl FnMut(usize, &mut [Word]) -> bool) {
+pub(super) fn keep(
+    tuples: &mut Vec<Word>,
+    width: usize,
+    mut test: impl FnMut(usize, &mut [Word]) -> bool,
+) {
     let mut end = 0;
     for (index, start) in (0..tuples.len()).step_by(width).enumerate() {
         if test(index, &mut tuples[start..start + width]) {

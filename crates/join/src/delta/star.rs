@@ -64,7 +64,8 @@ impl StarJoin<'_, '_> {
     /// Gives the hub's new rows a parent in every spoke, even if that holds no record yet.
     fn link_spokes(&mut self) {
         for spoke in &self.star.spokes {
-            let tables = [self.star.hub, spoke.source].map(|source| self.node.sources[source].table);
+            let tables =
+                [self.star.hub, spoke.source].map(|source| self.node.sources[source].table);
             let Ok([hub, parent]) = self.tables.get_disjoint_mut(tables) else {
                 unreachable!("each source has a table of its own");
             };
@@ -146,7 +147,13 @@ impl StarJoin<'_, '_> {
 }
 
 /// Fills in each pair's row of a factor, and links the rows of the hub that have none yet.
-fn link_targets(star: &Star, pairs: &[Pair], hub: &mut Rows, factor: &mut Table, targets: &mut [u32]) {
+fn link_targets(
+    star: &Star,
+    pairs: &[Pair],
+    hub: &mut Rows,
+    factor: &mut Table,
+    targets: &mut [u32],
+) {
     let (unlinked, found, mut len) = (&mut [0; STRIDE], &mut [0; STRIDE], 0);
     for (index, (pair, target)) in pairs.iter().zip(&mut *targets).enumerate() {
         (*target, unlinked[len], found[len]) = (pair.target, index as u16, pair.hub);

@@ -106,7 +106,9 @@ impl Chains {
     }
 
     fn follow(&self, first: u32, len: u32) -> impl Iterator<Item = u32> + use<'_> {
-        (0..len).scan(first, |row, _| Some(std::mem::replace(row, self.next(*row))))
+        (0..len).scan(first, |row, _| {
+            Some(std::mem::replace(row, self.next(*row)))
+        })
     }
 
     pub(super) fn rows<'a>(&'a self, chain: Chain<'a>) -> impl Iterator<Item = u32> + use<'a> {

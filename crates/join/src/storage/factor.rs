@@ -166,33 +166,30 @@ impl Factor {
     }
 
     /// Adds the payloads of `batch` to some rows. Its keys are not read.
-    pub fn add(
-        &mut self,
-        rows: &[u32],
-        batch: Batch<'_>,
-        layout: &Layout,
-        boxes: &Boxes,
-    ) {
+    pub fn add(&mut self, rows: &[u32], batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
         for &number in rows.iter().take(LOOKAHEAD) {
             self.table.rows.prefetch(number);
         }
-        with_form!(layout, |form| for (index, &number) in rows.iter().enumerate() {
-            if let Some(&later) = rows.get(index + LOOKAHEAD) {
-                self.table.rows.prefetch(later);
+        with_form!(
+            layout,
+            |form| for (index, &number) in rows.iter().enumerate() {
+                if let Some(&later) = rows.get(index + LOOKAHEAD) {
+                    self.table.rows.prefetch(later);
+                }
+                let row = self.table.rows.get_mut(number);
+                let old = Row {
+                    words: row.words,
+                    sums: row.sums,
+                };
+                if !self.sealed.predates(number, old) {
+                    self.undo.push(self.width, number, old);
+                    row.words[self.width.words - 1] = self.undo.end;
+                }
+                let count = layout.add(form, row.after(key), batch.row(index).after(key), boxes);
+                greatest = greatest.max(count);
             }
-            let row = self.table.rows.get_mut(number);
-            let old = Row {
-                words: row.words,
-                sums: row.sums,
-            };
-            if !self.sealed.predates(number, old) {
-                self.undo.push(self.width, number, old);
-                row.words[self.width.words - 1] = self.undo.end;
-            }
-            let count = layout.add(form, row.after(key), batch.row(index).after(key), boxes);
-            greatest = greatest.max(count);
-        });
+        );
         self.greatest_count = greatest;
     }
 

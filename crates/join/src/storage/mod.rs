@@ -9,8 +9,8 @@ mod index;
 mod rows;
 mod table;
 
-pub(crate) use factor::{Factor, Mark};
 pub(crate) use chains::{Chain, Chains};
+pub(crate) use factor::{Factor, Mark};
 pub(crate) use rows::{Batch, Block, Row, RowMut, Rows, UNSEALED, Width};
 pub(crate) use table::{Table, TableShape};
 

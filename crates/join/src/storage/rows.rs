@@ -1,6 +1,6 @@
 //! Rows in pages. Pages never move, and a snapshot shares them until they are next written.
 
-use std::ops::Add;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
 use skewproof_aggregate::ExactSum;
@@ -340,11 +340,24 @@ impl Rows {
         }
     }
 
-    /// One word of every row.
-    pub fn column_mut(&mut self, column: usize) -> impl Iterator<Item = &mut Word> {
-        self.pages
-            .iter_mut()
-            .flat_map(move |page| page.block_mut().column_mut(column))
+    /// One word of each of some rows.
+    #[inline]
+    pub fn column_mut(
+        &mut self,
+        rows: Range<u32>,
+        column: usize,
+    ) -> impl Iterator<Item = &mut Word> {
+        let (start, end, width) = (rows.start as usize, rows.end as usize, self.width.words);
+        let pages = &mut self.pages[start / PAGE_ROWS..end.div_ceil(PAGE_ROWS)];
+        (start / PAGE_ROWS..)
+            .zip(pages)
+            .flat_map(move |(number, page)| {
+                let [start, end] = [start, end].map(|row| row.saturating_sub(number * PAGE_ROWS));
+                let words = &mut page.block_mut().words[start * width..end.min(PAGE_ROWS) * width];
+                words
+                    .chunks_exact_mut(width)
+                    .map(move |row| &mut row[column])
+            })
     }
 
     pub fn batches(&self) -> impl Iterator<Item = Batch<'_>> {

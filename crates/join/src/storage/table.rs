@@ -166,7 +166,12 @@ impl Table {
             found,
             #[inline(always)]
             move |rows, index, row| {
-                layout.add(form, rows.get_mut(row).after(place), batch.row(index).after(key), boxes);
+                layout.add(
+                    form,
+                    rows.get_mut(row).after(place),
+                    batch.row(index).after(key),
+                    boxes,
+                );
             }
         ));
         found
@@ -256,7 +261,10 @@ impl Table {
     ) -> &'a [u32] {
         let new = self.chains.len()..child.len();
         let found = &mut found[..new.len()];
-        found.iter_mut().zip(new).for_each(|(slot, row)| *slot = row);
+        found
+            .iter_mut()
+            .zip(new)
+            .for_each(|(slot, row)| *slot = row);
         self.locate_parents(child, columns, found);
         for &row in found.iter() {
             if let Some(head) = self.rows.get_mut(row).words.last_mut() {

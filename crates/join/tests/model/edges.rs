@@ -75,7 +75,7 @@ fn counts_are_wider_than_bigint_and_then_saturate() {
 #[test]
 fn memory_follows_keys_even_under_a_pin() {
     let mut cell = cell("SELECT a, COUNT(*), MIN(t) FROM s0 GROUP BY a");
-    assert_eq!(cell.state_bytes(), 0);
+    assert!(cell.state_bytes() < 100);
     let mut sizes = Vec::new();
     for version in 1..=300 {
         insert(

@@ -45,6 +45,7 @@ fn deliver(rng: &mut StdRng, inputs: &Inputs, cell: &mut Cell) {
     let mut rows: Vec<_> = (0..inputs.len() as u32).collect();
     rows.shuffle(rng);
     let (first, second) = rows.split_at(rng.random_range(0..=rows.len()));
+    let (is_one_batch, mut parts) = (rng.random_bool(0.5), Vec::new());
     for piece in [first, second] {
         let mut bytes = Vec::new();
         inputs.encode(piece, &mut bytes);
@@ -62,8 +63,14 @@ fn deliver(rng: &mut StdRng, inputs: &Inputs, cell: &mut Cell) {
             received.sort_unstable();
             assert_eq!(sent, received);
         }
-        cell.insert(&decoded);
+        if is_one_batch {
+            parts.push(bytes);
+        } else {
+            cell.insert(&decoded);
+        }
     }
+    let decoded = cell.program().decode_all(inputs.alias(), &parts);
+    cell.insert(&decoded.expect("its own bytes"));
 }
 
 /// One cell's life, beside the answers that it should give.

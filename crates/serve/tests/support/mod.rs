@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::executor::block_on;
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
-use skewproof_join::{Cell, Inputs, Program};
+use skewproof_join::{Cell, Inputs, Program, join_graph};
 use skewproof_query::{Catalog, Selection, Statement, View, parse};
 use skewproof_serve::{Cells, Request, Responder, Response, Standing, Unavailable};
 
@@ -20,23 +20,6 @@ pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
     Selection::bind(catalog, &query, &[])
         .expect(sql)
         .expect(sql)
-}
-
-pub fn join_graph(view: &View) -> JoinGraph {
-    let bound =
-        |alias: &skewproof_query::Alias| alias.bindings.iter().map(|binding| binding.0).collect();
-    JoinGraph {
-        variables: view
-            .variables
-            .iter()
-            .map(|variable| variable.name.clone())
-            .collect(),
-        aliases: view.aliases.iter().map(bound).collect(),
-        grouped: view.keys[..view.group_keys]
-            .iter()
-            .filter_map(|key| key.as_column())
-            .collect(),
-    }
 }
 
 /// The CPU time of this thread, which a busy host disturbs less than the time of day.

@@ -2,12 +2,12 @@
 //!
 //! ```text
 //! cargo run --release -p skewproof-join --example one_core -- peaks
-//! cargo run --release -p skewproof-join --example one_core -- task_peaks --cells 200 --routers 8
+//! cargo run --release -p skewproof-join --example one_core -- peaks --cells 200 --routers 8
+//! cargo run --release -p skewproof-join --example one_core -- peaks --cells 16 --routers 4 --rate 10000000 --seconds 4
 //! cargo run --release -p skewproof-join --example one_core -- triangles --feed triangles --seconds 1
-//! cargo run --release -p skewproof-join --example one_core -- q5
 //! ```
-
-mod orders;
+//!
+//! With many cells, each finds the caches cold and gets small frames, as workers on one host do.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +17,9 @@ use arrow::array::RecordBatch;
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use skewproof_feed::{Feed, SECOND, Settings};
-use skewproof_hypercube::{JoinGraph, Partitioning, Planner, Routes};
-use skewproof_join::{Cell, Program};
-use skewproof_query::{Catalog, View};
+use skewproof_hypercube::{Partitioning, Planner, Routes};
+use skewproof_join::{Cell, Page, Program, join_graph, routed_by};
+use skewproof_query::Catalog;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,7 +30,7 @@ const RETAINED_VERSIONS: u64 = 4;
 
 #[derive(Parser)]
 struct Args {
-    /// A view of the feed, or `q3` or `q5`.
+    /// A view of the feed.
     view: String,
     /// How much of the feed to take.
     #[arg(long, default_value_t = 15)]
@@ -41,6 +41,9 @@ struct Args {
     /// Parts that each version's records are projected in.
     #[arg(long, default_value_t = 1)]
     routers: usize,
+    /// Takes a snapshot after this many versions, and holds it until the next, as a checkpoint may.
+    #[arg(long, default_value_t = 125)]
+    snapshot_every: u64,
     #[command(flatten)]
     feed: Settings,
 }
@@ -52,14 +55,15 @@ enum Step {
     Encode,
     Decode,
     Insert,
-    Seal,
 }
 
 #[derive(Default)]
 struct Totals {
-    times: [Duration; 6],
+    times: [Duration; 5],
     events: usize,
     bytes: usize,
+    /// What each cell spent on each version.
+    applying: Vec<Duration>,
 }
 
 /// This thread's, so that other work on the host disturbs the figures less.
@@ -80,52 +84,27 @@ impl Totals {
 
 struct Worker {
     cell: Cell,
-    frames: Vec<(usize, Vec<u8>)>,
+    /// By alias.
+    frames: Vec<Vec<Vec<u8>>>,
+    snapshot: Vec<Page>,
 }
 
 impl Worker {
     fn apply(&mut self, version: u64, totals: &mut Totals) -> anyhow::Result<()> {
-        let cell = &mut self.cell;
-        totals.bytes += self
-            .frames
-            .iter()
-            .map(|(_, bytes)| bytes.len())
-            .sum::<usize>();
-        let decoded = self
-            .frames
-            .drain(..)
-            .map(|(alias, bytes)| cell.program().decode(alias, &bytes));
+        let (cell, start) = (&mut self.cell, cpu_time());
+        totals.bytes += self.frames.iter().flatten().map(Vec::len).sum::<usize>();
+        let decoded = (self.frames.iter().enumerate())
+            .filter(|(_, frames)| !frames.is_empty())
+            .map(|(alias, frames)| cell.program().decode_all(alias, frames));
         let decoded: Vec<_> = totals.time(Step::Decode, || decoded.collect::<Result<_, _>>())?;
         totals.time(Step::Insert, || {
-            decoded.into_iter().for_each(|inputs| cell.insert(&inputs))
-        });
-        totals.time(Step::Seal, || {
+            decoded.into_iter().for_each(|inputs| cell.insert(&inputs));
             cell.seal(version);
             cell.retain(version.saturating_sub(RETAINED_VERSIONS), &[]);
         });
+        totals.applying.push(cpu_time() - start);
+        self.frames.iter_mut().for_each(Vec::clear);
         Ok(())
-    }
-}
-
-fn join_graph(view: &View) -> JoinGraph {
-    let bound = view.aliases.iter().map(|alias| {
-        alias
-            .bindings
-            .iter()
-            .map(|(variable, _)| *variable)
-            .collect()
-    });
-    JoinGraph {
-        variables: view
-            .variables
-            .iter()
-            .map(|variable| variable.name.clone())
-            .collect(),
-        aliases: bound.collect(),
-        grouped: view.keys[..view.group_keys]
-            .iter()
-            .filter_map(|key| key.as_column())
-            .collect(),
     }
 }
 
@@ -140,9 +119,8 @@ fn send(
     let inputs = totals.time(Step::Project, || program.project(alias, &[records]));
     let mut rows = vec![Vec::new(); workers.len()];
     totals.time(Step::Route, || {
-        let bindings = program.view().aliases[alias].bindings.iter();
-        let prints: Vec<_> = bindings
-            .map(|(variable, _)| inputs.fingerprints(*variable))
+        let prints: Vec<_> = routed_by(program.view(), alias)
+            .map(|variable| inputs.fingerprints(variable))
             .collect();
         routes.route(alias, inputs.len(), &prints, &mut rows);
     });
@@ -154,7 +132,7 @@ fn send(
         {
             let mut bytes = Vec::new();
             inputs.encode(rows, &mut bytes);
-            worker.frames.push((alias, bytes));
+            worker.frames[alias].push(bytes);
         }
     });
 }
@@ -163,7 +141,6 @@ fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     let mut catalog = Catalog::default();
     catalog.apply_all(args.feed.variant.schema())?;
-    catalog.apply_all(orders::SCHEMA)?;
     let view = catalog.view(&args.view).context("no such view")?;
     let (program, feed, graph) = (
         Program::new(Arc::clone(view)),
@@ -174,7 +151,8 @@ fn main() -> anyhow::Result<()> {
     let routes = Routes::new(&graph, &plan);
     let worker = |_| Worker {
         cell: Cell::new(Arc::clone(&program)),
-        frames: Vec::new(),
+        frames: vec![Vec::new(); view.aliases.len()],
+        snapshot: Vec::new(),
     };
     let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
     let (mut totals, versions, tick) = (
@@ -184,14 +162,10 @@ fn main() -> anyhow::Result<()> {
     );
     for version in 0..versions {
         for (index, alias) in view.aliases.iter().enumerate() {
-            let records = match feed
-                .streams()
-                .iter()
-                .position(|stream| stream.name == alias.stream.name)
-            {
-                Some(stream) => feed.between(stream, version * tick..(version + 1) * tick),
-                None => orders::part(&alias.stream, version, versions)?,
-            };
+            let stream =
+                (feed.streams().iter()).position(|stream| stream.name == alias.stream.name);
+            let span = version * tick..(version + 1) * tick;
+            let records = feed.between(stream.context("no such stream")?, span);
             let (len, is_repeat) = (
                 records.num_rows(),
                 view.aliases[..index]
@@ -216,23 +190,30 @@ fn main() -> anyhow::Result<()> {
         }
         for worker in &mut workers {
             worker.apply(version, &mut totals)?;
+            if (version + 1).is_multiple_of(args.snapshot_every) {
+                worker.snapshot = worker.cell.snapshot();
+            }
         }
     }
-    report(&totals, &mut workers);
+    report(&mut totals, &mut workers);
     Ok(())
 }
 
-fn report(totals: &Totals, workers: &mut [Worker]) {
-    use Step::{Decode, Encode, Insert, Project, Route, Seal};
+fn report(totals: &mut Totals, workers: &mut [Worker]) {
+    totals.applying.sort_unstable();
+    use Step::{Decode, Encode, Insert, Project, Route};
     let events = totals.events as f64;
     let seconds = |step: Step| totals.times[step as usize].as_secs_f64();
-    for step in [Project, Route, Encode, Decode, Insert, Seal] {
+    for step in [Project, Route, Encode, Decode, Insert] {
         print!("{step:?} {:.1}  ", seconds(step) * 1e9 / events);
     }
     println!(
         "ns an event; {:.1} bytes sent an event",
         totals.bytes as f64 / events
     );
+    let [median, slow, slowest] =
+        [500, 990, 1000].map(|rank| totals.applying[(totals.applying.len() - 1) * rank / 1000]);
+    println!("a cell's version: median {median:.0?}, p99 {slow:.0?}, slowest {slowest:.1?}");
     let bytes: usize = workers.iter().map(|worker| worker.cell.state_bytes()).sum();
     let program = Arc::clone(workers[0].cell.program());
     let mut stored = vec![0; program.view().aliases.len()];
@@ -251,6 +232,6 @@ fn report(totals: &Totals, workers: &mut [Worker]) {
         bytes / 1_000_000,
         bytes / most
     );
-    let rate = events / (seconds(Project) + seconds(Insert) + seconds(Seal)) / 1e6;
-    println!("{events} events; project, insert and seal: {rate:.2} million a second");
+    let rate = events / (seconds(Project) + seconds(Insert)) / 1e6;
+    println!("{events} events; project and insert: {rate:.2} million a second");
 }
