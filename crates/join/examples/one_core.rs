@@ -35,6 +35,9 @@ struct Args {
     /// How much of the feed to take.
     #[arg(long, default_value_t = 15)]
     seconds: u64,
+    /// Events a second, in 25 versions.
+    #[arg(long, default_value_t = 2_000_000)]
+    rate: u64,
     /// Cells to route to. They all share the core.
     #[arg(long, default_value_t = 1)]
     cells: usize,
@@ -144,7 +147,10 @@ fn main() -> anyhow::Result<()> {
     let view = catalog.view(&args.view).context("no such view")?;
     let (program, feed, graph) = (
         Program::new(Arc::clone(view)),
-        Feed::new(args.feed),
+        Feed::new(Settings {
+            rate: args.rate,
+            ..args.feed
+        }),
         join_graph(view),
     );
     let plan = Planner::new(graph.clone(), Partitioning::Static).initial(args.cells);

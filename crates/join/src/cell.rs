@@ -115,7 +115,9 @@ impl Cell {
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
             let (table, boxes) = (&mut tables[node.sources[source].table], dictionary.boxes());
-            let rows = table.store(change, relation.place, &relation.layout, boxes, found);
+            let rows = table.locate(change, found);
+            let pairs = rows.iter().copied().enumerate();
+            table.add(pairs, relation.place, change, &relation.layout, boxes);
             match &node.star {
                 Some(star) => StarJoin {
                     program,

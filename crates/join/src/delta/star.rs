@@ -101,13 +101,16 @@ impl StarJoin<'_, '_> {
         }
     }
 
-    /// The pairs for which every operand has a record. Their targets are read.
+    /// The pairs for which every operand has a record. Their targets are read and prefetched.
     fn keep_full<'p>(&self, changed: usize, pairs: &'p mut [Pair]) -> &'p mut [Pair] {
         let (star, hub) = (self.star, self.rows(self.star.hub));
         let source = &self.node.sources[star.hub];
         let mut pairs = keep(pairs, |pair| {
             let row = hub.words(pair.hub);
             pair.target = star.output.get(row);
+            if let Output::Factor(factor) = &self.output {
+                factor.table.rows.prefetch(pair.target);
+            }
             source.is_full(row)
         });
         for spoke in star.spokes.iter().filter(|spoke| spoke.source != changed) {

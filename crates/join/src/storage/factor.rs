@@ -14,7 +14,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
-use super::{Batch, Block, LOOKAHEAD, Row, STRIDE, Table, TableShape, Width};
+use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
 use crate::payload::{Layout, with_form};
 use crate::word::Boxes;
 
@@ -168,15 +168,9 @@ impl Factor {
     /// Adds the payloads of `batch` to some rows. Its keys are not read.
     pub fn add(&mut self, rows: &[u32], batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
-        for &number in rows.iter().take(LOOKAHEAD) {
-            self.table.rows.prefetch(number);
-        }
         with_form!(
             layout,
             |form| for (index, &number) in rows.iter().enumerate() {
-                if let Some(&later) = rows.get(index + LOOKAHEAD) {
-                    self.table.rows.prefetch(later);
-                }
                 let row = self.table.rows.get_mut(number);
                 let old = Row {
                     words: row.words,

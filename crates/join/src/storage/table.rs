@@ -5,7 +5,7 @@
 //! parent that holds nothing else.
 
 use super::index::{Index, hash};
-use super::{Batch, Chain, Chains, LOOKAHEAD, NO_ROW, Rows, STRIDE, Width};
+use super::{Batch, Chain, Chains, NO_ROW, Rows, STRIDE, Width};
 use crate::payload::{Layout, with_form};
 use crate::word::{Boxes, Word};
 
@@ -151,77 +151,24 @@ impl Table {
         self.locate_keys(Keys { words, step }, rows);
     }
 
-    /// Locates at most a stride of rows, and adds their payloads to those at `place`.
-    pub fn store<'a>(
-        &mut self,
-        batch: Batch<'_>,
-        place: Width,
-        layout: &Layout,
-        boxes: &Boxes,
-        found: &'a mut [u32; STRIDE],
-    ) -> &'a [u32] {
-        let (key, found) = (self.key_width(), &mut found[..batch.len()]);
-        with_form!(layout, |form| self.locate_and(
-            Keys::of(batch),
-            found,
-            #[inline(always)]
-            move |rows, index, row| {
-                layout.add(
-                    form,
-                    rows.get_mut(row).after(place),
-                    batch.row(index).after(key),
-                    boxes,
-                );
-            }
-        ));
-        found
-    }
-
     fn locate_keys(&mut self, keys: Keys<'_>, found: &mut [u32]) {
-        self.locate_and(keys, found, |_, _, _| {});
-    }
-
-    /// Each step prefetches one key's bucket and an earlier key's row, and visits the row of a key
-    /// earlier still. So memory and the processor work at the same time.
-    #[inline(always)]
-    fn locate_and(
-        &mut self,
-        keys: Keys<'_>,
-        found: &mut [u32],
-        visit: impl Fn(&mut Rows, usize, u32),
-    ) {
-        let (before, len) = (self.rows.len(), found.len());
-        let hashes = &mut [0; STRIDE][..len];
-        unrolled!(self.keys, |width| for step in 0..len + 2 * LOOKAHEAD {
-            if step < len {
-                hashes[step] = hash(keys.get(step, width));
-                self.index.prefetch(hashes[step]);
-            }
-            let index = step.wrapping_sub(LOOKAHEAD);
-            if index < len {
-                found[index] = self.index.guess(hashes[index]);
-                self.rows.prefetch(found[index]);
-            }
-            let index = step.wrapping_sub(2 * LOOKAHEAD);
-            if index < len {
-                let (key, row) = (keys.get(index, width), &mut found[index]);
-                if *row == NO_ROW || !starts_with(self.rows.words(*row), key) {
-                    *row = self.find_or_put(hashes[index], key).unwrap_or_else(|| {
+        let (before, hashes) = (self.rows.len(), &mut [0; STRIDE][..found.len()]);
+        unrolled!(self.keys, |width| {
+            self.guess(keys, width, hashes, found);
+            for (index, (slot, &hash)) in found.iter_mut().zip(&*hashes).enumerate() {
+                let key = keys.get(index, width);
+                if *slot == NO_ROW || !starts_with(self.rows.words(*slot), key) {
+                    *slot = self.find_or_put(hash, key).unwrap_or_else(|| {
                         self.rows.push_key(key);
                         self.rows.len() - 1
                     });
                 }
-                visit(&mut self.rows, index, *row);
             }
         });
         if self.rows.len() > before {
-            self.link_lookups();
-        }
-    }
-
-    fn link_lookups(&mut self) {
-        for Lookup { columns, parent } in &mut self.lookups {
-            parent.adopt(&self.rows, columns, &mut [0; STRIDE]);
+            for Lookup { columns, parent } in &mut self.lookups {
+                parent.adopt(&self.rows, columns, &mut [0; STRIDE]);
+            }
         }
     }
 
@@ -281,6 +228,23 @@ impl Table {
         self.chains.get(head.flatten().map_or(0, |head| *head))
     }
 
+    /// For each position in `batch` and row here, adds the one's payload to the other's at `place`.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        pairs: impl Iterator<Item = (usize, u32)>,
+        place: Width,
+        batch: Batch<'_>,
+        layout: &Layout,
+        boxes: &Boxes,
+    ) {
+        let key = self.key_width();
+        with_form!(layout, |form| for (index, row) in pairs {
+            let total = self.rows.get_mut(row).after(place);
+            layout.add(form, total, batch.row(index).after(key), boxes);
+        });
+    }
+
     /// Adds at most a stride of rows to a small table that has their shape and no lookups. The
     /// first row with a new key is copied whole.
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
@@ -297,11 +261,9 @@ impl Table {
                 }
             }
         });
-        let key = self.key_width();
-        with_form!(layout, |form| for &(index, row) in &repeats[..len] {
-            let (total, term) = (self.rows.get_mut(row), batch.row(index as usize));
-            layout.add(form, total.after(key), term.after(key), boxes);
-        });
+        let repeats = repeats[..len].iter();
+        let pairs = repeats.map(|&(index, row)| (index as usize, row));
+        self.add(pairs, self.key_width(), batch, layout, boxes);
     }
 
     #[inline]
