@@ -22,8 +22,6 @@ use support::{Cost, Grid, cpu_time, selection};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const VERSION_MICROS: u64 = 25_000;
-
 #[derive(Parser)]
 struct Args {
     #[arg(long, default_value = "task_peaks")]
@@ -33,9 +31,12 @@ struct Args {
     /// Seconds of the feed to load first.
     #[arg(long, default_value_t = 15)]
     loaded: u64,
-    /// Versions to measure, of 25 ms each.
+    /// Versions to measure.
     #[arg(long, default_value_t = 200)]
     versions: u64,
+    /// Milliseconds of the feed in each.
+    #[arg(long, default_value_t = 25)]
+    version_ms: u64,
     /// Only the dashboards whose SQL has this in it.
     #[arg(long, default_value = "")]
     only: String,
@@ -210,8 +211,8 @@ fn main() {
     let mut samples = Vec::new();
     let mut now = args.loaded * SECOND;
     for _ in 0..args.versions {
-        load(&feed, &mut grid, now..now + VERSION_MICROS);
-        now += VERSION_MICROS;
+        load(&feed, &mut grid, now..now + args.version_ms * 1000);
+        now += args.version_ms * 1000;
         samples.push(advance(&grid));
     }
     summarise(&samples);

@@ -1,112 +1,167 @@
 //! Finds the watches that a row concerns by its keys, so that a pass costs the same however many
 //! watches there are on other values.
 
+use hashbrown::HashTable;
 use skewproof_join::{Entry, Observer, Outline};
 use skewproof_query::{Row, Value};
 
 use crate::Map;
-use crate::local::Local;
+use crate::digest::digest;
+use crate::local::{Local, Marks};
 use crate::protocol::WatchId;
 use crate::watch::Watch;
 
-/// The watches that fix the same keys, by their values for those keys.
-#[derive(Debug)]
+/// The watches that fix the same keys, by the digest of their values for those keys.
 struct Family {
     keys: Vec<usize>,
-    members: Map<Row, Vec<WatchId>>,
+    members: HashTable<(u64, Vec<(WatchId, Watch)>)>,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Directory(Vec<Family>);
-
-impl Directory {
-    pub fn add(&mut self, id: WatchId, fixed: &[(usize, Value)]) {
-        let (keys, values): (Vec<_>, Row) = fixed.iter().cloned().unzip();
-        let index = self
-            .0
-            .iter()
-            .position(|family| family.keys == keys)
-            .unwrap_or_else(|| {
-                self.0.push(Family {
-                    keys,
-                    members: Map::default(),
-                });
-                self.0.len() - 1
-            });
-        self.0[index].members.entry(values).or_default().push(id);
+impl Family {
+    #[inline]
+    fn find(&mut self, digest: u64) -> &mut [(WatchId, Watch)] {
+        let found = self.members.find_mut(digest, |(held, _)| *held == digest);
+        found.map_or(&mut [], |(_, watches)| watches)
     }
 
-    pub fn remove(&mut self, id: WatchId, fixed: &[(usize, Value)]) {
-        let values: Row = fixed.iter().map(|(_, value)| value.clone()).collect();
-        self.0.retain_mut(|family| {
-            if let Some(ids) = family.members.get_mut(&values) {
-                ids.retain(|other| *other != id);
-                if ids.is_empty() {
-                    family.members.remove(&values);
-                }
-            }
-            !family.members.is_empty()
+    /// The watches that may have fixed the values with these fingerprints.
+    #[inline]
+    fn concerned(&mut self, fingerprints: &[u64]) -> &mut [(WatchId, Watch)] {
+        self.find(digest(self.keys.iter().map(|&key| fingerprints[key])))
+    }
+}
+
+/// Some watches, by their numbers and by their fixed keys.
+#[derive(Default)]
+pub(crate) struct Directory {
+    families: Vec<Family>,
+    /// Each watch's fixed keys, and the digest of its values.
+    places: Map<WatchId, (Vec<usize>, u64)>,
+}
+
+impl Directory {
+    pub fn add(&mut self, id: WatchId, watch: Watch) {
+        let keys: Vec<_> = watch.fixed().iter().map(|(key, _)| *key).collect();
+        let digest = digest(watch.fixed().iter().map(|(_, value)| value.fingerprint()));
+        let known = self.families.iter().position(|family| family.keys == keys);
+        let index = known.unwrap_or_else(|| {
+            self.families.push(Family {
+                keys: keys.clone(),
+                members: HashTable::new(),
+            });
+            self.families.len() - 1
         });
+        let members = &mut self.families[index].members;
+        let entry = members.entry(digest, |(held, _)| *held == digest, |held| held.0);
+        let (_, watches) = entry.or_insert((digest, Vec::new())).into_mut();
+        watches.reserve_exact(1);
+        watches.push((id, watch));
+        self.places.insert(id, (keys, digest));
+    }
+
+    pub fn remove(&mut self, id: WatchId) -> Option<Watch> {
+        let (keys, digest) = self.places.remove(&id)?;
+        let index = self.families.iter().position(|f| f.keys == keys)?;
+        let members = &mut self.families[index].members;
+        let mut entry = members.find_entry(digest, |held| held.0 == digest).ok()?;
+        let watches = &mut entry.get_mut().1;
+        let (_, watch) = watches.remove(watches.iter().position(|(held, _)| *held == id)?);
+        if watches.is_empty() {
+            entry.remove();
+        }
+        self.families.retain(|family| !family.members.is_empty());
+        Some(watch)
+    }
+
+    pub fn get_mut(&mut self, id: WatchId) -> Option<&mut Watch> {
+        let (keys, digest) = self.places.get(&id)?;
+        let family = self.families.iter_mut().find(|f| f.keys == *keys)?;
+        let found = family.find(*digest).iter_mut().find(|held| held.0 == id);
+        found.map(|(_, watch)| watch)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.places.is_empty()
     }
 
-    /// The watches whose fixed keys have these values.
-    fn find<'a>(&'a self, key: &'a [Value]) -> impl Iterator<Item = WatchId> + 'a {
-        let members = self.0.iter().filter_map(|family| match family.keys[..] {
-            [] => family.members.values().next(),
-            [one] => family.members.get(std::slice::from_ref(&key[one])),
-            _ => family.members.get(
-                &family
-                    .keys
-                    .iter()
-                    .map(|&index| key[index].clone())
-                    .collect::<Row>(),
-            ),
-        });
-        members.flatten().copied()
+    pub fn watches(&self) -> impl Iterator<Item = &Watch> {
+        let members = self.families.iter().flat_map(|family| &family.members);
+        members.flat_map(|(_, watches)| watches.iter().map(|(_, watch)| watch))
+    }
+
+    /// Takes over another's watches.
+    pub fn absorb(&mut self, other: Self) {
+        let members = other.families.into_iter().flat_map(|family| family.members);
+        for (id, watch) in members.flat_map(|(_, watches)| watches) {
+            self.add(id, watch);
+        }
     }
 }
 
 /// Shows the rows of one pass to the watches in a directory.
 pub(crate) struct Pass<'a> {
-    pub local: Local<'a>,
-    pub directory: &'a Directory,
-    pub watches: &'a mut Map<WatchId, Watch>,
+    local: Local<'a>,
+    directory: &'a mut Directory,
     /// Gains each watch that may have something to report.
-    pub roused: &'a mut Vec<WatchId>,
-    pub key: Row,
+    roused: &'a mut Vec<WatchId>,
+    /// How many entries have been seen.
+    pub seen: usize,
+    /// How many items have been added to reports.
+    pub told: usize,
+    key: Row,
+    fingerprints: Vec<u64>,
 }
 
-impl Pass<'_> {
-    fn read_key(&mut self, value: impl Fn(usize) -> Value) {
-        self.key.clear();
-        self.key.extend((0..self.local.view.group_keys).map(value));
+impl<'a> Pass<'a> {
+    pub fn new(
+        local: Local<'a>,
+        directory: &'a mut Directory,
+        roused: &'a mut Vec<WatchId>,
+    ) -> Self {
+        Self {
+            local,
+            directory,
+            roused,
+            seen: 0,
+            told: 0,
+            key: vec![Value::Null; local.view.group_keys],
+            fingerprints: vec![0; local.view.group_keys],
+        }
     }
 }
 
 impl Observer for Pass<'_> {
+    #[inline]
     fn wants(&mut self, outline: Outline<'_>) -> bool {
-        self.read_key(|index| outline.key_value(index));
-        let wants = |id| {
-            self.watches
-                .get_mut(&id)
-                .is_some_and(|watch| watch.wants(self.local, outline, &self.key))
-        };
-        self.directory.find(&self.key).any(wants)
+        for (key, fingerprint) in self.fingerprints.iter_mut().enumerate() {
+            *fingerprint = outline.fingerprint(key);
+        }
+        let marks = Marks::new(outline.id(), &self.fingerprints);
+        for family in &mut self.directory.families {
+            for (_, watch) in family.concerned(marks.fingerprints) {
+                if watch.wants(&self.local, &outline, &marks) {
+                    return true;
+                }
+            }
+        }
+        false
     }
 
     fn see(&mut self, entry: Entry<'_>) -> bool {
-        self.read_key(|index| entry.key_value(index));
+        self.seen += 1;
+        for (key, value) in self.key.iter_mut().enumerate() {
+            *value = entry.key_value(key);
+            self.fingerprints[key] = value.fingerprint();
+        }
+        let marks = Marks::new(entry.id(), &self.fingerprints);
         let mut wants_reminding = false;
-        for id in self.directory.find(&self.key) {
-            if let Some(watch) = self.watches.get_mut(&id) {
-                let was_roused = watch.is_roused;
-                wants_reminding |= watch.see(self.local, entry, &self.key);
+        for family in &mut self.directory.families {
+            for (id, watch) in family.concerned(marks.fingerprints) {
+                let (was_roused, told) = (watch.is_roused, watch.told());
+                wants_reminding |= watch.see(&self.local, entry, &self.key, &marks);
+                self.told += watch.told() - told;
                 self.roused
-                    .extend((watch.is_roused && !was_roused).then_some(id));
+                    .extend((watch.is_roused && !was_roused).then_some(*id));
             }
         }
         wants_reminding

@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | [`select`], [`Standing`]: rounds | `search`, `compile`: what is asked | [`Responder`]: a gateway's watches |
 //! | `tracker`: is the answer known? | `protocol`, `links`: messages | `watch`: what is worth telling? |
-//! | `held`: parts to rows | `rank`, `tally`: bounds | `dispatch`, `local`: entries to watches and groups |
+//! | `held`: parts to rows | `rank`, `tally`, `digest`: bounds | `dispatch`, `local`: entries to watches and groups |
 //!
 //! An error in a group reaches every read that has to finish that group. A read that can rule
 //! the group out by its keys or its rank may succeed.
@@ -19,6 +19,7 @@
 
 mod cells;
 mod compile;
+mod digest;
 mod dispatch;
 mod held;
 mod links;

@@ -7,9 +7,15 @@ use foldhash::quality::FixedState;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, SqlError, View};
 
-use crate::protocol::{Order, Refusal, Report, Request, Thread, WatchId};
+use crate::protocol::{Answer, Order, Page, Refusal, Report, Request, Thread, WatchId};
 use crate::search::Parts;
 use crate::{Cells, Unavailable};
+
+/// The items that one round trip of a one-off read brings from all its cells. The gateway reads
+/// them on the same path as subscriptions' answers, which wait meanwhile.
+const ONE_OFF_ITEMS: usize = 32 << 10;
+/// The items in one cell's answer, which its worker makes between two versions.
+const MOST_ITEMS: usize = 8 << 10;
 
 /// Why a round brought no reports.
 #[derive(Debug)]
@@ -27,6 +33,8 @@ struct Link {
     orders: Vec<(WatchId, Order)>,
     /// Whether the orders cannot wait for the next version.
     is_urgent: bool,
+    /// Where the cell must go on with a scan.
+    rest: Option<u32>,
     watches: usize,
     digest: Option<u64>,
     has_plan: bool,
@@ -136,30 +144,61 @@ impl Links {
         }
     }
 
-    /// One round trip to the cells that have urgent orders.
+    /// Asks the cells that have urgent orders: one round trip, and more while any scan goes on.
     pub async fn round(
         &mut self,
         cells: &impl Cells,
     ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
+        let mut reports = Vec::new();
+        loop {
+            self.round_trip(cells, &mut reports).await?;
+            if self.links.iter().all(|link| link.rest.is_none()) {
+                return Ok(reports);
+            }
+        }
+    }
+
+    async fn round_trip(
+        &mut self,
+        cells: &impl Cells,
+        reports: &mut Vec<(CellIndex, WatchId, Report)>,
+    ) -> Result<(), Broken> {
         let asked: Vec<_> = (0..self.links.len())
             .filter(|&cell| self.links[cell].is_urgent)
             .collect();
+        let items = match self.is_standing {
+            true => MOST_ITEMS,
+            false => MOST_ITEMS.min(ONE_OFF_ITEMS / asked.len().max(1)),
+        };
         let requests = asked
             .iter()
-            .map(|&cell| (cell, self.request(cell, cells.version())))
+            .map(|&cell| (cell, self.request(cell, cells.version(), items as u32)))
             .collect();
         let responses = cells.ask(requests).await.map_err(Broken::Unavailable)?;
         let unavailable = |why: &str| Broken::Unavailable(Unavailable(why.to_owned()));
         if responses.len() != asked.len() {
             return Err(unavailable("some cells did not answer"));
         }
-        let (mut reports, mut errors) = (Vec::new(), Vec::new());
+        let mut errors = Vec::new();
         for (cell, response) in asked.into_iter().zip(responses) {
             match response.0 {
-                Ok(news) => reports.extend(
-                    news.into_iter()
-                        .map(|(watch, report)| (cell, watch, report)),
-                ),
+                Ok(Answer {
+                    reports: news,
+                    rest,
+                }) => {
+                    let link = &mut self.links[cell];
+                    if rest
+                        .zip(link.rest)
+                        .is_some_and(|(now, before)| now >= before)
+                    {
+                        return Err(unavailable("a cell's scan makes no progress"));
+                    }
+                    (link.rest, link.is_urgent) = (rest, rest.is_some());
+                    if rest.is_none() {
+                        link.orders.clear();
+                    }
+                    reports.extend(news.into_iter().map(|(id, report)| (cell, id, report)));
+                }
                 Err(Refusal::Spoiled(error)) => errors.push(error),
                 Err(Refusal::LostThread) => return Err(Broken::LostThread),
                 Err(Refusal::VersionGone) => {
@@ -173,15 +212,22 @@ impl Links {
         errors
             .into_iter()
             .min()
-            .map_or(Ok(reports), |error| Err(Broken::Spoiled(error)))
+            .map_or(Ok(()), |error| Err(Broken::Spoiled(error)))
     }
 
-    fn request(&mut self, cell: CellIndex, version: u64) -> Request {
+    fn request(&mut self, cell: CellIndex, version: u64, items: u32) -> Request {
         let link = &mut self.links[cell];
-        link.is_urgent = false;
-        let orders = std::mem::take(&mut link.orders);
+        let orders = match self.is_standing {
+            true => std::mem::take(&mut link.orders),
+            false => link.orders.clone(),
+        };
+        let page = Page {
+            below: link.rest,
+            items,
+        };
         let thread = self.is_standing.then(|| {
-            let after = FixedState::default().hash_one((link.digest, link.peer, version, &orders));
+            let history = (link.digest, link.peer, version, &orders, page);
+            let after = FixedState::default().hash_one(history);
             Thread {
                 before: link.digest.replace(after),
                 after,
@@ -196,6 +242,7 @@ impl Links {
             thread,
             plan,
             orders,
+            page,
         }
     }
 }

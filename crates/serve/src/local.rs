@@ -10,15 +10,35 @@ use skewproof_hypercube::Plan;
 use skewproof_join::{Entry, Reading};
 use skewproof_query::{Value, View};
 
+use crate::digest::digest;
 use crate::protocol::Key;
-use crate::search::known;
 use crate::{Map, Set};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Local<'a> {
     pub reading: Reading<'a>,
     pub view: &'a View,
+    pub version: u64,
     pub plan: Option<&'a Plan>,
+}
+
+/// What is known of a group without making its key.
+pub(crate) struct Marks<'a> {
+    /// The id of one of its entries.
+    pub id: u32,
+    pub fingerprints: &'a [u64],
+    pub digest: u64,
+}
+
+impl<'a> Marks<'a> {
+    #[inline]
+    pub fn new(id: u32, fingerprints: &'a [u64]) -> Self {
+        Self {
+            id,
+            fingerprints,
+            digest: digest(fingerprints.iter().copied()),
+        }
+    }
 }
 
 impl Local<'_> {
@@ -27,9 +47,10 @@ impl Local<'_> {
     }
 
     /// How many cells the group may lie in. `scratch` only saves an allocation.
-    pub fn span(&self, key: &[Value], scratch: &mut Vec<(usize, u64)>) -> usize {
+    pub fn span(&self, marks: &Marks<'_>, scratch: &mut Vec<(usize, u64)>) -> usize {
+        let keys = self.view.keys.iter().zip(marks.fingerprints);
         scratch.clear();
-        scratch.extend(known(self.view, key.iter().enumerate()));
+        scratch.extend(keys.filter_map(|(key, &mark)| Some((key.as_column()?, mark))));
         self.plan.map_or(1, |plan| plan.span(scratch))
     }
 
@@ -40,22 +61,16 @@ impl Local<'_> {
         });
     }
 
-    /// This cell's share of each of these groups that it has any of.
-    pub fn groups(&self, keys: Set<Key>) -> Vec<(Key, Group)> {
-        if !self.has_distinct() {
-            let get = |key: Key| Some((self.reading.get(&key)?, key));
-            let found = keys.into_iter().filter_map(get);
-            return found
-                .map(|(partial, key)| (key, Group::new(&[], partial)))
-                .collect();
-        }
-        let mut groups = Map::<Key, Group>::default();
+    /// This cell's share of each of these groups that it has any of, with its oldest entry's id.
+    pub fn groups(&self, keys: Set<Key>) -> Vec<(Key, (u32, Group))> {
+        let mut groups = Map::<Key, (u32, Group)>::default();
         let mut gather = |key: &Key, entry: Entry<'_>| {
             let part = Group::new(&entry.key()[self.view.group_keys..], entry.partial());
-            groups
+            let (id, group) = groups
                 .entry(key.clone())
-                .or_insert_with(|| Group::empty(self.view))
-                .merge(&part);
+                .or_insert_with(|| (u32::MAX, Group::empty(self.view)));
+            *id = entry.id().min(*id);
+            group.merge(&part);
         };
         let group_keys: Vec<_> = (0..self.view.group_keys).collect();
         if keys.len() <= 1 || self.reading.is_indexed(&group_keys) {

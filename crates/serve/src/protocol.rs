@@ -30,6 +30,18 @@ pub struct Request {
     /// Sent with the first watch that must tell whole groups from spanning ones.
     pub(crate) plan: Option<Arc<Plan>>,
     pub(crate) orders: Vec<(WatchId, Order)>,
+    pub(crate) page: Page,
+}
+
+/// How much of a scan one request asks for. A cell scans from its newest entry down, and stops
+/// early rather than keep its worker from the next version. The gateway then asks for the rest: a
+/// standing reader with no orders, and a one-off reader with the same ones again.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// The last answer's `rest`, if this request goes on from it.
+    pub below: Option<u32>,
+    /// The scan stops once the reports have about this many items.
+    pub items: u32,
 }
 
 /// Digests of the requests answered so far, without this one and with it.
@@ -59,7 +71,14 @@ pub(crate) enum Order {
 
 /// A cell's answer to one [`Request`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Response(pub(crate) Result<Vec<(WatchId, Report)>, Refusal>);
+pub struct Response(pub(crate) Result<Answer, Refusal>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub reports: Vec<(WatchId, Report)>,
+    /// The entries with ids under this have yet to be scanned.
+    pub rest: Option<u32>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Refusal {
@@ -88,11 +107,8 @@ pub(crate) struct Report {
 }
 
 impl Report {
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
-            && self.parts.is_empty()
-            && self.nominees.is_empty()
-            && self.rises.is_empty()
-            && self.cut.is_none()
+    /// How many groups it speaks of.
+    pub fn len(&self) -> usize {
+        self.rows.len() + self.parts.len() + self.nominees.len() + self.rises.len()
     }
 }

@@ -5,13 +5,20 @@ use std::sync::Arc;
 
 use skewproof_hypercube::Plan;
 use skewproof_join::{Cell, Interest};
-use skewproof_query::View;
 
+use crate::Set;
 use crate::dispatch::{Directory, Follower, Pass};
 use crate::local::Local;
-use crate::protocol::{Key, Order, Refusal, Report, Request, Response, WatchId};
+use crate::protocol::{Answer, Key, Order, Page, Refusal, Report, Request, Response, WatchId};
 use crate::watch::Watch;
-use crate::{Map, Set};
+
+/// What one request may spend on new watches: some milliseconds either way.
+const MOST_ROWS_BY_INDEX: usize = 16 << 10;
+const MOST_ROWS_SCANNED: usize = 256 << 10;
+/// An entry that is seen costs about as much as this many rows that are passed over.
+const ROWS_PER_ENTRY_SEEN: usize = 16;
+/// A scan may stop after this many rows.
+const SCAN_STEP: u32 = 256;
 
 /// Answers one gateway's requests to one cell. Its state is only a cache: it may be replaced by a
 /// new one at any time, and must be when the cell is.
@@ -19,9 +26,10 @@ use crate::{Map, Set};
 pub struct Responder {
     digest: Option<u64>,
     plan: Option<Arc<Plan>>,
-    watches: Map<WatchId, Watch>,
     /// The watches that have reported on `version`.
-    directory: Directory,
+    open: Directory,
+    /// The watches that have been shown only some of the entries so far.
+    opening: Directory,
     version: u64,
     interest: Interest,
 }
@@ -46,74 +54,69 @@ impl Responder {
         } else if thread.before != self.digest {
             return Response(Err(Refusal::LostThread));
         }
-        let reports = self.run(cell, version, request);
-        self.digest = reports.is_ok().then_some(thread.after);
-        Response(reports)
+        let answer = self.run(cell, version, request);
+        self.digest = answer.is_ok().then_some(thread.after);
+        Response(answer)
     }
 
-    fn run(
-        &mut self,
-        cell: &Cell,
-        version: u64,
-        request: Request,
-    ) -> Result<Vec<(WatchId, Report)>, Refusal> {
+    fn run(&mut self, cell: &Cell, version: u64, request: Request) -> Result<Answer, Refusal> {
         let reading = cell.at(version).ok_or(Refusal::VersionGone)?;
         if let Some(error) = reading.failure() {
             return Err(Refusal::Spoiled(error.clone()));
         }
         let view = &**reading.view();
-        let errands = self.obey(view, request.orders)?;
         self.plan = request.plan.or(self.plan.take());
         let plan = self.plan.clone();
         let local = Local {
             reading,
             view,
+            version,
             plan: plan.as_deref(),
         };
+        let errands = self.obey(local, request.orders)?;
 
         let mut roused = Vec::new();
         self.catch_up(local, &mut roused);
         if errands.has_closed || !errands.opened.is_empty() {
             self.restate_interest(local);
         }
-        self.start(local, &errands.opened, &mut roused);
+        if request.page.below.is_none() {
+            self.start_by_index(local, errands.opened, &mut roused);
+        }
+        let rest = self.scan(local, request.page, &mut roused);
 
-        let report = |id| Some((id, self.watches.get_mut(&id)?.report(local)?));
+        let report = |id| Some((id, self.watch(id)?.report(local)?));
         let mut reports: Vec<_> = roused.into_iter().filter_map(report).collect();
         for (id, keys) in errands.wanted {
-            let parts = local.groups(keys);
-            // In a view with COUNT(DISTINCT), watches ask to be reminded of every entry anyway.
-            for (key, _) in parts.iter().filter(|_| !local.has_distinct()) {
-                let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
-                reading.observe(&fixed, &mut self.interest, &mut Follower);
-            }
-            reports.extend((!parts.is_empty()).then(|| {
-                (
-                    id,
-                    Report {
-                        parts,
-                        ..Report::default()
-                    },
-                )
-            }));
+            let report = self.parts(local, keys);
+            reports.extend((report.len() > 0).then_some((id, report)));
         }
-        Ok(reports)
+        Ok(Answer { reports, rest })
     }
 
-    fn obey(&mut self, view: &View, orders: Vec<(WatchId, Order)>) -> Result<Errands, Refusal> {
+    fn watch(&mut self, id: WatchId) -> Option<&mut Watch> {
+        self.open.get_mut(id).or_else(|| self.opening.get_mut(id))
+    }
+
+    fn obey(
+        &mut self,
+        local: Local<'_>,
+        orders: Vec<(WatchId, Order)>,
+    ) -> Result<Errands, Refusal> {
         let mut errands = Errands::default();
         for (id, order) in orders {
-            match (order, self.watches.get_mut(&id)) {
-                (Order::Open { search, .. }, _) if !search.suits(view) => {
+            match (order, self.watch(id)) {
+                (Order::Open { search, .. }, _) if !search.suits(local.view) => {
                     return Err(Refusal::Unsuitable);
                 }
-                (Order::Follow(key), _) if key.len() != view.group_keys => {
+                (Order::Follow(key), _) if key.len() != local.view.group_keys => {
                     return Err(Refusal::Unsuitable);
                 }
                 (Order::Open { search, depth, cut }, _) => {
                     self.close(id);
-                    self.watches
-                        .insert(id, Watch::new(search, depth, cut.map(Arc::unwrap_or_clone)));
+                    let cut = cut.map(Arc::unwrap_or_clone);
+                    let cells = local.plan.map_or(1, Plan::cells);
+                    self.opening.add(id, Watch::new(search, depth, cut, cells));
                     errands.opened.insert(id);
                 }
                 (Order::Close, _) => {
@@ -136,65 +139,89 @@ impl Responder {
     }
 
     fn close(&mut self, id: WatchId) {
-        if let Some(watch) = self.watches.remove(&id) {
-            self.directory.remove(id, watch.fixed());
-        }
+        self.open.remove(id);
+        self.opening.remove(id);
     }
 
     /// Shows the watches that were open already what has changed since.
     fn catch_up(&mut self, local: Local<'_>, roused: &mut Vec<WatchId>) {
-        let since = std::mem::replace(&mut self.version, local.reading.version());
-        if self.directory.is_empty() {
+        let since = std::mem::replace(&mut self.version, local.version);
+        if since == self.version {
+            return;
+        }
+        if self.open.is_empty() {
             self.interest = Interest::default();
-        } else if since != self.version {
-            let (directory, watches) = (&self.directory, &mut self.watches);
-            let mut pass = Pass {
-                local,
-                directory,
-                watches,
-                roused,
-                key: Vec::new(),
-            };
+        } else {
+            let pass = &mut Pass::new(local, &mut self.open, roused);
             local
                 .reading
-                .observe_changes(since, &mut self.interest, &mut pass);
+                .observe_changes(since, &mut self.interest, pass);
         }
     }
 
     fn restate_interest(&mut self, local: Local<'_>) {
-        let rankings = self.watches.values().filter_map(|watch| watch.ranking);
+        let watches = || self.open.watches().chain(self.opening.watches());
+        let rankings = watches().filter_map(|watch| watch.ranking);
         self.interest.rankings = rankings.collect::<Set<_>>().into_iter().collect();
-        self.interest.is_total = self
-            .watches
-            .values()
-            .any(|watch| watch.wants_everything(local));
+        self.interest.is_total = watches().any(|watch| watch.wants_everything(local));
     }
 
-    /// Shows new watches every entry of theirs: by index if they all have one, else in one scan.
-    fn start(&mut self, local: Local<'_>, opened: &BTreeSet<WatchId>, roused: &mut Vec<WatchId>) {
-        let fixed = |id: &WatchId| (*id, self.watches[id].fixed().to_vec());
-        let opened: Vec<_> = opened.iter().map(fixed).collect();
-        let is_indexed = |(_, fixed): &(WatchId, Vec<_>)| {
-            let keys: Vec<usize> = fixed.iter().map(|(key, _)| *key).collect();
-            local.reading.is_indexed(&keys)
-        };
-        let by_index = opened.iter().all(is_indexed);
-        for sharing in opened.chunks(if by_index { 1 } else { opened.len() }) {
-            let mut directory = Directory::default();
-            for (id, fixed) in sharing {
-                directory.add(*id, fixed);
-                self.directory.add(*id, fixed);
-            }
-            let fixed = if by_index { &sharing[0].1[..] } else { &[] };
-            let (directory, watches) = (&directory, &mut self.watches);
-            let mut pass = Pass {
-                local,
-                directory,
-                watches,
-                roused,
-                key: Vec::new(),
+    /// Opens those of the new watches whose entries are few, and are found by an index.
+    fn start_by_index(
+        &mut self,
+        local: Local<'_>,
+        opened: BTreeSet<WatchId>,
+        roused: &mut Vec<WatchId>,
+    ) {
+        let mut most = MOST_ROWS_BY_INDEX;
+        for id in opened {
+            let Some(watch) = self.opening.remove(id) else {
+                continue;
             };
-            local.reading.observe(fixed, &mut self.interest, &mut pass);
+            let (fixed, mut alone) = (watch.fixed().to_vec(), Directory::default());
+            alone.add(id, watch);
+            let pass = &mut Pass::new(local, &mut alone, roused);
+            let rows = (local.reading).observe_slice(&fixed, most, &mut self.interest, pass);
+            most = most.saturating_sub(rows.unwrap_or(0));
+            match rows {
+                Some(_) => self.open.absorb(alone),
+                None => self.opening.absorb(alone),
+            }
         }
+    }
+
+    /// Shows one page of entries to the watches that are opening, and says where it stopped.
+    fn scan(&mut self, local: Local<'_>, page: Page, roused: &mut Vec<WatchId>) -> Option<u32> {
+        if self.opening.is_empty() {
+            return None;
+        }
+        let first = local.reading.ids().min(page.below.unwrap_or(u32::MAX));
+        let (mut below, mut pass) = (first, Pass::new(local, &mut self.opening, roused));
+        while below > 0 {
+            let ids = below.saturating_sub(SCAN_STEP)..below;
+            below = ids.start;
+            (local.reading).observe_ids(ids, &mut self.interest, &mut pass);
+            let work = (first - below) as usize + pass.seen * ROWS_PER_ENTRY_SEEN;
+            let is_spent = work >= MOST_ROWS_SCANNED || pass.told >= page.items as usize;
+            // With COUNT(DISTINCT), each page would gather the same large groups again.
+            if below > 0 && is_spent && !local.has_distinct() {
+                return Some(below);
+            }
+        }
+        self.open.absorb(std::mem::take(&mut self.opening));
+        None
+    }
+
+    /// This cell's parts of groups that are now followed.
+    fn parts(&mut self, local: Local<'_>, keys: Set<Key>) -> Report {
+        let mut report = Report::default();
+        for (key, (id, part)) in local.groups(keys) {
+            // In a view with COUNT(DISTINCT), watches ask to be reminded of every entry anyway.
+            if !local.has_distinct() {
+                (local.reading).observe_ids(id..id + 1, &mut self.interest, &mut Follower);
+            }
+            report.parts.push((key, part));
+        }
+        report
     }
 }

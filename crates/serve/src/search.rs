@@ -214,7 +214,7 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
 }
 
 /// The variables that these group keys fix, with their fingerprints.
-pub(crate) fn known<'a>(
+fn known<'a>(
     view: &'a View,
     keys: impl IntoIterator<Item = (usize, &'a Value)> + 'a,
 ) -> impl Iterator<Item = (usize, u64)> + 'a {

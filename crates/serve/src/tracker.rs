@@ -49,8 +49,9 @@ pub(crate) struct Tracker {
     cells: Vec<CellIndex>,
     pub held: Held,
     cut: Option<Rank>,
-    /// The cut that the cells were last told.
-    sent_cut: Option<Arc<Rank>>,
+    /// The cells that have put something forward since the last answer. Only they are told the
+    /// cut: an old one costs a cell nothing until it lets a group through.
+    contenders: Vec<CellIndex>,
     /// How many rows to keep within the cut. Any beyond those wanted replace rows that fall out.
     depth: usize,
     /// Whether it was opened only to find the first cut, which a tally needs.
@@ -78,7 +79,7 @@ impl Tracker {
             cells: Vec::new(),
             held: Held::default(),
             cut,
-            sent_cut: None,
+            contenders: Vec::new(),
             depth: wanted(&selection),
             is_seeding: false,
             was_cut_short: false,
@@ -179,16 +180,20 @@ impl Tracker {
         (self.followed, self.completions) = (0, 0);
         (self.has_settled, self.was_cut_short) = (false, false);
         self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.cut.is_none();
-        self.sent_cut = self.cut.clone().map(Arc::new);
+        self.contenders.clear();
         self.open_in(&self.cells, links);
     }
 
     fn open_in(&self, cells: &[CellIndex], links: &mut Links) {
-        let (search, depth, cut) = (self.search.clone(), self.depth, self.sent_cut.clone());
+        let (search, depth) = (self.search.clone(), self.depth);
+        let cut = self.cut.clone().map(Arc::new);
         links.send(cells, self.id, &Order::Open { search, depth, cut });
     }
 
     pub fn hear(&mut self, cell: CellIndex, report: Report) {
+        if self.search.is_limited && report.len() > report.parts.len() {
+            self.contenders.push(cell);
+        }
         match report.cut {
             Some(_) if self.is_seeding => self.was_cut_short = true,
             Some(cut) if makes(&cut, self.cut.as_ref()) => self.cut = Some(cut),
@@ -363,11 +368,11 @@ impl Tracker {
     /// Lets go of the groups that the cells will bring up again should they make the cut.
     fn evict(&mut self, links: &mut Links) {
         let bar = self.bar();
+        let mut contenders = std::mem::take(&mut self.contenders);
         let Some(cut) = &self.cut else { return };
-        if self.sent_cut.as_deref() != Some(cut) {
-            let cut = self.sent_cut.insert(Arc::new(cut.clone()));
-            links.send(&self.cells, self.id, &Order::Tighten(cut.clone()));
-        }
+        contenders.sort_unstable();
+        contenders.dedup();
+        links.send(&contenders, self.id, &Order::Tighten(Arc::new(cut.clone())));
         let (view, search) = (&*self.selection.view, &*self.search);
         self.held
             .groups

@@ -11,7 +11,8 @@ use skewproof_join::{Entry, Outline, Ranking, Scorer};
 use skewproof_query::Value;
 
 use crate::Set;
-use crate::local::Local;
+use crate::digest::Keys;
+use crate::local::{Local, Marks};
 use crate::protocol::{Key, Report};
 use crate::rank::{self, Place, Rank, makes};
 use crate::search::{Found, Parts, Search};
@@ -34,10 +35,14 @@ pub(crate) struct Watch {
     cut: Option<Rank>,
     /// No entry that scores under this can make the cut by itself.
     least_score: f64,
+    /// No entry that scores under this matters, unless it is followed.
+    least_news: f64,
     /// The tally's precision. A tally needs a cut, so without one parts nominate for now.
     precision: Option<u8>,
     ceilings: Ceilings,
-    followed: Set<Key>,
+    /// The most cells that a group may span.
+    cells: usize,
+    followed: Keys,
 
     // The report being made.
     /// Whether there may be anything in it.
@@ -50,7 +55,7 @@ pub(crate) struct Watch {
 }
 
 impl Watch {
-    pub fn new(search: Arc<Search>, depth: usize, cut: Option<Rank>) -> Self {
+    pub fn new(search: Arc<Search>, depth: usize, cut: Option<Rank>, cells: usize) -> Self {
         let mut watch = Self {
             ranking: search.ranking(),
             depth: depth.max(1),
@@ -61,8 +66,10 @@ impl Watch {
             search,
             cut: None,
             least_score: f64::NEG_INFINITY,
+            least_news: f64::NEG_INFINITY,
             ceilings: Ceilings::default(),
-            followed: Set::default(),
+            cells,
+            followed: Keys::default(),
             scorer: None,
             is_roused: false,
             report: Report::default(),
@@ -92,17 +99,24 @@ impl Watch {
             if let Some(ranking) = &self.ranking {
                 self.least_score = rank::least_score(ranking, self.cut.as_ref());
             }
+            self.least_news = match (self.search.parts, self.precision) {
+                (Parts::Streamed, _) => f64::NEG_INFINITY,
+                (_, Some(precision)) => {
+                    Ceilings::floor(self.least_score, precision, self.cells).min(self.least_score)
+                }
+                _ => self.least_score,
+            };
         }
     }
 
     /// The scorer, if an entry's score says anything about whether its group matters.
-    fn scorer(&mut self, local: Local<'_>) -> Option<Scorer> {
-        let version = local.reading.version();
-        if self.scorer.is_none_or(|(prepared, _)| prepared != version) {
+    #[inline]
+    fn scorer(&mut self, local: &Local<'_>) -> Option<&Scorer> {
+        if !matches!(self.scorer, Some((prepared, _)) if prepared == local.version) {
             let ranking = self.ranking.filter(|_| !local.has_distinct())?;
-            self.scorer = Some((version, local.reading.scorer(ranking)));
+            self.scorer = Some((local.version, local.reading.scorer(ranking)));
         }
-        self.scorer.map(|(_, scorer)| scorer)
+        self.scorer.as_ref().map(|(_, scorer)| scorer)
     }
 
     /// Whether every change to the cell may matter.
@@ -111,63 +125,89 @@ impl Watch {
         is_unranked && self.search.fixed.is_empty() && self.search.key_filter.is_empty()
     }
 
-    /// Whether a row that has the fixed keys could matter, whatever its sides turn out to be.
-    pub fn wants(&mut self, local: Local<'_>, outline: Outline<'_>, key: &[Value]) -> bool {
-        let best = self
-            .scorer(local)
-            .map_or(f64::INFINITY, |scorer| outline.best_score(&scorer));
-        self.matters(local, key, best) && self.search.admits(key)
+    /// How many items the report has so far, other than those that the depth bounds.
+    pub fn told(&self) -> usize {
+        self.report.len()
     }
 
-    /// Looks at an entry that has the fixed keys and may have changed. Returns whether it needs
-    /// reminding of a small change to the entry's sides.
-    pub fn see(&mut self, local: Local<'_>, entry: Entry<'_>, key: &[Value]) -> bool {
+    /// Whether a row that may have the fixed keys could matter, whatever its sides turn out to be.
+    #[inline(always)]
+    pub fn wants(&mut self, local: &Local<'_>, outline: &Outline<'_>, marks: &Marks<'_>) -> bool {
+        let best = match self.scorer(local) {
+            Some(scorer) => outline.best_score(scorer),
+            None => f64::INFINITY,
+        };
+        self.matters(local, marks, best) && self.admits(local, outline)
+    }
+
+    fn admits(&self, local: &Local<'_>, outline: &Outline<'_>) -> bool {
+        let key = (0..local.view.group_keys).map(|key| outline.key_value(key));
+        self.search.key_filter.is_empty() || self.search.admits(&key.collect::<Vec<_>>())
+    }
+
+    /// Looks at an entry that may have the fixed keys and may have changed. Returns whether it
+    /// needs reminding of a small change to the entry's sides.
+    pub fn see(
+        &mut self,
+        local: &Local<'_>,
+        entry: Entry<'_>,
+        key: &[Value],
+        marks: &Marks<'_>,
+    ) -> bool {
         let unranked = (f64::INFINITY, f64::INFINITY);
         let (score, ceiling) = self
             .scorer(local)
-            .map_or(unranked, |scorer| entry.score_and_ceiling(&scorer));
-        if !(self.matters(local, key, ceiling) && self.search.admits(key)) {
+            .map_or(unranked, |scorer| entry.score_and_ceiling(scorer));
+        let is_fixed = |(index, value): &(usize, Value)| key[*index] == *value;
+        if !(self.matters(local, marks, ceiling)
+            && self.fixed().iter().all(is_fixed)
+            && self.search.admits(key))
+        {
             return false;
         }
         if local.has_distinct() {
             self.is_roused = true;
             self.touched.get_or_insert_with(key, |key| Key::from(key));
-        } else if score == ceiling || self.matters(local, key, score) {
+        } else if score == ceiling || self.matters(local, marks, score) {
             self.is_roused = true;
-            self.judge(local, Key::from(key), Group::new(&[], entry.partial()));
+            let group = Group::new(&[], entry.partial());
+            self.judge(*local, Key::from(key), marks, group);
         }
-        !self.wants_everything(local)
+        !self.wants_everything(*local)
     }
 
     /// Whether the gateway might have to be told of this group, if it scored this or less.
-    #[inline]
-    fn matters(&mut self, local: Local<'_>, key: &[Value], score: f64) -> bool {
-        let is_high = score >= self.least_score;
-        let is_news = match (self.search.parts, self.precision) {
-            (Parts::Streamed, _) => is_high || self.span(local, key) > 1,
-            (_, Some(precision)) if score > 0.0 && !is_high => {
-                let span = self.span(local, key);
-                let floor = Ceilings::floor(self.least_score, precision, span);
-                span > 1 && !self.ceilings.covers(key, score, floor)
-            }
-            _ => is_high,
-        };
-        is_news || self.followed.contains(key)
+    #[inline(always)]
+    fn matters(&mut self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
+        (score >= self.least_news && self.is_news(local, marks, score))
+            || self.followed.may_contain(marks.digest)
     }
 
-    fn span(&mut self, local: Local<'_>, key: &[Value]) -> usize {
-        match self.search.parts {
-            Parts::Absent => 1,
-            _ if self.search.sends_only_parts() => usize::MAX,
-            _ => local.span(key, &mut self.known),
+    fn is_news(&mut self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
+        match (self.search.parts, self.precision) {
+            _ if score >= self.least_score => true,
+            (Parts::Streamed, _) => self.span(local, marks) > 1,
+            (_, Some(precision)) if score > 0.0 && !self.ceilings.covers(marks.id, score) => {
+                let span = self.span(local, marks);
+                span > 1 && score > Ceilings::floor(self.least_score, precision, span)
+            }
+            _ => false,
         }
     }
 
-    fn judge(&mut self, local: Local<'_>, key: Key, group: Group) {
-        match self.span(local, &key) {
+    fn span(&mut self, local: &Local<'_>, marks: &Marks<'_>) -> usize {
+        match self.search.parts {
+            Parts::Absent => 1,
+            _ if self.search.sends_only_parts() => usize::MAX,
+            _ => local.span(marks, &mut self.known),
+        }
+    }
+
+    fn judge(&mut self, local: Local<'_>, key: Key, marks: &Marks<'_>, group: Group) {
+        match self.span(&local, marks) {
             1 => self.judge_whole(local, key, &group),
             _ if self.search.parts == Parts::Streamed => self.report.parts.push((key, group)),
-            span => self.judge_part(local, key, group, span),
+            span => self.judge_part(local, key, marks.id, group, span),
         }
     }
 
@@ -192,7 +232,7 @@ impl Watch {
         }
     }
 
-    fn judge_part(&mut self, local: Local<'_>, key: Key, part: Group, span: usize) {
+    fn judge_part(&mut self, local: Local<'_>, key: Key, id: u32, part: Group, span: usize) {
         let rank = self.search.rank_part(local.view, &key, &part);
         let is_followed = self.followed.contains(&key);
         if is_followed {
@@ -200,8 +240,8 @@ impl Watch {
         }
         if let Some((precision, score)) = self.precision.zip(self.search.tallied_score(&rank)) {
             let floor = Ceilings::floor(self.least_score, precision, span);
-            if !self.ceilings.covers(&key, score, floor) {
-                let rise = self.ceilings.raise(key.clone(), score, precision);
+            if score > floor && !self.ceilings.covers(id, score) {
+                let rise = self.ceilings.raise(id, score, self.least_score, precision);
                 self.report.rises.push((key, rise));
             }
         } else if !is_followed {
@@ -248,8 +288,9 @@ impl Watch {
     pub fn report(&mut self, local: Local<'_>) -> Option<Report> {
         self.is_roused = false;
         if !self.touched.is_empty() {
-            for (key, group) in local.groups(std::mem::take(&mut self.touched)) {
-                self.judge(local, key, group);
+            for (key, (id, group)) in local.groups(std::mem::take(&mut self.touched)) {
+                let fingerprints: Vec<_> = key.iter().map(Value::fingerprint).collect();
+                self.judge(local, key, &Marks::new(id, &fingerprints), group);
             }
         }
         self.keep_best_candidates();
@@ -263,6 +304,7 @@ impl Watch {
                 self.report.nominees.push((key, rank));
             }
         }
-        (!self.report.is_empty()).then(|| std::mem::take(&mut self.report))
+        (self.report.len() > 0 || self.report.cut.is_some())
+            .then(|| std::mem::take(&mut self.report))
     }
 }

@@ -82,13 +82,6 @@ impl<'a> Entry<'a> {
         partial
     }
 
-    pub(super) fn is_newer_than(&self, old: Reading<'_>) -> bool {
-        self.parts
-            .iter()
-            .enumerate()
-            .any(|(factor, &(number, row))| old.mark(factor).predates(number, row))
-    }
-
     #[inline]
     pub(super) fn payload(&self, factor: usize) -> (&'a Layout, Row<'a>) {
         let relation = self.reading.relation(factor);

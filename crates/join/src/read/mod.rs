@@ -3,16 +3,17 @@
 
 mod entry;
 mod observe;
+mod outline;
 mod score;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use skewproof_aggregate::Partial;
 use skewproof_query::{SqlError, Type, Value, View};
 
 pub use entry::Entry;
-pub use observe::{Interest, Observer, Outline, Scorer};
+pub use observe::{Interest, Observer};
+pub use outline::{Outline, Scorer};
 pub use score::{Ranked, Ranking};
 
 use crate::Cell;
@@ -20,7 +21,7 @@ use crate::plan::Relation;
 use crate::storage::{Factor, LOOKAHEAD, Mark, Row};
 use crate::word::{Word, fits};
 
-/// A cell's share of the view at one version: a [`Partial`] for each value of [`View::keys`].
+/// A cell's share of the view at one version: an [`Entry`] for each value of [`View::keys`].
 ///
 /// `fixed` narrows a read to the entries with these values for these keys, through an index where
 /// there is one. NULL matches NULL, and a value of another type matches nothing. Entries come in
@@ -56,19 +57,6 @@ impl<'a> Reading<'a> {
         spoiled.map(|(_, error)| error)
     }
 
-    /// The aggregates under one value of the view's keys.
-    pub fn get(&self, key: &[Value]) -> Option<Partial> {
-        let fixed = self
-            .resolve(key.iter().enumerate())
-            .filter(|_| key.len() == self.view().keys.len())?;
-        let mut partial = None;
-        self.visit(self.matching(&self.slice(&fixed), &fixed), |entry| {
-            partial = Some(entry.partial());
-            ControlFlow::Break(())
-        });
-        partial
-    }
-
     /// Visits every entry.
     pub fn scan(&self, fixed: &[(usize, Value)], visit: impl FnMut(Entry<'_>) -> ControlFlow<()>) {
         if let Some(fixed) = self.resolve(pairs(fixed)) {
@@ -76,37 +64,9 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// Visits the entries that are new or changed since `version`: all, if it cannot be read.
-    pub fn changed_since(
-        &self,
-        version: u64,
-        fixed: &[(usize, Value)],
-        mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
-    ) {
-        let Some(old) = self.earlier(version) else {
-            return self.scan(fixed, visit);
-        };
-        let Some(fixed) = self.resolve(pairs(fixed)) else {
-            return;
-        };
-        let rows = self
-            .slice_within(&fixed, self.changes(old))
-            .unwrap_or_else(|| {
-                let spine = self.factor(0).changed(old.mark(0), self.mark(0));
-                let mut rows: Vec<_> = spine
-                    .chain(self.under_changed_sides(old, &fixed, |_, _, _| true))
-                    .collect();
-                rows.sort_unstable();
-                rows.dedup();
-                rows
-            });
-        self.visit(self.matching(&rows, &fixed), |entry| {
-            if entry.is_newer_than(old) {
-                visit(entry)
-            } else {
-                ControlFlow::Continue(())
-            }
-        });
+    /// Every [`Entry::id`] is under this.
+    pub fn ids(&self) -> u32 {
+        self.mark(0).rows
     }
 
     /// Whether fixing these keys lets a read use an index.
@@ -126,10 +86,6 @@ impl<'a> Reading<'a> {
         lookups
             .chain([&spine.columns])
             .any(|columns| columns.iter().all(is_fixed))
-    }
-
-    fn earlier(&self, version: u64) -> Option<Reading<'a>> {
-        self.cell.at(version).filter(|old| old.mark <= self.mark)
     }
 
     fn factor(&self, factor: usize) -> &'a Factor {
@@ -191,41 +147,6 @@ impl<'a> Reading<'a> {
             .take(limit.saturating_add(1))
             .collect();
         (rows.len() <= limit).then_some(rows)
-    }
-
-    /// About how many rows of the factors changed since `old`.
-    fn changes(&self, old: Self) -> usize {
-        (0..self.cell.factors.len())
-            .map(|factor| old.mark(factor).distance(self.mark(factor)))
-            .sum()
-    }
-
-    /// The spine's rows under each side's row that is new since `old`, or whose change `matters`,
-    /// given the side and the row's two payloads.
-    fn under_changed_sides(
-        self,
-        old: Self,
-        fixed: &Fixed,
-        matters: impl Fn(usize, Row<'_>, Row<'_>) -> bool + Copy,
-    ) -> impl Iterator<Item = u32> {
-        let sides = self.cell.program.factors.iter().enumerate().skip(1);
-        sides.flat_map(move |(side, plan)| {
-            let place = self.relation(side).place;
-            let changed = self.factor(side).changed(old.mark(side), self.mark(side));
-            let keys = changed.filter_map(move |number| {
-                let new = self.row(side, number)?;
-                let mut key = plan.columns.iter().zip(new.words);
-                let is_excluded = key.any(|(column, word)| {
-                    fixed
-                        .iter()
-                        .any(|known| known.0 == *column && known.1 != *word)
-                });
-                let has_moved = |old: Row<'_>| matters(side, old.after(place), new.after(place));
-                (!is_excluded && old.row(side, number).is_none_or(has_moved))
-                    .then(|| &new.words[..place.words])
-            });
-            keys.flat_map(move |key| self.factor(0).table.walk(plan.lookup, key))
-        })
     }
 
     /// Those of the spine's rows that exist at this version and match.

@@ -3,22 +3,21 @@
 //! Nearly all the cost of an entry is in cache misses, so the pass avoids two kinds of them.
 //!
 //! - An observer first sees a row of the spine alone, which has the keys and bounds the score.
-//!   Sides are probed only for the rows that it wants, a stride at a time.
+//!   Sides are probed only for the rows that it wants, a stride at a time. What they multiply a
+//!   row by is noted, so that the row's next bound is close.
 //! - One record for a side changes all the entries under it. They are visited only if the side's
 //!   count has left its band, or a score is held there. Otherwise only the entries that the
 //!   observer asked to be reminded of are.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use skewproof_query::Value;
 
-use super::score::{Measure, band};
-use super::{Entry, Ranking, Reading, pairs};
+use super::outline::is_integer;
+use super::score::{Measure, as_double, band};
+use super::{Entry, Fixed, Outline, Ranking, Reading, pairs};
 use crate::storage::{Row, STRIDE};
-
-/// The most that a count can grow by within its band.
-const BAND_WIDTH: f64 = 1.25;
 
 /// What a pass shows entries to.
 pub trait Observer {
@@ -30,44 +29,8 @@ pub trait Observer {
     fn see(&mut self, entry: Entry<'_>) -> bool;
 }
 
-/// What is known of an entry before its sides are probed. It may turn out not to exist yet.
-#[derive(Clone, Copy)]
-pub struct Outline<'a>(Entry<'a>);
-
-/// A ranking, ready to score the entries of one reading.
-#[derive(Clone, Copy)]
-pub struct Scorer {
-    ranking: Ranking,
-    measure: Measure,
-    /// The most that sides can multiply a score by while their counts stay in their bands.
-    scale: f64,
-}
-
-impl Outline<'_> {
-    /// The value of one of the view's keys.
-    #[inline]
-    pub fn key_value(&self, key: usize) -> Value {
-        self.0.key_value(key)
-    }
-
-    /// No less than either of its entry's [`Entry::score_and_ceiling`].
-    pub fn best_score(&self, scorer: &Scorer) -> f64 {
-        if scorer.scale.is_infinite() {
-            return f64::INFINITY;
-        }
-        let (own, _) = self.0.score_and_ceiling(scorer);
-        if own > 0.0 { own * scorer.scale } else { own }
-    }
-}
-
-impl Entry<'_> {
-    /// Its score, and the most that can become before a pass with this ranking shows it unasked.
-    pub fn score_and_ceiling(&self, scorer: &Scorer) -> (f64, f64) {
-        self.scores(&scorer.ranking, scorer.measure)
-    }
-}
-
-/// Which changes to sides an observer is shown. It belongs to one cell.
+/// Which changes to sides an observer is shown. It belongs to one cell, and must be taken from
+/// each version that it is used at to the next by [`Reading::observe_changes`].
 #[derive(Debug, Default)]
 pub struct Interest {
     /// Whether every change is wanted, reminder or not.
@@ -76,37 +39,38 @@ pub struct Interest {
     pub rankings: Vec<Ranking>,
     /// A side, one of its rows, and a row of the spine under that.
     reminders: BTreeSet<(u32, u32, u32)>,
+    /// For rows of the spine: no less than the product of the tops of their sides' bands.
+    scales: Vec<f32>,
 }
 
 impl<'a> Reading<'a> {
-    /// Prepares a ranking for this version.
-    pub fn scorer(&self, ranking: Ranking) -> Scorer {
-        let measure = Measure::find(self, ranking.by);
-        let sides = if measure.is_scaled() {
-            self.cell.factors.len() - 1
-        } else {
-            0
-        };
-        let scale = measure.greatest_scale(self) * BAND_WIDTH.powi(sides as i32);
-        Scorer {
-            ranking,
-            measure,
-            scale,
-        }
-    }
-
-    /// Offers the observer every entry with these values for these keys, newest first.
-    pub fn observe(
+    /// Offers the observer every entry with these values for these keys, newest first, if an index
+    /// leads to them through no more than `most` rows. Returns how many rows that was.
+    pub fn observe_slice(
         &self,
         fixed: &[(usize, Value)],
+        most: usize,
+        interest: &mut Interest,
+        observer: &mut impl Observer,
+    ) -> Option<usize> {
+        let Some(fixed) = self.resolve(pairs(fixed)) else {
+            return Some(0);
+        };
+        let mut rows = self.slice_within(&fixed, most)?;
+        rows.sort_unstable_by(|a, b| b.cmp(a));
+        self.offer(&rows, &fixed, interest, observer);
+        Some(rows.len())
+    }
+
+    /// Offers the observer every entry with an id in this range, newest first.
+    pub fn observe_ids(
+        &self,
+        ids: Range<u32>,
         interest: &mut Interest,
         observer: &mut impl Observer,
     ) {
-        if let Some(fixed) = self.resolve(pairs(fixed)) {
-            let mut rows = self.slice(&fixed);
-            rows.sort_unstable_by(|a, b| b.cmp(a));
-            self.offer(self.matching(&rows, &fixed), interest, observer);
-        }
+        let rows: Vec<_> = (ids.start..ids.end.min(self.ids())).rev().collect();
+        self.offer(&rows, &[], interest, observer);
     }
 
     /// Offers the observer each entry that is new since `version`, has a changed row of the
@@ -117,69 +81,127 @@ impl<'a> Reading<'a> {
         interest: &mut Interest,
         observer: &mut impl Observer,
     ) {
-        let Some(old) = self.earlier(version) else {
-            return self.observe(&[], interest, observer);
+        let Some(old) = self.cell.at(version).filter(|old| old.mark <= self.mark) else {
+            interest.scales = Vec::new();
+            return self.observe_ids(0..self.ids(), interest, observer);
         };
-        let mut rows: Vec<_> = self.factor(0).changed(old.mark(0), self.mark(0)).collect();
-        let find = |ranking: &Ranking| Measure::find(self, ranking.by);
-        let measures: Vec<_> = interest.rankings.iter().map(find).collect();
-        let matters = |side: usize, old: Row<'_>, new: Row<'_>| {
-            let layout = &self.relation(side).layout;
-            let has_left_band =
-                band(layout.count(old.words, 0)) != band(layout.count(new.words, 0));
-            let moves = |measure: &Measure| {
-                measure.holder() == Some(side) || (measure.is_scaled() && has_left_band)
-            };
-            interest.is_total
-                || layout.failures(new.words).next().is_some()
-                || measures.iter().any(moves)
-        };
-        rows.extend(self.under_changed_sides(old, &[], matters));
-        for side in 1..self.cell.factors.len() {
-            for number in self.factor(side).changed(old.mark(side), self.mark(side)) {
-                let under = (side as u32, number, 0)..=(side as u32, number, u32::MAX);
-                rows.extend(
-                    interest
-                        .reminders
-                        .extract_if(under, |_| true)
-                        .map(|(_, _, row)| row),
-                );
-            }
+        if !self.is_scaled(interest) {
+            interest.scales = Vec::new();
         }
-        rows.sort_unstable();
-        rows.dedup();
-        self.offer(self.matching(&rows, &[]), interest, observer);
+        let mut rows: Vec<_> = self.factor(0).changed(old.mark(0), self.mark(0)).collect();
+        for side in 1..self.cell.factors.len() {
+            self.add_rows_under(side, old, interest, &mut rows);
+        }
+        // Few rows are wanted, so repeats are cheaper to drop afterwards.
+        let mut wanted = Vec::new();
+        self.sift(&rows, &[], interest, observer, &mut wanted);
+        wanted.sort_unstable_by_key(|(number, _)| *number);
+        wanted.dedup_by_key(|(number, _)| *number);
+        for stride in wanted.chunks(STRIDE) {
+            self.show(stride, interest, observer);
+        }
     }
 
+    /// Whether the sides' counts multiply any of the rankings.
+    fn is_scaled(&self, interest: &Interest) -> bool {
+        let is_scaled = |ranking: &Ranking| Measure::find(self, ranking.by).is_scaled();
+        self.cell.factors.len() > 1 && interest.rankings.iter().any(is_scaled)
+    }
+
+    /// Adds the rows of the spine that this side's changes since `old` call for.
+    fn add_rows_under(&self, side: usize, old: Self, interest: &mut Interest, rows: &mut Vec<u32>) {
+        let (place, layout) = (self.relation(side).place, &self.relation(side).layout);
+        let is_held = |ranking: &Ranking| Measure::find(self, ranking.by).holder() == Some(side);
+        let wants_all = interest.is_total || interest.rankings.iter().any(is_held);
+        let is_scaled = self.is_scaled(interest);
+        let top = |row: Row<'_>| band(layout.count(row.after(place).words, 0)).1;
+        let lookup = self.cell.program.factors[side].lookup;
+        for number in self.factor(side).changed(old.mark(side), self.mark(side)) {
+            let Some(new) = self.row(side, number) else {
+                continue;
+            };
+            let (before, after) = (old.row(side, number).map_or(0, top), top(new));
+            let has_failed = layout.failures(new.after(place).words).next().is_some();
+            if wants_all || has_failed || before == 0 || (is_scaled && before != after) {
+                let first = rows.len();
+                rows.extend(self.factor(0).table.walk(lookup, &new.words[..place.words]));
+                if before != after {
+                    let growth = as_double(after) / as_double(before);
+                    for &row in &rows[first..] {
+                        if let Some(scale) = interest.scales.get_mut(row as usize) {
+                            *scale = round_up(f64::from(*scale) * growth);
+                        }
+                    }
+                }
+            }
+            let under = (side as u32, number, 0)..=(side as u32, number, u32::MAX);
+            let reminded = interest.reminders.extract_if(under, |_| true);
+            rows.extend(reminded.map(|(_, _, row)| row));
+        }
+    }
+
+    /// Goes a stride at a time, so that what the observer sees can make it want less.
     fn offer(
         &self,
-        mut rows: impl Iterator<Item = (u32, Row<'a>)>,
+        rows: &[u32],
+        fixed: &Fixed,
         interest: &mut Interest,
         observer: &mut impl Observer,
     ) {
         let mut wanted = Vec::new();
-        loop {
-            let is_wanted = |&row: &(u32, Row<'a>)| {
-                observer.wants(Outline(Entry {
-                    reading: *self,
-                    parts: &[row],
-                }))
-            };
-            wanted.extend(rows.by_ref().filter(is_wanted).take(STRIDE));
-            if wanted.is_empty() {
-                return;
+        for stride in rows.chunks(STRIDE) {
+            wanted.clear();
+            self.sift(stride, fixed, interest, observer, &mut wanted);
+            if !wanted.is_empty() {
+                self.show(&wanted, interest, observer);
             }
-            self.warm_sides(&wanted);
-            self.visit(wanted.drain(..), |entry| {
-                if observer.see(entry) {
-                    let sides = (0..).zip(entry.parts).skip(1);
-                    interest
-                        .reminders
-                        .extend(sides.map(|(side, (number, _))| (side, *number, entry.id())));
-                }
-                ControlFlow::Continue(())
-            });
         }
+    }
+
+    fn sift(
+        &self,
+        rows: &[u32],
+        fixed: &Fixed,
+        interest: &Interest,
+        observer: &mut impl Observer,
+        wanted: &mut Vec<(u32, Row<'a>)>,
+    ) {
+        let describe = |&column: &usize| (column, is_integer(self.relation(0).types[column]));
+        let keys: Vec<_> = self.cell.program.key_columns.iter().map(describe).collect();
+        for (number, row) in self.matching(rows, fixed) {
+            let scale = interest.scales.get(number as usize);
+            let outline = Outline {
+                reading: self,
+                keys: &keys,
+                number,
+                row,
+                scale: scale.copied().unwrap_or(f32::INFINITY),
+            };
+            if observer.wants(outline) {
+                wanted.push((number, row));
+            }
+        }
+    }
+
+    /// Shows the entries of at most a stride of rows.
+    fn show(&self, rows: &[(u32, Row<'a>)], interest: &mut Interest, observer: &mut impl Observer) {
+        self.warm_sides(rows);
+        if self.is_scaled(interest) && interest.scales.len() < self.ids() as usize {
+            interest.scales.resize(self.ids() as usize, f32::INFINITY);
+        }
+        self.visit(rows.iter().copied(), |entry| {
+            if let Some(scale) = interest.scales.get_mut(entry.id() as usize) {
+                let tops = (1..entry.parts.len()).map(|side| as_double(band(entry.count(side)).1));
+                *scale = round_up(tops.product());
+            }
+            if observer.see(entry) {
+                let sides = (0..).zip(entry.parts).skip(1);
+                interest
+                    .reminders
+                    .extend(sides.map(|(side, (number, _))| (side, *number, entry.id())));
+            }
+            ControlFlow::Continue(())
+        });
     }
 
     /// Probes the sides for all of these rows at once, so that their cache misses overlap.
@@ -195,4 +217,8 @@ impl<'a> Reading<'a> {
                 .find_all(&keys, &mut [0; STRIDE][..rows.len()]);
         }
     }
+}
+
+fn round_up(scale: f64) -> f32 {
+    (scale as f32).next_up()
 }

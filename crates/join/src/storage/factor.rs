@@ -37,11 +37,6 @@ impl Mark {
     pub fn predates(&self, number: u32, row: Row<'_>) -> bool {
         number >= self.rows || stamp(row) > self.records
     }
-
-    /// At most how many rows were added or changed between this mark and a later one.
-    pub fn distance(&self, later: &Self) -> usize {
-        (later.records - self.records) as usize + (later.rows - self.rows) as usize
-    }
 }
 
 /// Copies of rows, in the order they were made.

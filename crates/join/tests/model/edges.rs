@@ -4,10 +4,16 @@ use rand::prelude::*;
 use skewproof_join::{Cell, Program};
 use skewproof_query::{Row, Value};
 
-use crate::{draw, read_all};
+use crate::{collect, draw, read_all};
 
 fn cell(select: &str) -> Cell {
     Cell::new(Program::new(draw::view(select)))
+}
+
+fn count(cell: &Cell, version: u64, key: &[Value]) -> u128 {
+    let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
+    let found = collect(|visit| cell.at(version).unwrap().scan(&fixed, visit));
+    found.get(key).map_or(0, |partial| partial.count)
 }
 
 /// Inserts records that have only the columns `a` and `t`.
@@ -68,7 +74,7 @@ fn counts_are_wider_than_bigint_and_then_saturate() {
             insert(&mut cell, alias, (0..1 << 16).map(|_| (1, String::new())));
         }
         cell.seal(1);
-        assert_eq!(cell.at(1).unwrap().get(&[]).unwrap().count, expected);
+        assert_eq!(count(&cell, 1, &[]), expected);
     }
 }
 
@@ -88,7 +94,7 @@ fn memory_follows_keys_even_under_a_pin() {
         sizes.push(cell.state_bytes());
     }
     assert!(sizes[20..].iter().max() <= sizes[..20].iter().max());
-    assert_eq!(cell.at(1).unwrap().get(&[Value::Int(7)]).unwrap().count, 1);
+    assert_eq!(count(&cell, 1, &[Value::Int(7)]), 1);
     assert!(cell.at(2).is_none());
 }
 
@@ -124,11 +130,8 @@ fn triangles_at_hubs_agree_with_a_matrix() {
         for a in 0..VERTICES {
             let pairs = (0..VERTICES).flat_map(|b| (0..VERTICES).map(move |c| (b, c)));
             let cycles = pairs.map(|(b, c)| edges[0][a][b] * edges[1][b][c] * edges[2][c][a]);
-            let found = cell.at(90).unwrap().get(&[Value::Int(a as i64)]);
-            assert_eq!(
-                found.map_or(0, |partial| partial.count),
-                cycles.sum::<u128>()
-            );
+            let found = count(&cell, 90, &[Value::Int(a as i64)]);
+            assert_eq!(found, cycles.sum::<u128>());
         }
     }
 }

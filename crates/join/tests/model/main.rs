@@ -163,26 +163,17 @@ impl Run {
             let reading = self.cell.at(version).expect("a retained version");
             assert_eq!(read_all(reading), *answer, "at version {version}");
             let mut fixed = Vec::new();
-            if let Some((key, partial)) = answer.entries.iter().choose(&mut self.rng) {
-                assert_eq!(reading.get(key).as_ref(), Some(partial));
+            if let Some(key) = answer.entries.keys().choose(&mut self.rng) {
                 fixed.extend(
                     key.iter()
                         .cloned()
                         .enumerate()
-                        .filter(|_| self.rng.random_bool(0.4)),
+                        .filter(|_| self.rng.random_bool(0.6)),
                 );
             }
             let mut slice = answer.entries.clone();
             slice.retain(|key, _| fixed.iter().all(|(index, value)| key[*index] == *value));
             assert_eq!(collect(|visit| reading.scan(&fixed, visit)), slice);
-            for (&since, old) in self.answers.range(..=version) {
-                let mut changed = slice.clone();
-                changed.retain(|key, partial| old.entries.get(key) != Some(partial));
-                assert_eq!(
-                    collect(|visit| reading.changed_since(since, &fixed, visit)),
-                    changed
-                );
-            }
         }
     }
 

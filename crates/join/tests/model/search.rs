@@ -105,7 +105,7 @@ impl Search {
         };
         match self.since.replace(reading.version()) {
             Some(since) => reading.observe_changes(since, &mut self.interest, pass),
-            None => reading.observe(&[], &mut self.interest, pass),
+            None => reading.observe_ids(0..reading.ids(), &mut self.interest, pass),
         }
         for (key, partial) in answer
             .entries

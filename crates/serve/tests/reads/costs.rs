@@ -194,3 +194,47 @@ fn a_burst_of_nominees_does_not_turn_to_streaming() {
     assert_eq!(reader.read(), sorted(world.expected(sql)));
     assert!(world.grid.take_cost().response_bytes < 1000);
 }
+
+#[test]
+fn a_huge_read_comes_in_small_pages_while_later_versions_are_applied() {
+    let mut world = World::new("SELECT k, g, sum(x) AS total FROM a GROUP BY k, g");
+    let rows = |x| (0..60_000).map(move |k| record(k, k % 2, 0, k * x % 1001));
+    world.insert("a", rows(7).collect());
+    world.grid.seal(1);
+    let queries = [
+        "SELECT * FROM v",
+        "SELECT * FROM v WHERE g = 1 AND total > 100",
+        "SELECT * FROM v ORDER BY total DESC LIMIT 20000",
+    ];
+    let expected = queries.map(|sql| sorted(world.expected(sql)));
+    let mut readers = queries.map(|sql| world.subscribe(sql));
+    // The cell moves on, and the reads stay at the version before.
+    world.insert("a", rows(11).chain([record(-1, 1, 0, 5000)]).collect());
+    world.grid.cells[0].seal(2);
+
+    world.grid.advance(&mut world.standing).expect("no faults");
+    for (reader, expected) in readers.iter_mut().zip(&expected) {
+        assert_eq!(reader.read(), *expected, "{}", reader.sql);
+    }
+    for (sql, expected) in queries.into_iter().zip(expected) {
+        assert_eq!(sorted(world.select(sql).expect(sql)), expected, "{sql}");
+    }
+    let cost = world.grid.take_cost();
+    assert!(cost.largest_response * 8 < cost.response_bytes, "{cost:?}");
+
+    world.publish();
+    for reader in &mut readers {
+        assert_eq!(reader.read(), sorted(world.expected(&reader.sql)));
+    }
+}
+
+#[test]
+fn sums_whose_parts_come_in_different_pages_stay_exact() {
+    let mut world = world(heavy_tail);
+    let more = (0..GROUPS * 8).map(|i| record(i / 4, 0, i % 13, heavy_tail(i * 3)));
+    world.insert("a", more.collect());
+    world.grid.seal(1);
+    for clauses in ["", "WHERE total > 900", "ORDER BY total DESC LIMIT 9000"] {
+        response_bytes(&world, &format!("SELECT * FROM v {clauses}"));
+    }
+}

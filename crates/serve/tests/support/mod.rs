@@ -35,6 +35,7 @@ pub struct Cost {
     pub requests: usize,
     pub request_bytes: usize,
     pub response_bytes: usize,
+    pub largest_response: usize,
     /// Time spent in cells, one after another, and in the slowest cell of each round.
     pub in_cells: Duration,
     pub in_slowest: Duration,
@@ -212,6 +213,7 @@ impl Cells for Grid {
             network.cost.requests += 1;
             network.cost.request_bytes += request.len();
             network.cost.response_bytes += bytes.len();
+            network.cost.largest_response = bytes.len().max(network.cost.largest_response);
             responses.push(postcard::from_bytes(&bytes).expect("decodes"));
         }
         network.cost.in_slowest += slowest;
