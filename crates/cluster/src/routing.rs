@@ -38,6 +38,19 @@ impl Routable {
         }
     }
 
+    /// Whether a plan gives any of these rows to more than one of its `cells` cells.
+    pub fn is_any_copied(&self, rows: &[u32], cells: usize, routes: &Routes) -> bool {
+        let mut places = vec![Vec::new(); cells];
+        // A few at a time, because each row may go to every cell, and the first such settles it.
+        rows.chunks(256).any(|rows| {
+            let pick = |column: &Vec<u64>| rows.iter().map(|&row| column[row as usize]).collect();
+            let fingerprints: Vec<_> = self.fingerprints.iter().map(pick).collect();
+            places.iter_mut().for_each(Vec::clear);
+            routes.route(self.inputs.alias(), rows.len(), &fingerprints, &mut places);
+            places.iter().map(Vec::len).sum::<usize>() > rows.len()
+        })
+    }
+
     /// The rows that it falls to one old cell to give to each of the `cells` cells of a new plan.
     pub fn hand_over(&self, cells: usize, transfer: &Transfer) -> Split<'_> {
         let mut rows = vec![Vec::new(); cells];
@@ -100,9 +113,9 @@ impl Split<'_> {
         self
     }
 
-    /// How many rows there are in all, counting each copy.
-    pub fn copies(&self) -> usize {
-        self.rows.iter().map(Vec::len).sum()
+    /// The numbers of the rows of `cell`.
+    pub fn rows(&self, cell: CellIndex) -> &[u32] {
+        self.rows.get(cell).map_or(&[], Vec::as_slice)
     }
 
     /// The encoded rows of `cell`, if it has any.

@@ -16,7 +16,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use skewproof_join::Malformed;
 use skewproof_serve::Request;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -67,7 +66,7 @@ pub async fn run(
         let mut ticked = false;
         tokio::select! {
             biased;
-            finished = &mut worker.jobs => worker.finish(finished)?,
+            finished = &mut worker.jobs => worker.finish(finished),
             _ = ticks.tick() => ticked = true,
             () = tokio::task::yield_now(), if has_work => {}
             incoming = worker.endpoint.receive(&mut inbox), if !has_work => worker.handle(incoming),
@@ -121,7 +120,7 @@ enum Job {
 
 enum Finished {
     Export(SourceReport),
-    Save(CellId, Result<(Blob, Base), Malformed>),
+    Save(CellId, (Blob, Base)),
 }
 
 impl Worker {
@@ -342,11 +341,10 @@ impl Worker {
         }
     }
 
-    fn finish(&mut self, finished: Finished) -> anyhow::Result<()> {
+    fn finish(&mut self, finished: Finished) {
         match finished {
             Finished::Export(report) => self.endpoint.report().sources.push(report),
-            Finished::Save(cell, saved) => {
-                let (blob, base) = saved?;
+            Finished::Save(cell, (blob, base)) => {
                 let (version, oldest) = (base.version, base.oldest(blob));
                 self.endpoint.report().saved.push(Saved {
                     version,
@@ -358,7 +356,6 @@ impl Worker {
             }
         }
         self.endpoint.hurry_report();
-        Ok(())
     }
 
     fn report_progress(&self, busy: bool) {

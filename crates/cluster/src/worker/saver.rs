@@ -2,13 +2,18 @@
 //!
 //! Of a row that several cells hold, only one saves it: the one that would hand it to a plan with a
 //! single cell.
+//!
+//! A blob shares the worker's link with its answers, and every version waits for the slowest
+//! answer. So blobs are small, and are spread evenly over the round, each cell's at other moments.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use skewproof_hypercube::{CellIndex, Plan, Routes, Transfer};
-use skewproof_join::{Malformed, Page, Program};
+use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes, Transfer};
+use skewproof_join::{Page, Program};
+use tokio::time::{Instant, sleep_until};
 
 use crate::checkpoint::{self, Blob, Manifest, PageEntry, PageName};
 use crate::control::Round;
@@ -19,7 +24,10 @@ use crate::reading::pause_for_log;
 use crate::routing::{Routable, join_graph};
 use crate::{Endpoint, Version};
 
-const BLOB_BYTES: usize = 512 << 10;
+/// A blob ends with the page that takes it past its size. Each waits for the log, so the size
+/// grows with the pages to be written, between these bounds.
+const BLOB_BYTES: RangeInclusive<usize> = 32 << 10..=512 << 10;
+const BLOB_BYTES_FOR_EACH_PAGE: usize = 2 << 10;
 /// After this many rounds every page is written again, so that the log's old entries can go.
 const MOST_INCREMENTS: u32 = 8;
 const STORE_PATIENCE: Duration = Duration::from_secs(10);
@@ -54,13 +62,10 @@ pub struct Saver {
 
 impl Saver {
     /// Returns the manifest's address, and the base for the next round.
-    pub async fn save(
-        self,
-        pages: Vec<Page>,
-        base: Option<Base>,
-    ) -> Result<(Blob, Base), Malformed> {
-        let turn = Duration::from_millis(self.round.spread_ms.into()) / self.plan.cells() as u32;
-        tokio::time::sleep(turn * self.index as u32).await;
+    pub async fn save(self, mut pages: Vec<Page>, base: Option<Base>) -> (Blob, Base) {
+        // A page that is held is copied at its next change, so let go of these at once.
+        let graph = join_graph(self.program.view());
+        pages.retain(|page| self.may_own(&graph, page.alias()));
         let base = base.filter(|base| {
             Some(base.version) == self.round.base && base.increments < MOST_INCREMENTS
         });
@@ -70,37 +75,47 @@ impl Saver {
         });
         let kept = |page: Page| Some((name(&page), *base.as_ref()?.manifest.get(&name(&page))?));
         let mut manifest: Manifest = unchanged.into_iter().filter_map(kept).collect();
-        self.write(changed, &mut manifest).await?;
+        self.write(&graph, changed, &mut manifest).await;
         let blob = self.store(&manifest).await;
-        let increments = base.map_or(0, |base| base.increments + 1);
-        Ok((
-            blob,
-            Base {
-                version: self.version,
-                manifest,
-                increments,
-            },
-        ))
+        let base = Base {
+            version: self.version,
+            manifest,
+            increments: base.map_or(0, |base| base.increments + 1),
+        };
+        (blob, base)
     }
 
-    async fn write(&self, pages: Vec<Page>, manifest: &mut Manifest) -> Result<(), Malformed> {
-        let view = self.program.view();
-        let graph = join_graph(view);
-        let own_rows = Transfer::new(&graph, &self.plan, &Plan::default(), self.index, &[None]);
-        let routes = Routes::new(&graph, &self.plan);
+    /// A row is copied along each axis that its alias lacks, and the first holder saves it.
+    fn may_own(&self, graph: &JoinGraph, alias: usize) -> bool {
+        let mut stride = self.plan.cells();
+        self.plan.axes().all(|(variable, share)| {
+            stride /= share;
+            (self.index / stride).is_multiple_of(share) || graph.aliases[alias].contains(&variable)
+        })
+    }
+
+    async fn write(&self, graph: &JoinGraph, pages: Vec<Page>, manifest: &mut Manifest) {
+        let (view, cells) = (self.program.view(), self.plan.cells());
+        let own_rows = Transfer::new(graph, &self.plan, &Plan::default(), self.index, &[None]);
+        let routes = Routes::new(graph, &self.plan);
+        let blob_bytes =
+            (pages.len() * BLOB_BYTES_FOR_EACH_PAGE).clamp(*BLOB_BYTES.start(), *BLOB_BYTES.end());
+        let gap = Duration::from_millis(self.round.spread_ms.into()) / pages.len().max(1) as u32;
+        let mut due = Instant::now() + gap / cells as u32 * self.index as u32;
         let mut pages = pages.into_iter().peekable();
         while pages.peek().is_some() {
+            sleep_until(due).await;
             let (mut content, mut sharing, mut bytes) = (checkpoint::Pages::new(), Vec::new(), 0);
-            while let Some(page) = pages.next_if(|_| bytes < BLOB_BYTES) {
+            while let Some(page) = pages.next_if(|_| bytes < blob_bytes) {
                 self.pace.step().await;
+                due += gap;
                 let all = Routable::new(view, page.inputs());
-                let Some(rows) = all.hand_over(1, &own_rows).encode(0) else {
-                    continue;
-                };
-                let own = Routable::new(view, self.program.decode(page.alias(), &rows)?);
-                sharing.push(own.split(self.plan.cells(), &routes).copies() > own.inputs.len());
-                bytes += rows.len();
-                content.push((name(&page), rows));
+                let own = all.hand_over(1, &own_rows);
+                if let Some(rows) = own.encode(0) {
+                    sharing.push(all.is_any_copied(own.rows(0), cells, &routes));
+                    bytes += rows.len();
+                    content.push((name(&page), rows));
+                }
             }
             if !content.is_empty() {
                 let blob = self.store(&content).await;
@@ -109,7 +124,6 @@ impl Saver {
                 }
             }
         }
-        Ok(())
     }
 
     /// Tries the routers in turn, until one succeeds or the round is replaced by another.

@@ -17,7 +17,7 @@ use skewproof_query::Value;
 use super::outline::is_integer;
 use super::score::{Measure, as_double, band};
 use super::{Entry, Fixed, Outline, Ranking, Reading, pairs};
-use crate::storage::{Row, STRIDE};
+use crate::storage::{LOOKAHEAD, Row, STRIDE, prefetch};
 
 /// What a pass shows entries to.
 pub trait Observer {
@@ -168,7 +168,10 @@ impl<'a> Reading<'a> {
     ) {
         let describe = |&column: &usize| (column, is_integer(self.relation(0).types[column]));
         let keys: Vec<_> = self.cell.program.key_columns.iter().map(describe).collect();
+        let mut ahead = rows.iter().skip(LOOKAHEAD);
         for (number, row) in self.matching(rows, fixed) {
+            let later = ahead.next().map_or(number, |&later| later);
+            prefetch(interest.scales.as_ptr().wrapping_add(later as usize));
             let scale = interest.scales.get(number as usize);
             let outline = Outline {
                 reading: self,

@@ -25,7 +25,7 @@ pub(crate) const LOOKAHEAD: usize = 16;
 /// Asks for memory that is about to be used.
 #[inline(always)]
 #[allow(unsafe_code)]
-fn prefetch<T>(item: *const T) {
+pub(crate) fn prefetch<T>(item: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint and cannot fault. Every x86-64 processor has SSE.
     unsafe {

@@ -12,7 +12,7 @@ fn cell(select: &str) -> Cell {
 
 fn count(cell: &Cell, version: u64, key: &[Value]) -> u128 {
     let fixed: Vec<_> = key.iter().cloned().enumerate().collect();
-    let found = collect(|visit| cell.at(version).unwrap().scan(&fixed, visit));
+    let found = collect(|visit| cell.at(version).expect("sealed").scan(&fixed, visit));
     found.get(key).map_or(0, |partial| partial.count)
 }
 
