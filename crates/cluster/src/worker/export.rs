@@ -14,7 +14,7 @@ use crate::message::Outcome;
 use crate::pace::Pace;
 use crate::routing::{Routable, join_graph};
 
-/// Every cell exports at once, and workers may share cores and links. So the grid as a whole starts
+/// The sources export at once, and workers may share cores and links. So together they start
 /// one page this often, unless that would keep a hot key waiting too long for its new plan.
 const PAGE_SPACING: Duration = Duration::from_micros(300);
 const LONGEST_SPREAD: Duration = Duration::from_millis(1200);
@@ -36,14 +36,16 @@ pub fn transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> Trans
     Transfer::new(&join_graph(view), &old.plan, &new.plan, source, &beside)
 }
 
+/// `sources` is how many cells are exporting.
 pub async fn export(
     view: &View,
+    sources: usize,
     pages: Vec<Page>,
     transfer: Transfer,
     mut courier: Courier,
     pace: Pace,
 ) -> Outcome {
-    let all_pages = u32::try_from(pages.len() * courier.cells()).unwrap_or(u32::MAX);
+    let all_pages = u32::try_from(pages.len() * sources).unwrap_or(u32::MAX);
     let turn = LONGEST_SPREAD.min(PAGE_SPACING * all_pages) / pages.len().max(1) as u32;
     let mut due = Instant::now();
     for page in pages {

@@ -289,10 +289,11 @@ impl Worker {
                     build,
                     source,
                 );
-                let pace = self.pace.clone();
+                let (sources, pace) = (build.sources.len(), self.pace.clone());
                 self.jobs.start(job, async move {
                     let outcome =
-                        export::export(program.view(), pages, transfer, courier, pace).await;
+                        export::export(program.view(), sources, pages, transfer, courier, pace)
+                            .await;
                     Finished::Export(SourceReport {
                         grid,
                         source,
