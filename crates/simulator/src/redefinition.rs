@@ -32,8 +32,15 @@ pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
             other => Err((Promise::Answers, format!("{sql}: {other:?}"))),
         }
     };
-    define(deaf, CREATE).await?;
-    world.ask(deaf, send).await;
+    let old = define(deaf, CREATE).await?;
+    let save_in_old = async || match world.ask(deaf, send).await.flatten() == old {
+        true => Ok(()),
+        false => Err((
+            Promise::Answers,
+            "a healthy gateway saved nothing".to_string(),
+        )),
+    };
+    save_in_old().await?;
     sleep(Duration::from_secs(1)).await;
     let log = world.storage.connect("a vandal");
     for partition in (0..log.partitions(Topic::Input)).map(Partition::input) {
@@ -41,6 +48,11 @@ pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
         log.trim(partition, end).await.expect("the log is healthy");
     }
 
+    // It has then just confirmed its list of streams, and trusts that for a while.
+    if dice.chance(0.7) {
+        save_in_old().await?;
+        sleep(dice.millis(0..250)).await;
+    }
     world.storage.set_deaf(Some(&deaf.name));
     define(hearing, "DROP STREAM twice").await?;
     let new = define(hearing, CREATE).await?;

@@ -117,6 +117,7 @@ impl Run {
         }
         spawn_local(clients.clone().keep_reading());
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
+        spawn_local(clients.clone().forget_lost_views());
         let work = spawn_local(work(
             clients.clone(),
             dice.within(0..3),
@@ -147,7 +148,7 @@ impl Run {
             Err(_) => Err((Promise::Converges, trouble)),
         };
         if self.admits_loss() {
-            self.world.verdict.count("losses admitted", 1);
+            self.world.verdict.count("halts for lost checkpoints", 1);
             return Ok(Duration::ZERO);
         }
         self.tally();
@@ -156,19 +157,17 @@ impl Run {
         Ok(fresh - healed)
     }
 
-    /// Once input is trimmed, checkpoints are its only copy. If they are harmed, all that the cluster
-    /// can do is say so.
+    /// Whether the cluster has halted because a partition's duplicate filter is beyond repair.
     fn admits_loss(&self) -> bool {
-        let truth = self.clients.oracle.truth();
-        let says_so = truth.audit.has_lost_a_view()
-            || (truth.audit.halted())
-                .is_some_and(|why| why.contains("no checkpoint of it can be read"));
-        says_so
+        let says_so = |why: &str| why.contains("no checkpoint of it can be read");
+        self.clients.may_have_lost_data()
             && self
-                .world
-                .verdict
-                .counts()
-                .contains_key("harmed checkpoints")
+                .clients
+                .oracle
+                .truth()
+                .audit
+                .halted()
+                .is_some_and(says_so)
     }
 
     /// Versions may be held short of a step for a while, but not for good.

@@ -109,11 +109,11 @@ fn recent_ranges_are_exact_under_faults_while_the_input_is_trimmed() {
     let events = [
         "clock jumps",
         "crashes of everything",
-        "losses admitted",
         "migrations",
         "recoveries",
         "runs with trimmed input",
         "views built from a trimmed log",
+        "views lost with their checkpoints",
         "views refused",
     ];
     assert_covers(&run(Scenario::Expiry, 0..400), &events);

@@ -43,13 +43,10 @@ impl Audit {
         self.state.retention.origin.is_some()
     }
 
-    /// Whether a view has been given up, because the input that it needs is gone.
-    pub fn has_lost_a_view(&self) -> bool {
-        self.state
-            .layout
-            .views
-            .values()
-            .any(|view| view.lost.is_some())
+    /// Whether the view with this name has been given up, because the input that it needs is gone.
+    pub fn has_lost(&self, name: &str) -> bool {
+        let mut views = self.state.layout.views.values();
+        views.any(|deployment| deployment.view.name == name && deployment.lost.is_some())
     }
 
     /// Whether any cells are waiting for their history.

@@ -83,6 +83,32 @@ impl Clients {
         self.oracle.truth().audit.has_given_up_input()
     }
 
+    /// Once input is trimmed, checkpoints are its only copy. If they are then harmed, all that the
+    /// cluster can do is say so.
+    pub fn may_have_lost_data(&self) -> bool {
+        self.has_trimmed_input()
+            && self
+                .world
+                .verdict
+                .counts()
+                .contains_key("harmed checkpoints")
+    }
+
+    /// Stops expecting answers from each view that is lost with cause. The others must go on.
+    pub async fn forget_lost_views(self) {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            let is_lost = |view: &mut Rc<Model>| {
+                let is_given_up = self.oracle.truth().audit.has_lost(&view.name);
+                is_given_up && self.may_have_lost_data()
+            };
+            let lost = self.views.borrow_mut().extract_if(.., is_lost).count();
+            self.world
+                .verdict
+                .count("views lost with their checkpoints", lost as u64);
+        }
+    }
+
     /// Creates a random view, and subscribes to it.
     pub async fn create_view(&self, name: String) -> Option<Rc<Model>> {
         let mut view = Model::draw(name, &self.dice);

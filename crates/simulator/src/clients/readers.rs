@@ -153,7 +153,7 @@ impl Clients {
         let is_excused = match error.code.as_str() {
             "42P01" => !subjects.iter().all(|subject| self.is_defined(subject)),
             "40001" | "57P03" | "XX001" => self.expects_faults,
-            "55000" => self.expects_faults && self.has_trimmed_input(),
+            "55000" => self.may_have_lost_data(),
             _ => false,
         };
         if !is_excused {
