@@ -17,7 +17,7 @@ use skewproof_log::{Log, LogError, Partition, Reader};
 
 use crate::control::{CellId, GridId, Position, ViewId};
 use crate::greatest::Greatest;
-use crate::reading::{next_entry, pause_for_log};
+use crate::reading::{next_entry, pause_for_log, verify};
 use crate::{Version, wire};
 
 /// Reading past this many unwanted entries costs about as much as opening a new reader.
@@ -143,10 +143,13 @@ impl<'a> BlobReader<'a> {
     pub async fn read<T: DeserializeOwned>(&mut self, blob: Blob) -> Result<T, Damaged> {
         let damaged = |why: String| Damaged { blob, why };
         let bytes = loop {
-            match self.entry(blob).await {
+            let error = match self.entry(blob).await {
                 Ok(bytes) => break bytes,
-                Err(LogError::Unavailable(_)) => pause_for_log().await,
-                Err(error) => return Err(damaged(error.to_string())),
+                Err(error) => error,
+            };
+            match verify(self.log, error, blob.offset.saturating_add(1)).await {
+                LogError::Unavailable(_) => pause_for_log().await,
+                error => return Err(damaged(error.to_string())),
             }
         };
         let (size, _) = lz4_flex::block::uncompressed_size(&bytes).unwrap_or_default();

@@ -1,4 +1,8 @@
 //! Reading entries that the control log says exist, and noticing when they do not.
+//!
+//! A loss halts the cluster or discards a checkpoint, so it needs proof. That a partition ends too soon
+//! is none: a broker that has been deposed, and does not know it yet, says the same. But only the true
+//! leader can acknowledge an append, and that lands after all that was ever acknowledged.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +13,6 @@ use skewproof_log::{Entry, Log, LogError, Partition, Reader};
 use crate::checkpoint::LaneState;
 
 const BOUNDS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A log that has just changed leader may report an old end for a moment.
-const SHORT_SIGHTINGS_BELIEVED: u32 = 3;
 
 /// Waits before trying an unavailable log again.
 pub async fn pause_for_log() {
@@ -18,7 +20,7 @@ pub async fn pause_for_log() {
 }
 
 /// The reader's next entry. A reader waits at the end of a partition, so this fails instead if the
-/// partition keeps ending before `known_end`.
+/// partition seems to end before `known_end`.
 pub async fn next_entry(
     log: &dyn Log,
     partition: Partition,
@@ -26,19 +28,13 @@ pub async fn next_entry(
     known_end: impl Fn() -> u64,
 ) -> Result<Entry, LogError> {
     let shortened = async {
-        let mut sightings = 0;
         loop {
             tokio::time::sleep(BOUNDS_CHECK_INTERVAL).await;
             let expected = known_end();
             let Ok(held) = log.bounds(partition).await else {
                 continue;
             };
-            sightings = if held.end < expected {
-                sightings + 1
-            } else {
-                0
-            };
-            if sightings == SHORT_SIGHTINGS_BELIEVED {
+            if held.end < expected {
                 let reason = format!("the log has been shortened: it once reached {expected}");
                 return LogError::Missing {
                     partition,
@@ -55,24 +51,46 @@ pub async fn next_entry(
     }
 }
 
+/// Returns `error`, unless it tells of a loss that cannot be proved. Then the log was only unavailable.
+/// The partition holds input or checkpoints, and should have its first `known_end` entries.
+pub async fn verify(log: &dyn Log, error: LogError, known_end: u64) -> LogError {
+    let LogError::Missing {
+        partition, offset, ..
+    } = error
+    else {
+        return error;
+    };
+    let is_lost = async {
+        if offset < log.bounds(partition).await.ok()?.start {
+            return Some(true);
+        }
+        let no_records = skewproof_input::pack(&[]).ok()?;
+        let true_end = log.append(partition, no_records).await.ok()??;
+        Some(true_end < known_end.max(offset))
+    };
+    if is_lost.await == Some(true) {
+        return error;
+    }
+    tracing::warn!("trying again, since nothing is known to be lost: {error}");
+    LogError::Unavailable(error.to_string())
+}
+
 /// Reads an input partition in order, through any outage of the log.
 pub struct InputReader {
     log: Arc<dyn Log>,
     partition: Partition,
     next_offset: u64,
-    /// The checksum that the next entry must have, if it is the last of the starting prefix.
-    overlap: Option<u32>,
+    /// The checksum of the entry before that, if the caller depends on it.
+    last_entry: Option<u32>,
     reader: Option<Box<dyn Reader>>,
 }
 
 impl InputReader {
-    /// Reads the entries after `start`. A partition that lost its tail may have grown past `start`
-    /// again, which no later checksum would show, so the entry before is read too and compared.
+    /// Reads the entries after `start`.
     pub fn new(log: Arc<dyn Log>, partition: u32, start: &LaneState) -> Self {
-        let last = start.position.offset.checked_sub(1);
         Self {
-            overlap: last.map(|_| start.last_entry),
-            ..Self::at(log, partition, last.unwrap_or(0))
+            last_entry: (start.position.offset > 0).then_some(start.last_entry),
+            ..Self::at(log, partition, start.position.offset)
         }
     }
 
@@ -82,7 +100,7 @@ impl InputReader {
             log,
             partition: Partition::input(partition),
             next_offset: offset,
-            overlap: None,
+            last_entry: None,
             reader: None,
         }
     }
@@ -90,33 +108,45 @@ impl InputReader {
     /// Fails only if the log has lost the entry.
     pub async fn next(&mut self, known_end: impl Fn() -> u64) -> Result<Bytes, LogError> {
         loop {
-            match self.try_next(&known_end).await {
-                Err(LogError::Unavailable(_)) => pause_for_log().await,
-                Err(error) => return Err(error),
-                Ok(entry) => match self.overlap.take() {
-                    None => return Ok(entry),
-                    Some(checksum) if checksum == crc32fast::hash(&entry) => {}
-                    Some(_) => {
-                        return Err(LogError::Missing {
-                            partition: self.partition,
-                            offset: self.next_offset - 1,
-                            reason: "the log has been shortened, and holds another entry there"
-                                .into(),
-                        });
-                    }
-                },
+            let error = match self.try_next(&known_end).await {
+                Ok(Some(entry)) => return Ok(entry),
+                Ok(None) => {
+                    return Err(LogError::Missing {
+                        partition: self.partition,
+                        offset: self.next_offset - 1,
+                        reason: "the log has been shortened, and holds another entry there".into(),
+                    });
+                }
+                Err(error) => error,
+            };
+            match verify(&*self.log, error, known_end().max(self.next_offset)).await {
+                LogError::Unavailable(_) => pause_for_log().await,
+                error => return Err(error),
             }
         }
     }
 
-    async fn try_next(&mut self, known_end: impl Fn() -> u64) -> Result<Bytes, LogError> {
-        let mut reader = match self.reader.take() {
-            Some(reader) => reader,
-            None => self.log.read(self.partition, self.next_offset).await?,
+    /// A partition that lost its tail may have grown again, which no later checksum would show. So a
+    /// new reader starts with the entry before, and this gives `None` if that has changed.
+    async fn try_next(&mut self, known_end: impl Fn() -> u64) -> Result<Option<Bytes>, LogError> {
+        let (log, partition, offset) = (&*self.log, self.partition, self.next_offset);
+        let known_end = || known_end().max(offset);
+        let mut reader = match (self.reader.take(), self.last_entry) {
+            (Some(reader), _) => reader,
+            (None, None) => log.read(partition, offset).await?,
+            (None, Some(checksum)) => {
+                let mut reader = log.read(partition, offset - 1).await?;
+                let entry = next_entry(log, partition, &mut *reader, known_end).await?;
+                if crc32fast::hash(&entry.bytes) != checksum {
+                    return Ok(None);
+                }
+                reader
+            }
         };
-        let entry = next_entry(&*self.log, self.partition, &mut *reader, known_end).await?;
+        let entry = next_entry(log, partition, &mut *reader, known_end).await?;
         self.next_offset += 1;
+        self.last_entry = Some(crc32fast::hash(&entry.bytes));
         self.reader = Some(reader);
-        Ok(entry.bytes)
+        Ok(Some(entry.bytes))
     }
 }

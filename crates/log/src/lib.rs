@@ -59,6 +59,9 @@ pub trait Log: Send + Sync {
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError>;
 
     /// The offsets that can be read now. They include every acknowledged, untrimmed entry.
+    ///
+    /// But a Kafka leader that has been deposed answers from its old copy until it finds out. So this,
+    /// and a reader's [`LogError::Missing`], may put the end too early. An append's offset never does.
     async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError>;
 
     /// Lets the log drop the entries before an offset. It may keep more.

@@ -204,6 +204,7 @@ impl<'a> Nemesis<'a> {
                     slowness_ms: dice.pick(&[0, 30, 700]),
                     failure: dice.pick(&[0.05, 0.3, 1.0]),
                     vagueness: dice.pick(&[0.0, 0.5]),
+                    staleness: dice.pick(&[0.0, 0.01, 0.2]),
                     full: matches!(fault, Fault::FullLog),
                     mutation: 0.0,
                 };

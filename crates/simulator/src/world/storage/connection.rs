@@ -26,6 +26,12 @@ impl Connection {
         self.is_cut_off() || lock(&self.storage.state).deaf.as_ref() == Some(&self.node)
     }
 
+    /// Whether this answer comes from a leader that has been deposed, and lacks the last entries.
+    fn is_misled(&self) -> bool {
+        let staleness = lock(&self.storage.state).health.staleness;
+        staleness > 0.0 && self.storage.dice.chance(staleness)
+    }
+
     async fn reach(&self) -> Result<MemoryLog, LogError> {
         sleep(self.storage.latency()).await;
         if self.is_cut_off() {
@@ -81,7 +87,13 @@ impl Log for Connection {
     }
 
     async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
-        self.reach().await?.bounds(partition).await
+        let held = self.reach().await?.bounds(partition).await?;
+        let is_short = partition != Partition::CONTROL && self.is_misled();
+        Ok(held.start..if is_short {
+            held.start.midpoint(held.end)
+        } else {
+            held.end
+        })
     }
 
     async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
@@ -104,6 +116,14 @@ impl LaggingReader {
     /// As in a real log, a reader fails if entries that it has read are lost, and otherwise goes on.
     async fn fetch(&mut self) -> Result<Entry, LogError> {
         let (partition, offset) = (self.partition, self.next_offset);
+        if self.connection.is_misled() {
+            let reason = "a deposed leader's log ends before it".into();
+            return Err(LogError::Missing {
+                partition,
+                offset,
+                reason,
+            });
+        }
         loop {
             let storage = &self.connection.storage;
             let lost = lock(&storage.state).lost.clone();

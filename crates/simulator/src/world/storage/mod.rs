@@ -31,6 +31,8 @@ pub struct Health {
     pub failure: f64,
     /// The chance that an append succeeds without saying where.
     pub vagueness: f64,
+    /// The chance that a reader is told that a partition ends sooner than it does.
+    pub staleness: f64,
     pub full: bool,
     /// The chance that an altered but decodable control entry lands first. It is for fuzzing.
     pub mutation: f64,
