@@ -74,6 +74,17 @@ On separate machines, a controller's clock was an hour ahead for 5 s. When the a
 none for 98 s, until we set that clock forward again. Kafka's timers remember the latest time of day that they have
 seen, so that controller still believed in its leader and refused every vote. The guard now gives Kafka a steady clock.
 
+## A deposed leader's word
+
+On separate machines, a plain partition of 10 s halted the cluster for good, with nothing lost. As it healed, a router
+learned of a cut from the new leader, and asked the old one for the entry. That broker had 1.1 s to go before it heard
+of its fall, and answered that the offset was out of range. We had taken that answer as proof, and also three short ends
+seen 2 s apart. Asking for longer only moves the race, since a broker that is cut off stays wrong for as long as that lasts.
+
+But a deposed leader cannot acknowledge. So a reader that is told of a loss now appends an entry with no records, and
+believes the loss only if that lands before the entry it wanted. The simulator's log had kept the `Log` trait's word
+that an end is never early. It now lies too, and without the proof 2 of the first 100 seeds halt.
+
 ## The client
 
 Each topic has its own producers and consumers, since a broker serves one request at a time on a

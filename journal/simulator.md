@@ -65,6 +65,16 @@ Reading the code, and two experiments on a release build with two workers, found
 | 200 columns of a bag of 4 million copies, from 4,000 records, killed a gateway limited to 12 GB | A result has at most 100 million values |
 | Reading 4 million groups took 34 s, and ingest answered 429 meanwhile. Each timeout of 2, 4 or 8 s has the worker start again | A read waits once, for up to 60 s, since inquiries already show a lost message. Not timed again. The worker still stops for one whole answer |
 
+A second reader of `redefinition` and `expiry` found these too lenient. Made stricter, they found no bug.
+
+- In `redefinition` the deaf gateway's last marker was always a second old, so the 275 ms that `CREATE STREAM` waits
+  was never needed. Nor was the first record's fate checked, without which there is no older input to avoid.
+- In `expiry`, one lost view excused *every* view from converging and being fresh, if any checkpoint had been harmed, even with
+  all the input kept. Now only that view is excused, and only if input has been trimmed too.
+
+`expiry` still excuses any refusal of a new view once input has been trimmed, without working out whether it was due. And it
+takes each version's time from the engine, checking only that it never falls and ends level with the clock.
+
 ## Results
 
 At dba36b3, except `elastic`, a few commits later, and `fuzz`, at 917df7e. Recovery runs from the last
