@@ -22,6 +22,8 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
 /// An entry takes no further request once it has this much, before compression.
 const FULL_ENTRY_BYTES: usize = 4 << 20;
+/// Packing this much takes less than a millisecond, and is not worth waking another thread for.
+const INLINE_BYTES: usize = 512 << 10;
 /// Entries of one partition on their way at once.
 const MAX_APPENDS: usize = 4;
 /// The least time between a partition's entries, unless they are full. It bounds the fsyncs that
@@ -71,7 +73,7 @@ impl Ticket {
 impl Appender {
     /// The handle, and the future that does its work until every handle is dropped.
     ///
-    /// On a multi-threaded runtime the future compresses on blocking threads, and elsewhere inline.
+    /// On a multi-threaded runtime the future packs large entries on blocking threads.
     pub fn new(log: Arc<dyn Log>) -> (Self, impl Future<Output = ()> + Send + 'static) {
         let (queues, writers): (Vec<_>, Vec<_>) = (0..log.partitions(Topic::Input))
             .map(|index| {
@@ -188,8 +190,9 @@ async fn append(log: &dyn Log, partition: Partition, records: Vec<Records>) -> R
 }
 
 async fn compress(records: Vec<Records>) -> Result<Bytes, String> {
+    let is_large = records.iter().map(Records::bytes).sum::<usize>() > INLINE_BYTES;
     let work = move || pack(&records).map_err(|error| error.to_string());
-    if Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+    if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
         tokio::task::spawn_blocking(work)
             .await
             .map_err(|error| error.to_string())?

@@ -7,6 +7,7 @@ mod appender;
 mod block;
 mod column;
 mod entry;
+mod packed;
 mod seen;
 mod words;
 
@@ -61,10 +62,19 @@ impl Malformed {
 
 /// The partition that holds a producer's records for a stream. Saved logs depend on this hash.
 pub fn partition_of(stream: u64, producer: &str, partitions: u32) -> u32 {
+    ((u128::from(hash(stream, producer)) * u128::from(partitions)) >> 64) as u32
+}
+
+/// Where a producer falls among the partitions, which each take one range of these numbers.
+pub fn affinity_of(stream: u64, producer: &str) -> u16 {
+    (hash(stream, producer) >> 48) as u16
+}
+
+fn hash(stream: u64, producer: &str) -> u64 {
     let mix = |state: u64, word: u64| {
         let product = (state ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         product ^ (product >> 29)
     };
     let hash = producer.bytes().map(u64::from).fold(mix(1, stream), mix);
-    ((u128::from(mix(hash, 0)) * u128::from(partitions)) >> 64) as u32
+    mix(hash, 0)
 }

@@ -5,18 +5,20 @@
 //! of a dictionary. This is both smaller and many times faster than a general compressor: see
 //! `journal/input-format.md`.
 
-use bytes::Bytes;
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::block::Allowance;
+use crate::packed::{Frame, Packed, bits_in};
 
 /// How many leading words decide whether steps or a dictionary are worth trying.
 const SAMPLE: usize = 64;
 /// Words this narrow are packed as they are.
 const NARROW_BITS: u8 = 6;
+/// Keeps the search for repeats within a core's own cache.
+const MOST_SLOT_BITS: u8 = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Words {
@@ -35,29 +37,12 @@ enum Layout {
     },
 }
 
-/// Each word is `base + (n << shift)`, where the `n`s take `bits` each, lowest bit first.
-#[derive(Serialize, Deserialize)]
-struct Packed {
-    frame: Frame,
-    /// Padded to whole words.
-    bytes: Bytes,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Frame {
-    base: i64,
-    shift: u8,
-    bits: u8,
-}
-
 impl Words {
     pub fn encode(words: &[i64]) -> Self {
         let frame = Frame::around(words);
         if creeps(words, frame) {
-            let steps: Vec<i64> = words
-                .windows(2)
-                .map(|pair| pair[1].wrapping_sub(pair[0]))
-                .collect();
+            let pairs = words.iter().zip(&words[1..]);
+            let steps: Vec<i64> = pairs.map(|(from, to)| to.wrapping_sub(*from)).collect();
             let layout = Layout::encode(&steps, Frame::around(&steps));
             if layout.bytes() < frame.bytes(words.len()) {
                 return Self {
@@ -105,20 +90,7 @@ impl Layout {
 
     /// `None` unless it is smaller than packing the words themselves.
     fn dictionary(words: &[i64], frame: Frame) -> Option<Self> {
-        let mut known = HashMap::with_capacity_and_hasher(SAMPLE, FixedState::default());
-        let (mut values, mut keys) = (Vec::new(), Vec::with_capacity(words.len()));
-        for &word in words {
-            if keys.len() == SAMPLE {
-                if values.len() > SAMPLE * 7 / 8 {
-                    return None;
-                }
-                known.reserve(words.len() * values.len() / SAMPLE / 2);
-            }
-            keys.push(*known.entry(word).or_insert_with(|| {
-                values.push(word);
-                values.len() as i64 - 1
-            }));
-        }
+        let (values, keys) = distinct(words)?;
         let key_frame = Frame {
             base: 0,
             shift: 0,
@@ -135,8 +107,8 @@ impl Layout {
 
     fn bytes(&self) -> usize {
         match self {
-            Self::Plain(packed) => packed.bytes.len(),
-            Self::Dictionary { values, keys, .. } => values.bytes.len() + keys.bytes.len(),
+            Self::Plain(packed) => packed.bytes(),
+            Self::Dictionary { values, keys, .. } => values.bytes() + keys.bytes(),
         }
     }
 
@@ -161,70 +133,32 @@ impl Layout {
     }
 }
 
-impl Frame {
-    fn around(words: &[i64]) -> Self {
-        let base = words.iter().copied().min().unwrap_or(0);
-        let used = words
-            .iter()
-            .fold(0, |used, word| used | word.wrapping_sub(base) as u64);
-        let shift = (used.trailing_zeros() % 64) as u8;
-        Self {
-            base,
-            shift,
-            bits: bits_in(used >> shift),
-        }
-    }
-
-    fn bytes(self, count: usize) -> usize {
-        8 * (count * usize::from(self.bits)).div_ceil(64)
-    }
+/// Numbers the distinct words in the order in which they first appear. `None` if the first few
+/// hardly repeat.
+fn distinct(words: &[i64]) -> Option<(Vec<i64>, Vec<i64>)> {
+    let (sample, _) = keyed(&words[..SAMPLE.min(words.len())]);
+    (sample.len() <= SAMPLE * 7 / 8).then(|| keyed(words))
 }
 
-fn bits_in(number: u64) -> u8 {
-    (u64::BITS - number.leading_zeros()) as u8
-}
-
-impl Packed {
-    fn encode(words: &[i64], frame: Frame) -> Self {
-        let mut bytes = Vec::with_capacity(frame.bytes(words.len()));
-        let (mut pending, mut pending_bits) = (0u128, 0);
-        for word in words {
-            pending |= u128::from(word.wrapping_sub(frame.base) as u64 >> frame.shift)
-                << (pending_bits & 63);
-            pending_bits += frame.bits;
-            if pending_bits >= 64 {
-                bytes.extend_from_slice(&(pending as u64).to_le_bytes());
-                (pending, pending_bits) = (pending >> 64, pending_bits - 64);
-            }
-        }
-        if pending_bits > 0 {
-            bytes.extend_from_slice(&(pending as u64).to_le_bytes());
-        }
-        Self {
-            frame,
-            bytes: bytes.into(),
-        }
-    }
-
-    fn decode(&self, count: usize, allowance: &mut Allowance) -> Result<Vec<i64>, Malformed> {
-        allowance.spend(count.saturating_mul(8))?;
-        let Frame { base, shift, bits } = self.frame;
-        if bits > 64 || shift >= 64 || self.bytes.len() != self.frame.bytes(count) {
-            return Err(Malformed::new("packed words do not fit their frame"));
-        }
-        let chunks = self.bytes.as_chunks::<8>().0;
-        let chunk = |index: usize| {
-            chunks
-                .get(index)
-                .map_or(0, |chunk| u128::from(u64::from_le_bytes(*chunk)))
-        };
-        let mask = ((1u128 << bits) - 1) as u64;
-        let word = |index: usize| {
-            let bit = index * usize::from(bits);
-            let number =
-                ((chunk(bit / 64) | chunk(bit / 64 + 1) << 64) >> (bit % 64)) as u64 & mask;
-            base.wrapping_add((number << shift) as i64)
-        };
-        Ok((0..count).map(word).collect())
-    }
+/// A dictionary, and each word's key. A slot remembers only its last word, so no input can make this
+/// slow; a word that was pushed out is just entered again. Hits and misses alternate at random, so
+/// they take the same steps.
+fn keyed(words: &[i64]) -> (Vec<i64>, Vec<i64>) {
+    let bits = (bits_in(words.len() as u64) + 2).min(MOST_SLOT_BITS);
+    let mut slots = vec![0u32; 1 << bits];
+    // An empty slot points at the first word, which is as good a guess as any.
+    let mut values = vec![words.first().copied().unwrap_or(0); words.len() + 1];
+    let mut entries = words.len().min(1);
+    let key = |&word: &i64| {
+        let hash = (word as u64 ^ word as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let slot = &mut slots[(hash >> (64 - bits)) as usize];
+        let is_known = values[*slot as usize] == word;
+        values[entries] = word;
+        *slot = select_unpredictable(is_known, *slot, entries as u32);
+        entries += usize::from(!is_known);
+        i64::from(*slot)
+    };
+    let keys = words.iter().map(key).collect();
+    values.truncate(entries);
+    (values, keys)
 }
