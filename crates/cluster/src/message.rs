@@ -90,6 +90,12 @@ pub enum Call {
     Producers { version: Version, partition: u32 },
     /// Gateway to the leading coordinator.
     Status,
+    /// Like [`Call::Producers`], but the answer may leave out those that stand as they did at `since`.
+    ProducersSince {
+        version: Version,
+        partition: u32,
+        since: Version,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

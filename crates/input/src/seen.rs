@@ -62,6 +62,17 @@ impl Seen {
 
     /// Every producer's progress, ordered by stream and name.
     pub fn producers(&self) -> Vec<Progress> {
+        self.producers_since(&Self::default())
+    }
+
+    /// The progress of those that have made some since this filter was `earlier`.
+    pub fn producers_since(&self, earlier: &Self) -> Vec<Progress> {
+        // No producer is ever forgotten, so the earlier ones all come up, in the same order.
+        let mut before = earlier.producers.iter().peekable();
+        let moved = self.producers.iter().filter(|(key, numbers)| {
+            let old = before.next_if(|(old, _)| old == key);
+            old.is_none_or(|(_, old)| old != *numbers)
+        });
         let progress = |((stream, producer), numbers): (&(u64, Arc<str>), &Numbers)| Progress {
             stream: *stream,
             producer: producer.clone(),
@@ -72,7 +83,7 @@ impl Seen {
                 .map(|(&start, &end)| start..end)
                 .collect(),
         };
-        self.producers.iter().map(progress).collect()
+        moved.map(progress).collect()
     }
 
     /// Marks a section's numbers as seen, and returns the rows of those that were new.

@@ -89,7 +89,11 @@ proptest! {
         for requests in entries {
             let requests: Vec<_> = requests.into_iter().map(|(s, p, n, rows)| (s, ["a", "b"][p], n..n + rows)).collect();
             let entry = pack(&requests.iter().map(|(s, p, n)| records(*s, p, n.clone())).collect::<Vec<_>>()).unwrap();
+            let earlier = seen.clone();
             let admitted = seen.admit(&entry).unwrap();
+            let (before, mut moved) = (earlier.producers(), seen.producers());
+            moved.retain(|progress| !before.contains(progress));
+            prop_assert_eq!(seen.producers_since(&earlier), moved);
             skipped.skip(&entry).unwrap();
             for stream in 0..2 {
                 let sent = requests.iter().filter(|request| request.0 == stream);

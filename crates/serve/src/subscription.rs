@@ -209,10 +209,10 @@ impl Feed {
         self.0.join(not_before)
     }
 
-    /// Publishes all the rows of a version. Readers get only what changed.
-    pub fn publish(&mut self, version: u64, rows: Vec<Row>) {
+    /// Publishes a version, given the copies of each row to add to the last.
+    pub fn publish(&mut self, version: u64, changes: Vec<(Row, i64)>) {
         self.0
-            .publish_rows(version, rows.into_iter().map(|row| (row, 1)).collect());
+            .publish_changes(version, &changes.into_iter().collect());
     }
 
     /// Whether nobody is subscribed.

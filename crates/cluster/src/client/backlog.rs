@@ -33,14 +33,14 @@ impl Backlog {
 
     /// The age of the oldest entry that not every worker has applied.
     pub fn age(&self, state: &ControlState) -> Duration {
-        let mut age = Duration::ZERO;
+        let (mut age, now) = (Duration::ZERO, Instant::now());
         for (partition, saved) in lock(&self.saved).iter_mut() {
             let applied = state.applied_offset(*partition);
             while saved
                 .pop_front_if(|(_, offset)| *offset < applied)
                 .is_some()
             {}
-            age = saved.front().map_or(age, |(at, _)| age.max(at.elapsed()));
+            age = saved.front().map_or(age, |(at, _)| age.max(now - *at));
         }
         age
     }

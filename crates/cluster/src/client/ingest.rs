@@ -42,7 +42,9 @@ impl Client {
     async fn confirm(&self, stream: u64) -> Result<(), Refusal> {
         let marked_at = *lock(&self.0.marked_at);
         if marked_at.is_none_or(|at| at.elapsed() >= CATALOG_TRUSTED_FOR) {
-            (self.fresh_state().await).map_err(|error| Refusal::Unknown(error.message))?;
+            // Boxed, so that the requests which pass it by need not carry its state.
+            let fresh = Box::pin(self.fresh_state()).await;
+            fresh.map_err(|error| Refusal::Unknown(error.message))?;
         }
         match self.catalog().streams().any(|known| known.id == stream) {
             true => Ok(()),
@@ -115,7 +117,7 @@ impl Client {
             let pin = self.0.pins.pin_newest();
             let partition =
                 partition_of(stream, producer, pin.state.layout.lanes.len().max(1) as u32);
-            let progress = self.remote(&pin).progress(partition).await;
+            let progress = self.remote(&pin).progress(partition, None).await;
             if progress.is_ok_and(|progress| progress.iter().any(holds)) {
                 return;
             }

@@ -8,6 +8,7 @@
 mod backlog;
 mod ingest;
 mod pins;
+mod producers;
 mod remote;
 mod snapshot;
 mod subscriptions;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_input::Progress;
-use skewproof_query::{Row, Value};
+use skewproof_query::Row;
 use skewproof_serve::{Cells, Request, Response, Unavailable};
 
-use super::READ_DEADLINE;
 use super::pins::Pin;
+use super::{READ_DEADLINE, producers};
 use crate::control::{Control, ControlState, Grid, ViewId, WorkerId};
 use crate::message::{Call, Reply};
 use crate::{Endpoint, Version};
@@ -43,15 +43,25 @@ impl<'a> Remote<'a> {
         })
     }
 
-    /// Which records of one partition the version holds.
-    pub async fn progress(self, partition: u32) -> Result<Vec<Progress>, Unavailable> {
+    /// Which records of one partition the version holds. Producers that have not moved `since` an
+    /// earlier version may be left out.
+    pub async fn progress(
+        self,
+        partition: u32,
+        since: Option<Version>,
+    ) -> Result<Vec<Progress>, Unavailable> {
         let router_in = |state: &ControlState| state.layout.lanes.get(partition as usize)?.clone();
         let router = router_in(&self.control.state());
         let gone = || Unavailable(format!("input partition {partition} has lost its router"));
         let address = &router.as_ref().ok_or_else(gone)?.address;
-        let call = Call::Producers {
-            version: self.pin.version(),
-            partition,
+        let version = self.pin.version();
+        let call = match since {
+            None => Call::Producers { version, partition },
+            Some(since) => Call::ProducersSince {
+                version,
+                partition,
+                since,
+            },
         };
         tokio::select! {
             biased;
@@ -63,28 +73,17 @@ impl<'a> Remote<'a> {
         }
     }
 
+    /// The same for every partition.
+    pub async fn all_progress(self, since: Option<Version>) -> Result<Vec<Progress>, Unavailable> {
+        let partitions = 0..self.pin.state.layout.lanes.len() as u32;
+        let asks = partitions.map(|partition| self.progress(partition, since));
+        Ok(try_join_all(asks).await?.into_iter().flatten().collect())
+    }
+
     /// The rows of `skewproof.producers`.
     pub async fn producers(self) -> Result<Vec<Row>, Unavailable> {
-        let state = &self.pin.state;
-        let partitions = 0..state.layout.lanes.len() as u32;
-        let progress = try_join_all(partitions.map(|partition| self.progress(partition))).await?;
-        let names: BTreeMap<u64, Value> = (state.catalog.streams())
-            .map(|stream| (stream.id, Value::Text(stream.name.as_str().into())))
-            .collect();
-        let row = |progress: Progress| {
-            let ranges = progress
-                .beyond
-                .iter()
-                .map(|range| format!("{}-{}", range.start, range.end));
-            let beyond = ranges.collect::<Vec<_>>().join(",");
-            Some(vec![
-                names.get(&progress.stream)?.clone(),
-                Value::Text(progress.producer),
-                Value::Int(progress.next_sequence.try_into().unwrap_or(i64::MAX)),
-                Value::Text(beyond.into()),
-            ])
-        };
-        Ok(progress.into_iter().flatten().filter_map(row).collect())
+        let rows = producers::rows(&self.pin.state.catalog, self.all_progress(None).await?);
+        Ok(rows.map(|(_, row)| row).collect())
     }
 }
 

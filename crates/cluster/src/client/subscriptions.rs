@@ -10,11 +10,12 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use skewproof_query::{Selection, SqlError, View};
-use skewproof_serve::{Feed, Standing, Subscription, Unavailable};
+use skewproof_serve::{Standing, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::pins::Pin;
+use super::producers::Producers;
 use super::{Client, MOST_WAITING, RETRY_PAUSE, halted, readable};
 use crate::Version;
 use crate::control::{ControlState, ViewId};
@@ -33,7 +34,7 @@ enum Subject {
         standing: Box<Standing>,
         reader: u64,
     },
-    Producers(Feed),
+    Producers(Producers),
 }
 
 /// Starts a series of rounds for each subject that is asked for, and runs them all.
@@ -56,7 +57,7 @@ pub async fn run(client: Client, mut requests: mpsc::Receiver<Subscribe>) {
             .entry(view.as_ref().map(|view| view.id))
             .or_insert_with(|| {
                 let subject = match view {
-                    None => Subject::Producers(Feed::default()),
+                    None => Subject::Producers(Producers::default()),
                     Some(view) => Subject::View {
                         standing: Box::new(Standing::new(view.clone())),
                         reader: client.0.endpoint.unique(),
@@ -122,10 +123,7 @@ impl Subject {
                 standing,
                 reader,
             } => standing.advance(&remote.cells(view.id, *reader)?).await,
-            Self::Producers(feed) => {
-                feed.publish(pin.version(), remote.producers().await?);
-                Ok(())
-            }
+            Self::Producers(producers) => producers.advance(remote).await,
         }
     }
 
@@ -141,7 +139,7 @@ impl Subject {
             (Self::View { standing, .. }, Some(selection)) => {
                 standing.subscribe(selection, not_before)
             }
-            (Self::Producers(feed), _) => feed.subscribe(not_before),
+            (Self::Producers(producers), _) => producers.feed.subscribe(not_before),
             (Self::View { .. }, None) => return,
         };
         // A subscriber that has gone drops its subscription.
@@ -158,14 +156,14 @@ impl Subject {
     fn is_idle(&self) -> bool {
         match self {
             Self::View { standing, .. } => standing.is_idle(),
-            Self::Producers(feed) => feed.is_idle(),
+            Self::Producers(producers) => producers.feed.is_idle(),
         }
     }
 
     fn close(self, error: SqlError) {
         match self {
             Self::View { mut standing, .. } => standing.close(error),
-            Self::Producers(mut feed) => feed.close(error),
+            Self::Producers(mut producers) => producers.feed.close(error),
         }
     }
 }

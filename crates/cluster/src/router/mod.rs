@@ -11,7 +11,7 @@ mod intake;
 mod lane;
 mod window;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,8 +32,10 @@ use crate::endpoint::{Caller, Incoming};
 use crate::message::{Call, Notice, Reply};
 use crate::{Endpoint, Version};
 
-/// New positions wait at most this long, so that a busy partition sends few reports.
-const POSITION_DELAY: Duration = Duration::from_millis(1);
+/// A router's reports of its positions are this far apart for each router there is. So the leader
+/// gets at most 2,000 a second, however many there are.
+const REPORT_SPACING: Duration = Duration::from_micros(500);
+const LEAST_REPORT_SPACING: Duration = Duration::from_millis(2);
 const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
 /// Counted in ticks and not in time, so that a router does not wake from a pause to think itself deaf.
 const QUIET_TICKS_WHEN_DEAF: u32 = 6;
@@ -58,6 +60,7 @@ pub async fn run(
         window: Window::default(),
         parked: VecDeque::new(),
         report_at: None,
+        quiet_until: Instant::now(),
         quiet_ticks: 0,
     };
     tokio::select! {
@@ -76,10 +79,13 @@ struct Router {
     framer: Framer,
     errands: Errands,
     window: Window,
-    /// Questions about a version of a partition that its lane has not reached.
-    parked: VecDeque<(Caller, Version, u32)>,
+    /// Questions about a version of a partition that its lane has not reached, each with the
+    /// earlier version that its caller knows, if any.
+    parked: VecDeque<(Caller, Version, u32, Option<Version>)>,
     /// When to report positions that have moved.
     report_at: Option<Instant>,
+    /// The earliest time for the next such report.
+    quiet_until: Instant,
     /// Ticks of the traffic timer since a worker answered a probe.
     quiet_ticks: u32,
 }
@@ -101,7 +107,7 @@ impl Router {
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
                     self.probe_workers();
-                    self.report_positions();
+                    self.endpoint.tell_coordinators(self.positions());
                     self.endpoint.tell_coordinators(Notice::Traffic(self.framer.take_traffic()));
                 }
                 incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
@@ -143,8 +149,7 @@ impl Router {
                 let offset = lane.position().offset;
                 (lane.read(&entry, &self.state))
                     .with_context(|| format!("entry {offset} of input partition {partition}"))?;
-                self.report_at
-                    .get_or_insert_with(|| Instant::now() + POSITION_DELAY);
+                self.report_at = Some(self.quiet_until);
             }
             (Arrival::Entry(_), None) => {}
             (Arrival::Lost(why), _) => self.errands.halt(why),
@@ -170,15 +175,24 @@ impl Router {
         }
     }
 
+    /// Tells only the leader. The others hear with each report of traffic.
     fn report_positions(&mut self) {
-        self.report_at = None;
-        let positions = self
-            .intake
-            .lanes
-            .iter()
-            .map(|(index, lane)| (*index, lane.position()));
-        self.endpoint
-            .tell_coordinators(Notice::Positions(positions.collect()));
+        let routers: BTreeSet<_> = self.state.layout.lanes.iter().flatten().collect();
+        let spacing = LEAST_REPORT_SPACING.max(REPORT_SPACING * routers.len() as u32);
+        (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
+        if let Some((leader, _)) = &self.state.leader {
+            let report = self.endpoint.seal(self.positions());
+            self.endpoint.host().send(&leader.address, report);
+        }
+    }
+
+    fn positions(&self) -> Notice {
+        let lanes = self.intake.lanes.iter();
+        Notice::Positions(
+            lanes
+                .map(|(index, lane)| (*index, lane.position()))
+                .collect(),
+        )
     }
 
     /// Closes the oldest version that any lane is ready for, and sends its frames.
@@ -254,25 +268,39 @@ impl Router {
                 self.errands.store(caller, partition, bytes);
             }
             Incoming::Call(caller, Call::Producers { version, partition }) => {
-                if self.parked.len() == MOST_PARKED_CALLS {
-                    self.parked.pop_front();
-                }
-                self.parked.push_back((caller, version, partition));
-                self.answer_parked();
+                self.park(caller, version, partition, None);
             }
+            Incoming::Call(
+                caller,
+                Call::ProducersSince {
+                    version,
+                    partition,
+                    since,
+                },
+            ) => self.park(caller, version, partition, Some(since)),
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
     }
 
+    fn park(&mut self, caller: Caller, version: Version, partition: u32, since: Option<Version>) {
+        if self.parked.len() == MOST_PARKED_CALLS {
+            self.parked.pop_front();
+        }
+        self.parked.push_back((caller, version, partition, since));
+        self.answer_parked();
+    }
+
     fn answer_parked(&mut self) {
-        self.parked.retain(|(caller, version, partition)| {
+        self.parked.retain(|(caller, version, partition, since)| {
             let lane = self.intake.lanes.get(partition);
             let Some(lane) = lane.filter(|lane| lane.version() >= *version) else {
                 return true;
             };
-            let reply = match lane.seen_at(*version) {
-                Some(seen) => Reply::Producers(seen.producers()),
-                None => Reply::Refused(format!("version {version} is no longer held")),
+            let earlier = since.and_then(|since| lane.seen_at(since));
+            let reply = match (lane.seen_at(*version), earlier) {
+                (Some(seen), Some(earlier)) => Reply::Producers(seen.producers_since(earlier)),
+                (Some(seen), None) => Reply::Producers(seen.producers()),
+                (None, _) => Reply::Refused(format!("version {version} is no longer held")),
             };
             self.endpoint.reply(caller, reply);
             false

@@ -22,9 +22,9 @@ fn a_slow_reader_gets_one_net_change() {
     let row = |value| vec![Value::Int(value)];
     let mut feed = Feed::default();
     let mut subscription = feed.subscribe(2);
-    feed.publish(1, vec![row(1)]);
+    feed.publish(1, vec![(row(1), 1)]);
     assert_eq!(next(&mut subscription), None);
-    feed.publish(2, vec![row(2), row(0)]);
+    feed.publish(2, vec![(row(1), -1), (row(2), 1), (row(0), 1)]);
     let changes = vec![(row(0), 1), (row(2), 1)];
     assert_eq!(
         next(&mut subscription),
@@ -34,7 +34,7 @@ fn a_slow_reader_gets_one_net_change() {
         }))
     );
 
-    (3..=100).for_each(|version| feed.publish(version, vec![row(0), row(version as i64)]));
+    (3..=100).for_each(|n| feed.publish(n as u64, vec![(row(n - 1), -1), (row(n), 1)]));
     let changes = vec![(row(2), -1), (row(100), 1)];
     assert_eq!(
         next(&mut subscription),
