@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -40,9 +40,9 @@ impl Bodies {
 
     /// A refused body is still read to its end and thrown away, because most clients look at the
     /// answer only once they have sent everything, and would see a broken connection instead.
-    pub async fn read(&self, headers: &HeaderMap, body: Body) -> Result<Held, Rejection> {
+    pub async fn read(&self, awaits_consent: bool, body: Body) -> Result<Held, Rejection> {
         let declared = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        if declared > MAX_BODY_BYTES && headers.contains_key(header::EXPECT) {
+        if declared > MAX_BODY_BYTES && awaits_consent {
             return Err(too_large());
         }
         let read = async {

@@ -1,40 +1,35 @@
 //! Stands before every route that is not expressly open, and asks for a token with the right role.
 //!
 //! A route that is not named here needs a reader to GET it and an administrator for anything else.
+//! Ingest is not routed, and calls [`identify`] and [`refuse`] itself.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{MatchedPath, RawPathParams, Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::{RequestPartsExt, serve};
+use axum::serve;
 use futures::StreamExt;
 use skewproof_security::{Action, Connection, Listener, User, Users};
 
+use crate::Rejection;
 use crate::body::MAX_BODY_BYTES;
-use crate::{Rejection, ingest};
 
 /// How long a refused request may go on sending.
 const DISCARD_LIMIT: Duration = Duration::from_secs(5);
 
-/// Lets a request through with its user as an extension, or answers 401 or 403.
+/// Lets a request through, or answers 401 or 403.
 pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> Response {
-    let (mut head, body) = request.into_parts();
-    let user = match authorise(&users, &mut head).await {
+    let (head, body) = request.into_parts();
+    let user = match authorise(&users, &head) {
         Ok(user) => user,
-        Err(rejection) => {
-            if !head.headers.contains_key(header::EXPECT) {
-                discard(body).await;
-            }
-            return rejection.into_response();
-        }
+        Err(rejection) => return refuse(rejection, &head.headers, body).await,
     };
-    head.extensions.insert(user.clone());
     let response = next.run(Request::from_parts(head, body)).await;
     let kind = response.headers().get(header::CONTENT_TYPE);
     if kind.is_none_or(|kind| kind != "text/event-stream") {
@@ -44,33 +39,38 @@ pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> 
     response.map(|events| Body::from_stream(events.into_data_stream().take_until(revoked)))
 }
 
-async fn authorise(users: &Users, head: &mut Parts) -> Result<Arc<User>, Rejection> {
-    let user = token(head).and_then(|token| users.bearer_of(token));
-    let user = user.ok_or_else(|| {
-        let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
-        Rejection::new(StatusCode::UNAUTHORIZED, error)
-    })?;
+fn authorise(users: &Users, head: &Parts) -> Result<Arc<User>, Rejection> {
+    let user = identify(users, &head.headers)?;
     let route = head
         .extensions
         .get::<MatchedPath>()
         .map(MatchedPath::as_str);
-    match (&head.method, route) {
-        (&Method::POST, Some(ingest::ROUTE)) => {
-            let parameters = head.extract::<RawPathParams>().await;
-            let parameters = parameters.map_err(Rejection::invalid)?;
-            let name = parameters.iter().next().map_or("", |(_, name)| name);
-            // It may mean either stream. Ingest checks again when it knows which.
-            let may_produce = |name: &str| user.rights.check(Action::Produce(name));
-            may_produce(name).or_else(|_| may_produce(&name.to_lowercase()))
-        }
-        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql")) => user.rights.check(Action::Read),
-        _ => user.rights.check(Action::Administer),
-    }?;
+    user.rights.check(match (&head.method, route) {
+        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql")) => Action::Read,
+        _ => Action::Administer,
+    })?;
     Ok(user)
 }
 
-fn token(head: &Parts) -> Option<&str> {
-    let value = head.headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+/// The user whose token a request bears.
+pub fn identify(users: &Users, headers: &HeaderMap) -> Result<Arc<User>, Rejection> {
+    let user = token(headers).and_then(|token| users.bearer_of(token));
+    user.ok_or_else(|| {
+        let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
+        Rejection::new(StatusCode::UNAUTHORIZED, error)
+    })
+}
+
+/// Answers a request whose body has not been read.
+pub async fn refuse(rejection: Rejection, headers: &HeaderMap, body: Body) -> Response {
+    if !headers.contains_key(header::EXPECT) {
+        discard(body).await;
+    }
+    rejection.into_response()
+}
+
+fn token(headers: &HeaderMap) -> Option<&str> {
+    let value = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
     let (scheme, token) = value.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }

@@ -2,27 +2,31 @@
 //!
 //! Every answer from 400 to 499 is given before anything is handed to the log.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use arrow::array::RecordBatch;
+use axum::Json;
 use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::{Extension, Json};
+use axum::extract::{Query, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures::future::BoxFuture;
+use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
 use skewproof_cluster::Client;
-use skewproof_input::{MAX_RECORDS_BYTES, Records, SEQUENCE_LIMIT};
+use skewproof_input::{MAX_RECORDS_BYTES, Records, SEQUENCE_LIMIT, affinity_of};
 use skewproof_query::{Catalog, Stream};
-use skewproof_security::{Action, User};
+use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 
 use crate::body::Bodies;
 use crate::decode::too_many_records;
-use crate::{Format, Rejection};
+use crate::{Decoder, Format, Rejection, guard};
 
-pub const ROUTE: &str = "/v1/streams/{stream}/records";
+const AFFINITY: HeaderName = HeaderName::from_static("skewproof-affinity");
 const MAX_PRODUCER_BYTES: usize = 256;
 /// Large bodies being decoded at once. Each may take several times its size meanwhile.
 const MAX_DECODERS: usize = 8;
@@ -30,76 +34,134 @@ const MAX_DECODERS: usize = 8;
 /// What all ingest requests share.
 pub struct Ingest {
     client: Client,
+    /// Absent if anyone may send.
+    users: Option<Users>,
     bodies: Bodies,
-    decoders: Arc<Semaphore>,
+    /// By the id of their stream.
+    decoders: Mutex<BTreeMap<u64, Arc<Decoder>>>,
+    turns: Arc<Semaphore>,
+}
+
+/// What a request's head says. Its faults are reported only once the body has been read.
+struct Head {
+    stream: String,
+    user: Option<Arc<User>>,
+    awaits_consent: bool,
+    numbering: Result<Numbering, Rejection>,
+    format: Result<Format, Rejection>,
 }
 
 #[derive(Deserialize)]
-pub struct Numbering {
-    producer: String,
+struct Numbering {
+    producer: Arc<str>,
     sequence: u64,
 }
 
 #[derive(Serialize)]
-pub struct Saved {
+struct Saved {
     /// How many records the request held, duplicates included.
     records: u64,
     /// The number after its last record.
     next_sequence: u64,
 }
 
-pub async fn post(
-    State(ingest): State<Arc<Ingest>>,
-    name: Result<Path<String>, PathRejection>,
-    numbering: Result<Query<Numbering>, QueryRejection>,
-    user: Option<Extension<Arc<User>>>,
-    headers: HeaderMap,
-    body: Body,
-) -> Result<Json<Saved>, Rejection> {
-    let body = ingest.bodies.read(&headers, body).await?;
-    let Path(name) = name.map_err(Rejection::invalid)?;
-    let stream = ingest.stream(&name).await?;
-    if let Some(Extension(user)) = user {
-        user.rights.check(Action::Produce(&stream.name))?;
-    }
-    let Numbering { producer, sequence } = checked(numbering)?;
-    let batch = ingest
-        .decode(format(&headers)?, &stream, &body.bytes)
-        .await?;
+/// Whether `request` is one for [`Ingest::post`].
+pub fn is_wanted_by(request: &Request) -> bool {
+    request.method() == Method::POST && encoded_stream(request.uri()).is_some()
+}
 
-    let count = batch.num_rows() as u64;
-    let next_sequence = sequence
-        .checked_add(count)
-        .filter(|next| *next <= SEQUENCE_LIMIT);
-    let next_sequence = next_sequence.ok_or_else(|| {
-        Rejection::invalid(format!("expected sequence numbers below {SEQUENCE_LIMIT}"))
-    })?;
-    let records = Records {
-        stream: stream.id,
-        producer: producer.into(),
-        sequence,
-        skipped: 0,
-        batch,
-    };
-    if records.bytes() > MAX_RECORDS_BYTES {
-        return Err(too_many_records());
-    }
-    if count > 0 {
-        ingest.client.save(records).await?;
-    }
-    Ok(Json(Saved {
-        records: count,
-        next_sequence,
-    }))
+fn encoded_stream(uri: &Uri) -> Option<&str> {
+    let rest = uri.path().strip_prefix("/v1/streams/")?;
+    rest.strip_suffix("/records")
+        .filter(|name| !name.contains('/'))
 }
 
 impl Ingest {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, users: Option<Users>) -> Self {
         Self {
             client,
+            users,
             bodies: Bodies::new(),
-            decoders: Arc::new(Semaphore::new(MAX_DECODERS)),
+            decoders: Mutex::default(),
+            turns: Arc::new(Semaphore::new(MAX_DECODERS)),
         }
+    }
+
+    /// Keeps nothing of the request's head, whose bytes would tie up the connection's buffer.
+    pub fn post(self: Arc<Self>, request: Request) -> BoxFuture<'static, Response> {
+        let (parts, body) = request.into_parts();
+        match self.admit(&parts) {
+            Ok(head) => Box::pin(async move { self.save(head, body).await.into_response() }),
+            Err(why) => Box::pin(async move { guard::refuse(why, &parts.headers, body).await }),
+        }
+    }
+
+    fn admit(&self, Parts { uri, headers, .. }: &Parts) -> Result<Head, Rejection> {
+        let identify = |users| guard::identify(users, headers);
+        let user = self.users.as_ref().map(identify).transpose()?;
+        let stream = percent_decode_str(encoded_stream(uri).unwrap_or_default()).decode_utf8();
+        let stream = stream.map_err(|_| Rejection::invalid("expected a stream's name in UTF-8"))?;
+        if let Some(user) = &user {
+            // It may mean either stream, so this is checked again when it is known which.
+            let may_produce = |name: &str| user.rights.check(Action::Produce(name));
+            may_produce(&stream).or_else(|_| may_produce(&stream.to_lowercase()))?;
+        }
+        Ok(Head {
+            stream: stream.into_owned(),
+            user,
+            awaits_consent: headers.contains_key(header::EXPECT),
+            numbering: numbering(uri),
+            format: format(headers),
+        })
+    }
+
+    async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
+        let body = self.bodies.read(head.awaits_consent, body).await?;
+        let stream = self.stream(&head.stream).await?;
+        if let Some(user) = head.user {
+            user.rights.check(Action::Produce(&stream.name))?;
+        }
+        let Numbering { producer, sequence } = head.numbering?;
+        let batch = self.decode(head.format?, &stream, &body.bytes).await?;
+
+        let count = batch.num_rows() as u64;
+        let next_sequence = sequence
+            .checked_add(count)
+            .filter(|next| *next <= SEQUENCE_LIMIT);
+        let next_sequence = next_sequence.ok_or_else(|| {
+            Rejection::invalid(format!("expected sequence numbers below {SEQUENCE_LIMIT}"))
+        })?;
+        let affinity = HeaderValue::from(affinity_of(stream.id, &producer));
+        let records = Records {
+            stream: stream.id,
+            producer,
+            sequence,
+            skipped: 0,
+            batch,
+        };
+        if records.bytes() > MAX_RECORDS_BYTES {
+            return Err(too_many_records());
+        }
+        if count > 0 {
+            self.client.save(records).await?;
+        }
+        let saved = Saved {
+            records: count,
+            next_sequence,
+        };
+        Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
+    }
+
+    fn decoder(&self, stream: &Arc<Stream>) -> Arc<Decoder> {
+        let mut decoders = self.decoders.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(decoder) = decoders.get(&stream.id) {
+            return decoder.clone();
+        }
+        let catalog = self.client.catalog();
+        decoders.retain(|id, _| catalog.streams().any(|stream| stream.id == *id));
+        let decoder = Arc::new(Decoder::new(stream.clone()));
+        decoders.insert(stream.id, decoder.clone());
+        decoder
     }
 
     /// A stream is unknown only once every finished CREATE has been seen.
@@ -107,7 +169,7 @@ impl Ingest {
         if let Some(stream) = find(&self.client.catalog(), name) {
             return Ok(stream);
         }
-        let catalog = self.client.fresh_catalog().await;
+        let catalog = Box::pin(self.client.fresh_catalog()).await;
         let catalog =
             catalog.map_err(|error| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
         let unknown = || {
@@ -131,14 +193,15 @@ impl Ingest {
         } else {
             64 << 10
         };
+        let decoder = self.decoder(stream);
         if body.len() <= inline_bytes {
-            return format.decode(stream, body);
+            return decoder.decode(format, body);
         }
-        let turn = self.decoders.clone().acquire_owned().await;
-        let (stream, body) = (stream.clone(), body.clone());
+        let turn = self.turns.clone().acquire_owned().await;
+        let body = body.clone();
         let decoded = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            format.decode(&stream, &body)
+            decoder.decode(format, &body)
         });
         decoded
             .await
@@ -154,8 +217,8 @@ fn find(catalog: &Catalog, name: &str) -> Option<Arc<Stream>> {
         .cloned()
 }
 
-fn checked(numbering: Result<Query<Numbering>, QueryRejection>) -> Result<Numbering, Rejection> {
-    let Query(numbering) = numbering.map_err(|error| {
+fn numbering(uri: &Uri) -> Result<Numbering, Rejection> {
+    let Query(numbering) = Query::<Numbering>::try_from_uri(uri).map_err(|error| {
         Rejection::invalid(format!(
             "expected ?producer=NAME&sequence=N, with N from 0 ({error})"
         ))

@@ -12,15 +12,17 @@ mod rejection;
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
-use axum::routing::{get, post};
-use axum::{Router, middleware};
+use axum::routing::{MethodRouter, get};
+use axum::{Router, ServiceExt as _, middleware};
+use futures::FutureExt;
 use skewproof_cluster::Client;
 use skewproof_security::{Gate, Listener};
 use tokio::net::TcpListener;
+use tower::{ServiceExt, service_fn};
 
-pub use decode::{Format, decode_objects};
+pub use decode::{Decoder, Format, decode_objects};
 use ingest::Ingest;
 pub use rejection::Rejection;
 
@@ -30,26 +32,32 @@ pub async fn serve(
     client: Client,
     gate: Option<Gate>,
 ) -> std::io::Result<()> {
-    let ingest = Arc::new(Ingest::new(client.clone()));
+    let users = gate.as_ref().map(|gate| gate.users.clone());
+    let ingest = Arc::new(Ingest::new(client.clone(), users.clone()));
     let mut guarded = Router::new()
-        .route(ingest::ROUTE, post(ingest::post).with_state(ingest))
+        .route("/v1/streams/{stream}/records", MethodRouter::new())
         .route("/v1/subscribe", get(events::subscribe))
         .merge(console::api(client.clone()))
         .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
-    if let Some(Gate { users, .. }) = &gate {
-        guarded = guarded.layer(middleware::from_fn_with_state(users.clone(), guard::admit));
+    if let Some(users) = users {
+        guarded = guarded.layer(middleware::from_fn_with_state(users, guard::admit));
     }
     // Only these need no token.
     let open = Router::new()
         .merge(console::page())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready));
+    let router = open.merge(guarded).with_state(client);
+    // Records are nearly all of the requests, so they go round the router and its layers.
+    let answer = service_fn(move |request: Request| {
+        if ingest::is_wanted_by(&request) {
+            ingest.clone().post(request).map(Ok).left_future()
+        } else {
+            Box::pin(router.clone().oneshot(request)).right_future()
+        }
+    });
     let listener = Listener::new(listener, gate.map(|gate| gate.tls));
-    axum::serve(
-        guard::Door(listener),
-        open.merge(guarded).with_state(client),
-    )
-    .await
+    axum::serve(guard::Door(listener), answer.into_make_service()).await
 }
 
 async fn ready(State(client): State<Client>) -> Result<&'static str, Rejection> {

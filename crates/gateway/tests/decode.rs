@@ -8,7 +8,7 @@ use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use proptest::prelude::*;
 use proptest::sample::Index;
-use skewproof_gateway::{Format, Rejection};
+use skewproof_gateway::{Decoder, Format, Rejection};
 use skewproof_query::{Column, Stream, Type, Value};
 
 const CSV: &str = "name,id,n,x,price,ok,day,at\r\n\"a,\"\"b\"\"\nlong enough\",1,-2,0.5,1.5,true,1970-01-03,1970-01-01 00:00:01\r\n\"\",2,,,,,,\n\n,3,,NaN,,,,";
@@ -56,7 +56,9 @@ fn stream() -> Stream {
 }
 
 fn decode(format: Format, body: impl Into<Vec<u8>>) -> Result<Vec<String>, Rejection> {
-    let batch = format.decode(&stream(), &body.into().into())?;
+    // One for each test, so that bodies meet both a header that it remembers and others.
+    thread_local!(static DECODER: Decoder = Decoder::new(Arc::new(stream())));
+    let batch = DECODER.with(|decoder| decoder.decode(format, &body.into().into()))?;
     assert_eq!(batch.schema(), stream().schema());
     let row = |row| {
         batch

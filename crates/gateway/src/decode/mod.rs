@@ -11,8 +11,10 @@ mod ndjson;
 mod table;
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use skewproof_input::MAX_RECORDS_BYTES;
 use skewproof_query::Stream;
@@ -37,15 +39,35 @@ impl Format {
         ("application/x-ndjson", Self::Ndjson),
         ("text/csv", Self::Csv),
     ];
+}
+
+/// Decodes the bodies for one stream.
+pub struct Decoder {
+    stream: Arc<Stream>,
+    schema: SchemaRef,
+    /// Producers repeat the same Arrow schema in every request, so the first is remembered.
+    usual_header: OnceLock<ipc::Header>,
+}
+
+impl Decoder {
+    /// A decoder that has seen no body yet.
+    pub fn new(stream: Arc<Stream>) -> Self {
+        Self {
+            schema: stream.schema(),
+            stream,
+            usual_header: OnceLock::new(),
+        }
+    }
 
     /// The records in `body`. Columns match by name, and one that is left out is NULL.
-    pub fn decode(self, stream: &Stream, body: &Bytes) -> Result<RecordBatch, Rejection> {
-        let columns = match self {
-            Self::Arrow => ipc::decode(stream, body),
-            Self::Ndjson => ndjson::decode(stream, body),
-            Self::Csv => csv::decode(stream, body),
+    pub fn decode(&self, format: Format, body: &Bytes) -> Result<RecordBatch, Rejection> {
+        let stream = &self.stream;
+        let columns = match format {
+            Format::Arrow => ipc::decode(stream, &self.usual_header, body),
+            Format::Ndjson => ndjson::decode(stream, body),
+            Format::Csv => csv::decode(stream, body),
         };
-        assemble(stream, columns?)
+        assemble(stream, self.schema.clone(), columns?)
     }
 }
 
@@ -56,8 +78,8 @@ pub fn decode_objects(
     objects: &[&[u8]],
 ) -> Result<(RecordBatch, BTreeMap<usize, String>), String> {
     let decode = |objects: &[&[u8]]| {
-        let batch =
-            ndjson::decode_objects(stream, objects).and_then(|arrays| assemble(stream, arrays));
+        let batch = ndjson::decode_objects(stream, objects)
+            .and_then(|arrays| assemble(stream, stream.schema(), arrays));
         batch.map_err(Rejection::without_row)
     };
     if let Ok(batch) = decode(objects) {
@@ -73,7 +95,11 @@ pub fn decode_objects(
     Ok((decode(&good)?, faults))
 }
 
-fn assemble(stream: &Stream, arrays: Vec<ArrayRef>) -> Result<RecordBatch, Rejection> {
+fn assemble(
+    stream: &Stream,
+    schema: SchemaRef,
+    arrays: Vec<ArrayRef>,
+) -> Result<RecordBatch, Rejection> {
     for (column, array) in stream.columns.iter().zip(&arrays) {
         if !column.nullable
             && array.null_count() > 0
@@ -82,7 +108,7 @@ fn assemble(stream: &Stream, arrays: Vec<ArrayRef>) -> Result<RecordBatch, Rejec
             return Err(Rejection::mismatch(column, "NULL or no value").at_row(row));
         }
     }
-    RecordBatch::try_new(stream.schema(), arrays).map_err(Rejection::invalid)
+    RecordBatch::try_new(schema, arrays).map_err(Rejection::invalid)
 }
 
 /// The column called `name`. As in SQL, a name that matches none is tried in lower case.

@@ -4,12 +4,12 @@ use std::io::Read;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BooleanArray, NullArray, StringArray, make_array,
-    new_null_array,
+    Array, ArrayData, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, NullArray,
+    PrimitiveArray, StringArray, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::{CastOptions, cast_with_options, take};
-use arrow::datatypes::{DataType, UInt32Type};
+use arrow::datatypes::{DataType, Float64Type, Int32Type, Int64Type, UInt32Type};
 use arrow::ipc::{self, CompressionType};
 use skewproof_input::MAX_RECORDS_BYTES;
 
@@ -94,6 +94,9 @@ impl<'a> Arrays<'a> {
                 self.buffer()?;
                 return Ok(new_null_array(&DataType::Utf8, 0));
             }
+            DataType::Int32 => return numbers::<Int32Type>(&first, rows, nulls),
+            DataType::Int64 => return numbers::<Int64Type>(&first, rows, nulls),
+            DataType::Float64 => return numbers::<Float64Type>(&first, rows, nulls),
             DataType::Utf8 => vec![prefix(&first, 4 * (rows + 1))?, self.buffer()?],
             DataType::LargeUtf8 => vec![prefix(&first, 8 * (rows + 1))?, self.buffer()?],
             DataType::Utf8View => self.with_view_data(prefix(&first, 16 * rows)?)?,
@@ -180,7 +183,7 @@ impl<'a> Arrays<'a> {
         let place = place.ok_or_else(|| malformed("a buffer is missing"))?;
         self.buffers_taken += 1;
         let (offset, bytes) = (length(place.offset())?, length(place.length())?);
-        let buffer = prefix(self.body, offset.saturating_add(bytes))?.slice(offset);
+        let buffer = slice(self.body, offset, bytes)?;
         let Some(compression) = self.batch.compression().filter(|_| bytes > 0) else {
             self.allowance.spend(bytes)?;
             return Ok(buffer);
@@ -207,10 +210,27 @@ impl<'a> Arrays<'a> {
 }
 
 fn prefix(buffer: &Buffer, bytes: usize) -> Result<Buffer, Rejection> {
-    if bytes > buffer.len() {
+    slice(buffer, 0, bytes)
+}
+
+fn slice(buffer: &Buffer, offset: usize, bytes: usize) -> Result<Buffer, Rejection> {
+    if offset.saturating_add(bytes) > buffer.len() {
         return Err(malformed("a buffer is too short"));
     }
-    Ok(buffer.slice_with_length(0, bytes))
+    Ok(buffer.slice_with_length(offset, bytes))
+}
+
+/// The commonest arrays, built without Arrow's general checks, which cost more than a small array.
+fn numbers<T: ArrowPrimitiveType>(
+    values: &Buffer,
+    rows: usize,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef, Rejection> {
+    let mut values = prefix(values, size_of::<T::Native>() * rows)?;
+    if !values.as_ptr().cast::<T::Native>().is_aligned() {
+        values = Buffer::from_slice_ref(values.as_slice());
+    }
+    Ok(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)))
 }
 
 fn expand(codec: CompressionType, frame: &[u8], bytes: usize) -> Option<Vec<u8>> {

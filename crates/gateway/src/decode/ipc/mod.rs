@@ -7,7 +7,9 @@
 mod arrays;
 mod schema;
 
+use std::borrow::Cow;
 use std::fmt::Display;
+use std::sync::OnceLock;
 
 use arrow::array::{Array, ArrayRef, new_empty_array, new_null_array};
 use arrow::buffer::Buffer;
@@ -23,16 +25,34 @@ use super::{match_header, max_rows, too_many_records};
 use crate::Rejection;
 
 const CONTINUATION: [u8; 4] = [0xff; 4];
+const MAX_USUAL_HEADER_BYTES: usize = 64 << 10;
 
-pub fn decode(stream: &Stream, body: &Bytes) -> Result<Vec<ArrayRef>, Rejection> {
-    let mut messages = Messages { body, position: 0 };
-    let schema = messages
-        .next()?
-        .and_then(|(message, _)| message.header_as_schema());
-    let mut reader = Reader::new(
-        stream,
-        schema.ok_or_else(|| malformed("it does not start with a schema"))?,
-    )?;
+/// A stream's first message, and what it was found to say.
+#[derive(Clone)]
+pub struct Header {
+    bytes: Box<[u8]>,
+    /// For each field, the stream's column that it fills, and how it is laid out.
+    fields: Vec<(usize, Source)>,
+}
+
+/// `usual` is a header that need not be read again, and is set to the first that is good.
+pub fn decode(
+    stream: &Stream,
+    usual: &OnceLock<Header>,
+    body: &Bytes,
+) -> Result<Vec<ArrayRef>, Rejection> {
+    let header = match usual.get().filter(|usual| body.starts_with(&usual.bytes)) {
+        Some(usual) => Cow::Borrowed(usual),
+        None => Cow::Owned(Header::read(stream, body)?),
+    };
+    if header.bytes.len() <= MAX_USUAL_HEADER_BYTES {
+        usual.get_or_init(|| Header::clone(&header));
+    }
+    let mut messages = Messages {
+        body,
+        position: header.bytes.len(),
+    };
+    let mut reader = Reader::new(stream, &header);
     while let Some((message, buffers)) = messages.next()? {
         if let Some(batch) = message.header_as_record_batch() {
             reader.read_batch(batch, &buffers)?;
@@ -93,24 +113,13 @@ impl<'a> Messages<'a> {
     }
 }
 
-struct Reader<'a> {
-    stream: &'a Stream,
-    fields: Vec<Field>,
-    rows: usize,
-    allowance: Allowance,
-}
-
-struct Field {
-    /// The stream's column that it fills.
-    column: usize,
-    source: Source,
-    dictionary: Option<ArrayRef>,
-    /// One array for each batch so far.
-    parts: Vec<ArrayRef>,
-}
-
-impl<'a> Reader<'a> {
-    fn new(stream: &'a Stream, schema: ipc::Schema) -> Result<Self, Rejection> {
+impl Header {
+    fn read(stream: &Stream, body: &Bytes) -> Result<Self, Rejection> {
+        let mut messages = Messages { body, position: 0 };
+        let schema = messages
+            .next()?
+            .and_then(|(message, _)| message.header_as_schema());
+        let schema = schema.ok_or_else(|| malformed("it does not start with a schema"))?;
         if schema.endianness() != Endianness::Little {
             return Err(malformed("it is not little-endian"));
         }
@@ -122,12 +131,7 @@ impl<'a> Reader<'a> {
                 .map(|field| field.name().unwrap_or_default()),
         )?;
         let field = |(field, column): (ipc::Field, usize)| match Source::of(field) {
-            Some(source) => Ok(Field {
-                column,
-                source,
-                dictionary: None,
-                parts: Vec::new(),
-            }),
+            Some(source) => Ok((column, source)),
             None => {
                 let found = format!("an unsupported kind of {:?} array", field.type_type());
                 Err(Rejection::mismatch(&stream.columns[column], found).at_row(0))
@@ -139,11 +143,44 @@ impl<'a> Reader<'a> {
             .map(field)
             .collect::<Result<_, _>>()?;
         Ok(Self {
-            stream,
+            bytes: body[..messages.position].into(),
             fields,
+        })
+    }
+}
+
+struct Reader<'a> {
+    stream: &'a Stream,
+    fields: Vec<Field<'a>>,
+    rows: usize,
+    allowance: Allowance,
+}
+
+struct Field<'a> {
+    /// The stream's column that it fills.
+    column: usize,
+    source: &'a Source,
+    dictionary: Option<ArrayRef>,
+    /// The array of the first batch, which is usually the only one, and those of the others.
+    first: Option<ArrayRef>,
+    later: Vec<ArrayRef>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(stream: &'a Stream, header: &'a Header) -> Self {
+        let fields = header.fields.iter().map(|(column, source)| Field {
+            column: *column,
+            source,
+            dictionary: None,
+            first: None,
+            later: Vec::new(),
+        });
+        Self {
+            stream,
+            fields: fields.collect(),
             rows: 0,
             allowance: Allowance::new(),
-        })
+        }
     }
 
     fn read_batch(&mut self, batch: ipc::RecordBatch, buffers: &Buffer) -> Result<(), Rejection> {
@@ -160,9 +197,12 @@ impl<'a> Reader<'a> {
                     arrays.next_by_key(keys, &field.dictionary.clone().unwrap_or_else(none))
                 }
             };
-            field.parts.push(
-                array.map_err(|error| error.in_column(&self.stream.columns[field.column].name))?,
-            );
+            let name = &self.stream.columns[field.column].name;
+            let array = array.map_err(|error| error.in_column(name))?;
+            match field.first {
+                None => field.first = Some(array),
+                Some(_) => field.later.push(array),
+            }
         }
         Ok(())
     }
@@ -200,23 +240,21 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn finish(self) -> Result<Vec<ArrayRef>, Rejection> {
-        let columns = self
-            .stream
-            .columns
-            .iter()
-            .enumerate()
-            .map(|(index, column)| {
-                let field = self.fields.iter().find(|field| field.column == index);
-                match field.map_or(&[][..], |field| &field.parts) {
-                    [] => Ok(new_null_array(&column.ty.arrow(), self.rows)),
-                    [only] => convert(only.clone(), column),
-                    parts => {
-                        let parts: Vec<&dyn Array> = parts.iter().map(AsRef::as_ref).collect();
-                        convert(concat(&parts).map_err(malformed)?, column)
-                    }
+    fn finish(mut self) -> Result<Vec<ArrayRef>, Rejection> {
+        let mut arrays = Vec::with_capacity(self.stream.columns.len());
+        for (index, column) in self.stream.columns.iter().enumerate() {
+            let field = self.fields.iter_mut().find(|field| field.column == index);
+            let parts = field.and_then(|field| Some((field.first.take()?, &field.later[..])));
+            arrays.push(match parts {
+                None => new_null_array(&column.ty.arrow(), self.rows),
+                Some((only, [])) => convert(only, column)?,
+                Some((first, later)) => {
+                    let parts = std::iter::once(&first).chain(later);
+                    let parts: Vec<&dyn Array> = parts.map(AsRef::as_ref).collect();
+                    convert(concat(&parts).map_err(malformed)?, column)?
                 }
             });
-        columns.collect()
+        }
+        Ok(arrays)
     }
 }

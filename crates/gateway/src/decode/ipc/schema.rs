@@ -4,6 +4,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use arrow::ipc::{self, DateUnit, Precision};
 
 /// How one field of a stream is laid out.
+#[derive(Clone)]
 pub struct Source {
     pub values: DataType,
     /// If the values come from a dictionary: its id, and the type of its keys.
