@@ -1,24 +1,25 @@
-//! One ingest request, and what its answer means.
+//! One ingest request: which gateway gets it, and what its answer means.
 
+use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
-use hyper::{Request, StatusCode, Uri};
-use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::TokioExecutor;
+use http_body_util::Full;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::{Request, Response, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use skewproof_security::Connector;
 
-use crate::Error;
+use crate::link::Link;
+use crate::{Error, lock};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Producers whose numbers in this header are close share a partition of the log.
+const AFFINITY: &str = "skewproof-affinity";
+const MOST_AFFINITIES: usize = 1 << 20;
 
 /// Encoded records, numbered from `sequence` within (stream, producer).
 pub struct Batch<'a> {
@@ -44,12 +45,17 @@ pub enum Answer {
     Unknown(String),
 }
 
-/// Pooled connections to every gateway. Requests, retries included, go to each in turn.
+/// Pooled connections to every gateway.
+///
+/// Producers that share a partition of the log send to the same gateway, which makes the log's
+/// entries fewer and larger. A first request or a retry goes to each gateway in turn. One that has
+/// failed or fallen silent is passed over until it says that it is ready.
 pub struct Gateways {
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
-    urls: Vec<String>,
-    token: Option<String>,
+    links: Vec<Arc<Link>>,
+    authorization: Option<HeaderValue>,
     turn: AtomicUsize,
+    /// By the hash of a stream and a producer. A wrong one costs nothing but speed.
+    affinities: Mutex<HashMap<u64, u16>>,
 }
 
 impl Gateways {
@@ -64,74 +70,110 @@ impl Gateways {
         urls: Vec<String>,
         token: Option<String>,
     ) -> Result<Self, Error> {
-        let tls =
-            Connector::trusting(authority).map_err(|error| Error::Invalid(format!("{error:#}")))?;
-        let scheme = if authority.is_some() { "https" } else { "http" };
-        let is_http = |url: &String| {
-            url.parse::<Uri>()
-                .is_ok_and(|uri| uri.scheme_str() == Some(scheme))
-        };
-        if urls.is_empty() || !urls.iter().all(is_http) {
-            let reason = format!("expected gateways such as {scheme}://host:6876, found {urls:?}");
-            return Err(Error::Invalid(reason));
-        }
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        connector.enforce_http(false);
-        let connector = HttpsConnector::from((connector, tls.config()));
+        let tls = authority.map(Connector::trusting).transpose();
+        let tls = tls.map_err(|error| Error::Invalid(format!("{error:#}")))?;
+        let link = |url: &String| Link::new(url, tls.clone()).map(Arc::new);
+        let links: Option<Vec<_>> = urls.iter().map(link).collect();
+        let links = links.filter(|links| !links.is_empty()).ok_or_else(|| {
+            let scheme = if tls.is_some() { "https" } else { "http" };
+            Error::Invalid(format!(
+                "expected gateways such as {scheme}://host:6876, found {urls:?}"
+            ))
+        })?;
+        let authorization = token.map(|token| HeaderValue::try_from(format!("Bearer {token}")));
         Ok(Self {
-            client: Client::builder(TokioExecutor::new()).build(connector),
-            urls,
-            token,
+            links,
+            authorization: authorization.transpose().map_err(invalid)?,
             turn: AtomicUsize::new(0),
+            affinities: Mutex::default(),
         })
     }
 
     /// Makes one attempt. Fails only if no retry could help.
     pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
-        let gateway = &self.urls[self.turn.fetch_add(1, Ordering::Relaxed) % self.urls.len()];
-        let request = self.request(gateway, batch)?;
-        let exchange = async {
-            let (head, body) = self.client.request(request).await.ok()?.into_parts();
-            Some((head, body.collect().await.ok()?.to_bytes()))
+        let (key, affinity) = {
+            let affinities = lock(&self.affinities);
+            let key = affinities.hasher().hash_one((batch.stream, batch.producer));
+            (key, affinities.get(&key).copied())
         };
-        let Ok(Some((head, body))) = tokio::time::timeout(ANSWER_TIMEOUT, exchange).await else {
-            return Ok(Answer::Unknown(format!("{gateway} did not answer")));
-        };
-        let said = || format!("{}: {}", head.status, String::from_utf8_lossy(&body));
-        match head.status {
-            StatusCode::OK => Ok(Answer::Saved),
-            StatusCode::TOO_MANY_REQUESTS => {
-                let asked = head.headers.get(RETRY_AFTER);
-                let seconds = asked.and_then(|value| value.to_str().ok()?.parse::<u16>().ok());
-                let seconds = seconds.map_or(1, u64::from);
-                Ok(Answer::Refused(Duration::from_secs(seconds)))
+        let link = self.choose(affinity);
+        let response = link.exchange(self.request(link, batch)?).await;
+        let told = (response.as_ref().ok()).and_then(|response| number(response, AFFINITY));
+        if told != affinity {
+            let mut affinities = lock(&self.affinities);
+            if affinities.len() >= MOST_AFFINITIES {
+                affinities.clear();
             }
-            status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
-                Ok(Answer::Unknown(said()))
-            }
-            _ => Err(Error::Rejected {
-                stream: batch.stream.into(),
-                sequence: batch.sequence,
-                reason: said(),
-            }),
+            match told {
+                Some(told) => affinities.insert(key, told),
+                None => affinities.remove(&key),
+            };
+        }
+        match response {
+            Ok(response) => answer(batch, &response),
+            Err(why) => Ok(Answer::Unknown(format!(
+                "{} did not answer: {why}",
+                link.url
+            ))),
         }
     }
 
-    fn request(&self, gateway: &str, batch: &Batch) -> Result<Request<Full<Bytes>>, Error> {
-        let url = format!(
+    fn choose(&self, affinity: Option<u16>) -> &Link {
+        let usual =
+            affinity.map(|place| &self.links[(usize::from(place) * self.links.len()) >> 16]);
+        if let Some(link) = usual.filter(|link| !link.is_in_doubt()) {
+            return link;
+        }
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
+        let (doubted, trusted): (Vec<_>, Vec<_>) =
+            self.links.iter().partition(|link| link.is_in_doubt());
+        if trusted.is_empty() {
+            return doubted[turn % doubted.len()];
+        }
+        doubted.into_iter().for_each(Link::probe);
+        trusted[turn % trusted.len()]
+    }
+
+    fn request(&self, link: &Link, batch: &Batch) -> Result<Request<Full<Bytes>>, Error> {
+        let path = format!(
             "{}/v1/streams/{}/records?producer={}&sequence={}",
-            gateway.trim_end_matches('/'),
+            link.prefix,
             utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
             utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),
             batch.sequence
         );
-        let mut request = Request::post(url).header(CONTENT_TYPE, batch.media_type);
-        if let Some(token) = &self.token {
-            request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+        let mut request = Request::post(path).header(CONTENT_TYPE, batch.media_type);
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
         }
-        let request = request.body(Full::new(batch.body.clone()));
-        request.map_err(|error| Error::Invalid(error.to_string()))
+        request.body(Full::new(batch.body.clone())).map_err(invalid)
+    }
+}
+
+fn invalid(error: impl ToString) -> Error {
+    Error::Invalid(error.to_string())
+}
+
+fn number(response: &Response<Bytes>, header: &str) -> Option<u16> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok()
+}
+
+fn answer(batch: &Batch, response: &Response<Bytes>) -> Result<Answer, Error> {
+    let status = response.status();
+    let said = || format!("{status}: {}", String::from_utf8_lossy(response.body()));
+    match status {
+        StatusCode::OK => Ok(Answer::Saved),
+        StatusCode::TOO_MANY_REQUESTS => {
+            let seconds = number(response, RETRY_AFTER.as_str()).map_or(1, u64::from);
+            Ok(Answer::Refused(Duration::from_secs(seconds)))
+        }
+        _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
+            Ok(Answer::Unknown(said()))
+        }
+        _ => Err(Error::Rejected {
+            stream: batch.stream.into(),
+            sequence: batch.sequence,
+            reason: said(),
+        }),
     }
 }

@@ -14,7 +14,10 @@
 //! ```
 
 mod gateways;
+mod link;
 mod producer;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use gateways::{Answer, Batch, Gateways};
 pub use producer::Producer;
@@ -38,4 +41,9 @@ pub enum Error {
     /// The runtime that a [`Producer`] was made on has shut down.
     #[error("the producer has stopped")]
     Stopped,
+}
+
+/// Locks state that no panic can leave half changed.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -2,13 +2,14 @@
 //! of the repository, runs one against a real cluster.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::json;
-use skewproof_producer::{Error, Gateways, Producer};
+use skewproof_producer::{Batch, Error, Gateways, Producer};
 
 #[derive(Clone, Debug, PartialEq)]
 struct Heard {
@@ -85,5 +86,55 @@ async fn sending_waits_while_the_cluster_refuses() -> Result<()> {
     let outcome = tokio::time::timeout(Duration::from_secs(2), flood).await;
     assert!(outcome.is_err(), "16 MiB were queued");
     assert_eq!(producer.saved(), Ok(0));
+    Ok(())
+}
+
+/// Saves everything with affinity 0 while `works` is set, and counts the batches that it is sent.
+async fn fickle(works: Arc<AtomicBool>) -> Result<(String, Arc<AtomicUsize>)> {
+    let batches = Arc::new(AtomicUsize::new(0));
+    let counted = batches.clone();
+    let answer = async move |method: Method| {
+        counted.fetch_add(usize::from(method == Method::POST), Relaxed);
+        match works.load(Relaxed) {
+            true => Ok([("skewproof-affinity", "0")]),
+            false => Err(StatusCode::SERVICE_UNAVAILABLE),
+        }
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    Ok((url, batches))
+}
+
+#[tokio::test]
+async fn a_producer_keeps_to_its_gateway_except_while_that_fails() -> Result<()> {
+    let works = Arc::new(AtomicBool::new(true));
+    let (own_url, own) = fickle(works.clone()).await?;
+    let (other_url, other) = fickle(Arc::new(AtomicBool::new(true))).await?;
+    let gateways = Gateways::new(vec![own_url, other_url], None)?;
+    let batch = Batch {
+        stream: "s",
+        producer: "p",
+        sequence: 0,
+        media_type: "text/csv",
+        body: Default::default(),
+    };
+    let post = async |times| {
+        for _ in 0..times {
+            gateways.post(&batch).await?;
+        }
+        anyhow::Ok((own.load(Relaxed), other.load(Relaxed)))
+    };
+    assert_eq!(post(10).await?, (10, 0));
+
+    works.store(false, Relaxed);
+    assert_eq!(post(10).await?, (11, 9));
+
+    works.store(true, Relaxed);
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while post(1).await?.0 == 11 {
+        assert!(Instant::now() < deadline, "it never went back");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
     Ok(())
 }

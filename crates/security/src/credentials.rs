@@ -64,7 +64,7 @@ impl Credentials {
 
     /// For a client of a gateway.
     pub fn connector(&self) -> Result<Connector> {
-        Connector::trusting(Some(&self.authority()))
+        Connector::trusting(&self.authority())
     }
 
     /// An administrator's token for the gateways that use this folder's node key.

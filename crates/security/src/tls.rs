@@ -94,9 +94,9 @@ impl Acceptor {
 }
 
 impl Connector {
-    /// Trusts the authorities in a PEM file, or with none, nobody.
-    pub fn trusting(authorities: Option<&Path>) -> Result<Self> {
-        let roots = authorities.map_or(Ok(RootCertStore::empty()), read_roots)?;
+    /// Trusts the authorities in a PEM file.
+    pub fn trusting(authorities: &Path) -> Result<Self> {
+        let roots = read_roots(authorities)?;
         let config = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
@@ -110,11 +110,6 @@ impl Connector {
     {
         let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
         timeout(HANDSHAKE_LIMIT, self.0.connect(host, stream)).await?
-    }
-
-    /// The same settings, for a library that makes its own connections.
-    pub fn config(&self) -> ClientConfig {
-        ClientConfig::clone(self.0.config())
     }
 }
 
