@@ -94,7 +94,8 @@ pub struct Args {
     /// The memory that a worker may use. Input is refused as it nears this.
     #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
     memory_limit_mib: Option<u32>,
-    /// Threads for a gateway or the log [default: one a core, up to 16 for a gateway and 4 for the log].
+    /// Threads for the log, or for each of a gateway's two pools [default: one a core, up to 4 for
+    /// the log and for HTTP, and 16 for the rest of a gateway].
     #[arg(long, env = "SKEWPROOF_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Where a gateway serves PostgreSQL's protocol.
@@ -169,6 +170,11 @@ impl Args {
             Role::Worker | Role::Router | Role::Coordinator => return None,
         };
         Some(self.threads.map_or(process::cores().min(most), usize::from))
+    }
+
+    /// More threads cost more for each request, and one takes about 20,000 requests a second.
+    fn http_threads(&self) -> usize {
+        self.threads.map_or(process::cores().min(4), usize::from)
     }
 
     fn listen(&self) -> SocketAddr {
@@ -303,14 +309,17 @@ async fn play(args: &Args) -> Result<()> {
                 .folder()
                 .map(|folder| folder.gate())
                 .transpose()?;
-            let (sql, http) = (bind(args.sql_listen)?, bind(args.http_listen)?);
+            let http_pool = process::unhurried_pool("http", args.http_threads())?;
+            let address = args.http_listen;
+            let http = http_pool.spawn(async move { bind(address) }).await??;
+            let sql = bind(args.sql_listen)?;
             let client = run_client(args.config()?, args.open_log(false).await?).await?;
             let copying =
                 skewproof_source::run(client.clone(), args.config()?.name, args.source_brokers()?);
             tokio::select! {
                 outcome = tokio::spawn(copying) => outcome??,
                 outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone(), gate.clone())) => outcome??,
-                outcome = tokio::spawn(skewproof_gateway::serve(http, client, gate)) => outcome??,
+                outcome = http_pool.spawn(skewproof_gateway::serve(http, client, gate)) => outcome??,
             }
         }
         Role::Log => {

@@ -2,18 +2,20 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Pid, Resource, Rlimit, fcntl_getlk, getrlimit, setrlimit};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Set by `up` to its own process id, for the nodes that it starts.
 pub const PARENT_VARIABLE: &str = "SKEWPROOF_PARENT";
 
 const MAX_BLOCKING_THREADS: usize = 64;
+const REST: Duration = Duration::from_millis(1);
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -48,6 +50,19 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     outcome
+}
+
+/// A second pool of `threads`, for the rest of the process's life, whose threads rest a moment
+/// whenever they run out of work. Each waking then finds many small requests, and not one.
+pub fn unhurried_pool(name: &str, threads: usize) -> Result<Handle> {
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .on_thread_park(|| std::thread::sleep(REST))
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()?;
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
 }
 
 /// The usual limit of 1,024 is too few for a link to each worker, or for many producers.
