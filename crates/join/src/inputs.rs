@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use skewproof_query::{SqlError, Value, Variable};
+use skewproof_query::{SqlError, Type, Value, Variable};
 
 use crate::plan::Relation;
 use crate::storage::Rows;
-use crate::word::{Boxes, NULL, Word};
+use crate::word::{Boxes, NULL, SIGN, Word, is_plain};
 
 /// Rows of one alias: values for its variables, with the count and aggregates of their records.
 ///
@@ -61,13 +61,16 @@ impl Inputs {
                 Some(value) => value.fingerprint(),
                 None => self.boxes.value(word, ty).fingerprint(),
             };
+            let is_integer = matches!(ty, Type::Int | Type::BigInt);
             for batch in self.rows.batches() {
-                prints.extend(
-                    batch
-                        .words
-                        .chunks_exact(batch.width.words)
-                        .map(|row| print(row[column])),
-                );
+                let words = (batch.words.chunks_exact(batch.width.words)).map(|row| row[column]);
+                prints.extend(words.map(|word| {
+                    if is_integer && is_plain(word) {
+                        Value::Int((word ^ SIGN).cast_signed()).fingerprint()
+                    } else {
+                        print(word)
+                    }
+                }));
             }
         }
         prints.resize(self.len(), Value::Null.fingerprint());

@@ -106,8 +106,8 @@ impl Page {
             if layout.count(payload.words, 0) == 0 {
                 continue;
             }
-            let copy = inputs.rows.push_zeros();
-            copy.words[..keys.len()].copy_from_slice(&row.words[..keys.len()]);
+            inputs.rows.push_key(&row.words[..keys.len()]);
+            let copy = inputs.rows.get_mut(inputs.rows.len() - 1);
             copy.words[keys.len()..].copy_from_slice(&payload.words[..width.words]);
             copy.sums.clone_from_slice(&payload.sums[..width.sums]);
             if boxes.len() > 0 {

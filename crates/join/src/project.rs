@@ -194,10 +194,12 @@ fn each<T: ArrowPrimitiveType, Target>(
     mut write: impl FnMut(Target, T::Native),
 ) {
     let (nulls, values) = (values.nulls(), values.as_primitive::<T>().values());
-    for (target, &record) in targets.zip(records) {
-        if nulls.is_none_or(|nulls| nulls.is_valid(record as usize)) {
-            write(target, values[record as usize]);
-        }
+    let (values, pairs) = (&values[..], targets.zip(records));
+    match nulls {
+        None => pairs.for_each(|(target, &record)| write(target, values[record as usize])),
+        Some(nulls) => pairs
+            .filter(|(_, record)| nulls.is_valid(**record as usize))
+            .for_each(|(target, &record)| write(target, values[record as usize])),
     }
 }
 

@@ -19,7 +19,7 @@ use skewproof_query::{Type, Value};
 
 use crate::payload::keep_least;
 use crate::plan::Relation;
-use crate::storage::{LOOKAHEAD, Rows};
+use crate::storage::{Rows, STRIDE, prefetch};
 use crate::word::{SIGN, Word, fits, is_plain, plain_words};
 use crate::{Inputs, Program};
 
@@ -38,41 +38,32 @@ impl Inputs {
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
         let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
         let len = stored().count();
+        let width = self.rows.width().words;
+        out.reserve(len * width * size_of::<Word>() + 32);
         put(out, &(len as u32));
         put(out, &self.failure.as_ref().filter(|_| len < rows.len()));
         if len == 0 {
             return;
         }
-        let mut columns = vec![0; len * self.rows.width().words];
-        stored()
-            .take(LOOKAHEAD)
-            .for_each(|row| self.rows.prefetch(row));
-        let mut ahead = stored().skip(LOOKAHEAD);
-        for (index, row) in stored().enumerate() {
-            if let Some(row) = ahead.next() {
-                self.rows.prefetch(row);
-            }
-            for (column, &word) in self.rows.words(row).iter().enumerate() {
-                columns[column * len + index] = word;
-            }
+        let mut gathered = Vec::with_capacity(len);
+        for row in stored() {
+            self.rows.prefetch(row);
+            gathered.push(self.rows.words(row));
         }
-        out.reserve(size_of_val(&columns[..]) + 32);
-        for (column, ty) in columns
-            .chunks_exact_mut(len)
-            .zip(column_types(&self.relation))
-        {
-            match ty {
-                None => put_numbers(out, column),
-                Some(_) if column.iter().all(|&word| is_plain(word)) => {
-                    column.iter_mut().for_each(|word| *word = zigzag(*word));
-                    put_numbers(out, column);
-                }
-                Some(ty) => {
-                    out.push(VALUES);
-                    column
-                        .iter()
-                        .for_each(|&word| put(out, &self.boxes.value(word, ty)));
-                }
+        for (column, ty) in column_types(&self.relation).enumerate() {
+            let words = gathered.iter().map(|row| row[column]);
+            let Some(ty) = ty else {
+                let bits = words.clone().fold(0, |bits, word| bits | word);
+                put_numbers(out, bits, words);
+                continue;
+            };
+            let survey = |(bits, least), word| (bits | zigzag(word), word.min(least));
+            let (bits, least) = words.clone().fold((0, Word::MAX), survey);
+            if is_plain(least) {
+                put_numbers(out, bits, words.map(zigzag));
+            } else {
+                out.push(VALUES);
+                words.for_each(|word| put(out, &self.boxes.value(word, ty)));
             }
         }
         if !self.relation.layout.sums.is_empty() {
@@ -99,6 +90,11 @@ impl Program {
         let relation = relation.ok_or(Malformed("the view has no such alias"))?;
         let (width, mut total) = (relation.delta_shape().width, 0_u32);
         for mut bytes in parts.iter().map(AsRef::as_ref) {
+            bytes
+                .iter()
+                .step_by(64)
+                .take(STRIDE)
+                .for_each(|line| prefetch(line));
             let len: u32 = take(&mut bytes)?;
             // Everything takes a byte at least, which bounds the memory that bad bytes can claim.
             if len as usize * (width.words + width.sums) > bytes.len() {
@@ -130,13 +126,11 @@ fn take_part(
             take_column(&mut bytes, inputs, rows.clone(), column, ty)?;
         }
     }
-    for row in rows.clone() {
-        let row = inputs.rows.get_mut(row);
-        if row.words[relation.keys.len()] == 0 {
-            return Err(Malformed("a row stands for no records"));
-        }
-        for sum in row.sums {
-            *sum = take(&mut bytes)?;
+    if !relation.layout.sums.is_empty() {
+        for row in rows.clone() {
+            for sum in inputs.rows.get_mut(row).sums {
+                *sum = take(&mut bytes)?;
+            }
         }
     }
     if bytes.is_empty() {
@@ -163,15 +157,18 @@ fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
         .chain(extremes)
 }
 
-fn put_numbers(out: &mut Vec<u8>, numbers: &[u64]) {
-    let bits = numbers.iter().fold(1, |bits, number| bits | number).ilog2() + 1;
-    let size = bits.div_ceil(8) as usize;
+/// `bits` has every bit that any of the numbers has.
+#[inline]
+fn put_numbers(out: &mut Vec<u8>, bits: u64, numbers: impl ExactSizeIterator<Item = u64>) {
+    let size = (bits | 1).ilog2() as usize / 8 + 1;
     out.push(size as u8);
-    let (start, end) = (out.len(), out.len() + numbers.len() * size);
+    let (mut at, end) = (out.len(), out.len() + numbers.len() * size);
     // Each number is written whole, and the next one overwrites what was not needed.
     out.resize(end + 8, 0);
-    for (at, number) in (start..).step_by(size).zip(numbers) {
-        out[at..at + 8].copy_from_slice(&number.to_le_bytes());
+    let bytes = &mut out[..];
+    for number in numbers {
+        bytes[at..at + 8].copy_from_slice(&number.to_le_bytes());
+        at += size;
     }
     out.truncate(end);
 }
@@ -183,37 +180,40 @@ fn take_column(
     column: usize,
     ty: Option<Type>,
 ) -> Result<(), Malformed> {
-    let len = rows.len();
-    let words = inputs.rows.column_mut(rows, column);
     match (*bytes.split_off_first().ok_or(CUT_SHORT)?, ty) {
         (VALUES, Some(ty)) => {
-            for word in words {
+            for row in rows {
                 let value: Value = take(bytes)?;
                 if !fits(&value, ty) {
                     return Err(WRONG_TYPE);
                 }
-                *word = inputs.boxes.push(value);
+                inputs.rows.get_mut(row).words[column] = inputs.boxes.push(value);
             }
         }
         (size @ 1..=8, _) => {
-            let (size, mut rest) = (usize::from(size), *bytes);
-            bytes.split_off(..len * size).ok_or(CUT_SHORT)?;
-            let (mut least, mut most) = (Word::MAX, 0);
-            words.for_each(|word| {
-                let number = number_at(rest, size);
-                rest = &rest[size..];
-                *word = if ty.is_some() {
-                    unzigzag(number)
-                } else {
-                    number
-                };
-                (least, most) = (least.min(*word), most.max(*word));
-            });
-            let is_valid = |ty| {
-                plain_words(ty).is_some_and(|plain| plain.contains(&least) && plain.contains(&most))
+            let (size, mut rest, width) = (usize::from(size), *bytes, inputs.rows.width().words);
+            bytes.split_off(..rows.len() * size).ok_or(CUT_SHORT)?;
+            let valid = match ty {
+                Some(ty) => plain_words(ty).ok_or(WRONG_TYPE)?,
+                // The first count is of the row's records.
+                None => Word::from(column == inputs.relation.keys.len())..=Word::MAX,
             };
-            if !ty.is_none_or(is_valid) {
-                return Err(WRONG_TYPE);
+            let (least, mut furthest) = (*valid.start(), 0);
+            for page in inputs.rows.words_mut(rows) {
+                let mut at = column;
+                while let Some(word) = page.get_mut(at) {
+                    let number = number_at(rest, size);
+                    *word = if ty.is_some() {
+                        unzigzag(number)
+                    } else {
+                        number
+                    };
+                    furthest = word.wrapping_sub(least).max(furthest);
+                    (rest, at) = (&rest[size..], at + width);
+                }
+            }
+            if furthest > valid.end() - least {
+                return Err(Malformed("a number is outside its column's range"));
             }
         }
         _ => return Err(Malformed("a column has an unknown form")),

@@ -3,15 +3,17 @@
 //! Tables outgrow the processor's caches, so work is done a [`STRIDE`] of rows at a time: first ask
 //! for every index slot, then for every row, and only then use them. The misses overlap.
 
+mod block;
 mod chains;
 mod factor;
 mod index;
 mod rows;
 mod table;
 
+pub(crate) use block::{Batch, Block, Row, RowMut, Width};
 pub(crate) use chains::{Chain, Chains};
 pub(crate) use factor::{Factor, Mark};
-pub(crate) use rows::{Batch, Block, Row, RowMut, Rows, UNSEALED, Width};
+pub(crate) use rows::{Rows, UNSEALED};
 pub(crate) use table::{Table, TableShape};
 
 pub(crate) const NO_ROW: u32 = u32::MAX;
