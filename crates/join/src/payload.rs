@@ -14,7 +14,7 @@ use skewproof_aggregate::{Count, ExactSum};
 use skewproof_query::{Argument, Expr, Function, SqlError, Type, Value, View};
 
 use crate::storage::{Block, Row, RowMut, Width};
-use crate::word::{Boxes, NULL, Word, is_boxed};
+use crate::word::{Boxes, NULL, Word, can_be_boxed, is_boxed};
 
 /// A least or greatest value.
 #[derive(Clone, Copy)]
@@ -42,6 +42,8 @@ pub(crate) struct Form {
     pub wide: bool,
     pub counters: usize,
     pub extremes: usize,
+    /// Whether it is known that no extreme is boxed.
+    pub is_plain: bool,
 }
 
 impl Form {
@@ -75,16 +77,15 @@ impl Form {
 
 /// Compiles a loop once for each usual form of payload, so that the loops within it unroll.
 macro_rules! with_form {
-    ($layout:expr, |$form:ident| $body:expr) => {
-        with_form!($layout, $form, $body,
+    ($known:expr, |$form:ident| $body:expr) => {
+        with_form!($known, $form, $body,
             (false, 0, 0) (false, 0, 1) (false, 0, 2) (false, 1, 0)
             (true, 0, 0) (true, 0, 1) (true, 0, 2) (true, 1, 0))
     };
-    ($layout:expr, $form:ident, $body:expr, $(($wide:tt, $counters:tt, $extremes:tt))*) => {{
-        use $crate::payload::Form;
-        match $layout.form() {
-            $(Form { wide: $wide, counters: $counters, extremes: $extremes } => {
-                let $form = Form { wide: $wide, counters: $counters, extremes: $extremes };
+    ($known:expr, $form:ident, $body:expr, $(($wide:tt, $counters:tt, $extremes:tt))*) => {{
+        match $known {
+            $($crate::payload::Form { wide: $wide, counters: $counters, extremes: $extremes, is_plain: true } => {
+                let $form = $crate::payload::Form { wide: $wide, counters: $counters, extremes: $extremes, is_plain: true };
                 $body
             })*
             $form => $body,
@@ -148,6 +149,16 @@ impl Layout {
             wide: self.wide,
             counters: self.counters.len(),
             extremes: self.extremes.len(),
+            is_plain: false,
+        }
+    }
+
+    /// The form of payloads whose boxed values are all in `boxes`.
+    pub fn form_under(&self, boxes: &Boxes) -> Form {
+        let is_plain = |extreme: &Extreme| boxes.len() == 0 || !can_be_boxed(extreme.ty);
+        Form {
+            is_plain: self.extremes.iter().all(is_plain),
+            ..self.form()
         }
     }
 
@@ -195,7 +206,7 @@ impl Layout {
         let (first, width) = (form.extremes_at(), form.extremes_at() + form.extremes);
         let (held, offered) = (&mut total.words[..width], &term.words[..width]);
         for (at, extreme) in (first..).zip(&self.extremes[..form.extremes]) {
-            held[at] = extreme.winner(held[at], offered[at], boxes);
+            held[at] = extreme.winner(form, held[at], offered[at], boxes);
         }
         if form.counters > 0 {
             for position in 1..1 + form.counters {
@@ -211,8 +222,8 @@ impl Layout {
 
 impl Extreme {
     #[inline(always)]
-    fn winner(&self, held: Word, offered: Word, boxes: &Boxes) -> Word {
-        let wins = if is_boxed(held) | is_boxed(offered) {
+    fn winner(&self, form: Form, held: Word, offered: Word, boxes: &Boxes) -> Word {
+        let wins = if !form.is_plain && is_boxed(held) | is_boxed(offered) {
             offered != NULL && (held == NULL || boxes.compare(offered, held, self.ty) == self.wins)
         } else if self.wins == Ordering::Greater {
             offered > held
@@ -288,7 +299,12 @@ impl<'a> Product<'a> {
             }
         } else {
             let (key, extremes) = (self.key.words, self.extremes);
-            with_form!(layout, |form| {
+            // Extremes are only copied.
+            let known = Form {
+                is_plain: true,
+                ..layout.form()
+            };
+            with_form!(known, |form| {
                 for (product, operand) in self.rows.words_mut().zip(operands) {
                     let operand = &operand.words[place.words..];
                     multiply_words(form, &mut product[key..], extremes, operand);

@@ -32,6 +32,11 @@ pub(crate) fn is_boxed(word: Word) -> bool {
     word != NULL && !is_plain(word)
 }
 
+/// Whether a column of this type may ever hold a boxed value.
+pub(crate) fn can_be_boxed(ty: Type) -> bool {
+    !matches!(ty, Type::Boolean | Type::Date | Type::Double)
+}
+
 /// An integer's word, which stands for it only if it is plain.
 #[inline]
 pub(crate) fn of_int(int: i64) -> Word {

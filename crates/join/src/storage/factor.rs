@@ -164,7 +164,7 @@ impl Factor {
     pub fn add(&mut self, rows: &[u32], batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
         with_form!(
-            layout,
+            layout.form_under(boxes),
             |form| for (index, &number) in rows.iter().enumerate() {
                 let row = self.table.rows.get_mut(number);
                 let old = Row {

@@ -49,7 +49,7 @@ impl Bucket {
 
     #[inline(always)]
     fn is_full(&self) -> bool {
-        self.hashes[LANES - 1] != EMPTY
+        self.lanes(EMPTY) == 0
     }
 }
 
@@ -101,6 +101,11 @@ impl Shard {
             }
             bucket = self.after(bucket);
         }
+    }
+
+    #[cold]
+    fn guess_spilled(&self, hash: u32) -> u32 {
+        self.find(hash, |_| true).unwrap_or(NO_ROW)
     }
 
     fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
@@ -160,7 +165,7 @@ impl Index {
         let held = &shard.buckets[shard.home(hash)];
         let lanes = held.lanes(hash);
         if lanes | u32::from(!held.is_full()) == 0 {
-            return shard.find(hash, |_| true).unwrap_or(NO_ROW);
+            return shard.guess_spilled(hash);
         }
         let row = held.rows[lanes.trailing_zeros() as usize % LANES];
         std::hint::select_unpredictable(lanes == 0, NO_ROW, row)
@@ -171,22 +176,38 @@ impl Index {
         self.shards[self.shard(hash)].find(hash, is_it).ok()
     }
 
+    /// Puts a row in, if it is plain from one bucket that no row has its hash.
+    #[inline(always)]
+    pub fn try_put(&mut self, hash: u32, row: u32) -> bool {
+        let number = self.shard(hash);
+        let shard = &self.shards[number];
+        let bucket = shard.home(hash);
+        let held = &shard.buckets[bucket];
+        let is_new = held.lanes(hash) | u32::from(held.is_full()) == 0;
+        if is_new {
+            self.put(number, bucket, hash, row);
+        }
+        is_new
+    }
+
     /// The row that `is_it`. If there is none, `new` is put in.
     #[inline(always)]
     pub fn find_or_put(&mut self, hash: u32, new: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
-        let number = self.shard(hash);
+        let shard = self.shard(hash);
+        let found = self.shards[shard].find(hash, is_it);
+        (found.map_err(|bucket| self.put(shard, bucket, hash, new))).ok()
+    }
+
+    #[inline(always)]
+    fn put(&mut self, number: usize, bucket: usize, hash: u32, row: u32) {
         let shard = &mut self.shards[number];
-        let held = match shard.find(hash, is_it) {
-            Ok(row) => return Some(row),
-            Err(bucket) => &mut shard.buckets[bucket],
-        };
+        let held = &mut shard.buckets[bucket];
         let lane = held.lanes(EMPTY).trailing_zeros() as usize % LANES;
-        (held.hashes[lane], held.rows[lane]) = (hash, new);
+        (held.hashes[lane], held.rows[lane]) = (hash, row);
         shard.used += 1;
         if shard.used > shard.buckets.len() * KEYS_A_BUCKET {
             self.grow(number);
         }
-        None
     }
 
     /// Makes room in a small index for this many more keys.

@@ -71,19 +71,25 @@ impl Rows {
         self.len
     }
 
-    #[inline(always)]
-    pub fn push(&mut self, row: Row<'_>) {
-        let page = self.grow();
-        self.words[page].extend_from_slice(row.words);
-        if self.width.sums > 0 {
-            self.sums[page].extend_from_slice(row.sums);
+    /// Appends some of a batch's rows.
+    #[inline]
+    pub fn extend(&mut self, batch: Batch<'_>, mut rows: Range<usize>) {
+        let Width { words, sums } = self.width;
+        while !rows.is_empty() {
+            let len = rows.len().min(PAGE_ROWS - split(self.len).1);
+            let (page, end) = (self.grow(len), rows.start + len);
+            self.words[page].extend_from_slice(&batch.words[rows.start * words..end * words]);
+            if sums > 0 {
+                self.sums[page].extend_from_slice(&batch.sums[rows.start * sums..end * sums]);
+            }
+            rows.start = end;
         }
     }
 
     /// Appends a key, and zeros after it.
     #[inline(always)]
     pub fn push_key(&mut self, key: &[Word]) {
-        let (page, Width { words, sums }) = (self.grow(), self.width);
+        let (page, Width { words, sums }) = (self.grow(1), self.width);
         let held = &mut self.words[page];
         held.extend_from_slice(key);
         held.resize(held.len() + words - key.len(), 0);
@@ -92,9 +98,9 @@ impl Rows {
         }
     }
 
-    /// Counts one more row, and returns the page that must take it.
+    /// Counts more rows, and returns the page that must take them. It must have room.
     #[inline(always)]
-    fn grow(&mut self) -> usize {
+    fn grow(&mut self, rows: usize) -> usize {
         let (page, position) = split(self.len);
         if position == 0 {
             let mut block = Block::new(self.width);
@@ -105,7 +111,7 @@ impl Rows {
             self.take_back(page);
         }
         self.changed_at[page] = UNSEALED;
-        self.len += 1;
+        self.len += rows as u32;
         page
     }
 
@@ -127,9 +133,14 @@ impl Rows {
     #[inline(always)]
     fn page_words(&self, page: usize) -> &[Word] {
         match &self.words[page][..] {
-            [] => self.page(page).words,
+            [] => self.shared_words(page),
             words => words,
         }
+    }
+
+    #[cold]
+    fn shared_words(&self, page: usize) -> &[Word] {
+        self.page(page).words
     }
 
     fn page(&self, page: usize) -> Batch<'_> {
@@ -168,9 +179,10 @@ impl Rows {
         self.changed_at[page] = UNSEALED;
         RowMut {
             words: &mut self.words[page][span(position, self.width.words)],
-            sums: (self.sums.get_mut(page))
-                .and_then(|sums| sums.get_mut(span(position, self.width.sums)))
-                .unwrap_or_default(),
+            sums: match self.width.sums {
+                0 => &mut [],
+                sums => &mut self.sums[page][span(position, sums)],
+            },
         }
     }
 

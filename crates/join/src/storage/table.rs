@@ -153,16 +153,29 @@ impl Table {
 
     fn locate_keys(&mut self, keys: Keys<'_>, found: &mut [u32]) {
         let (before, hashes) = (self.rows.len(), &mut [0; STRIDE][..found.len()]);
+        let (missed, mut len) = (&mut [0; STRIDE], 0);
         unrolled!(self.keys, |width| {
             self.guess(keys, width, hashes, found);
-            for (index, (slot, &hash)) in found.iter_mut().zip(&*hashes).enumerate() {
-                let key = keys.get(index, width);
-                if *slot == NO_ROW || !starts_with(self.rows.words(*slot), key) {
-                    *slot = self.find_or_put(hash, key).unwrap_or_else(|| {
-                        self.rows.push_key(key);
-                        self.rows.len() - 1
-                    });
+            if before > 0 {
+                // In place of no row, any will do: it cannot have the key.
+                for (index, &guess) in found.iter().enumerate() {
+                    let row = self.rows.words(guess.min(before - 1));
+                    missed[len % STRIDE] = index as u16;
+                    len += usize::from(!starts_with(row, keys.get(index, width)));
                 }
+            } else {
+                len = found.len();
+                missed
+                    .iter_mut()
+                    .zip(0..)
+                    .for_each(|(slot, index)| *slot = index);
+            }
+            for index in missed[..len].iter().copied().map(usize::from) {
+                let key = keys.get(index, width);
+                found[index] = self.find_or_put(hashes[index], key).unwrap_or_else(|| {
+                    self.rows.push_key(key);
+                    self.rows.len() - 1
+                });
             }
         });
         if self.rows.len() > before {
@@ -239,7 +252,7 @@ impl Table {
         boxes: &Boxes,
     ) {
         let key = self.key_width();
-        with_form!(layout, |form| for (index, row) in pairs {
+        with_form!(layout.form_under(boxes), |form| for (index, row) in pairs {
             let total = self.rows.get_mut(row).after(place);
             layout.add(form, total, batch.row(index).after(key), boxes);
         });
@@ -250,15 +263,25 @@ impl Table {
     pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let (keys, hashes) = (Keys::of(batch), &mut [0; STRIDE][..batch.len()]);
         let (repeats, mut len) = (&mut [(0, 0); STRIDE], 0);
+        // Keys that are plainly new come in runs, and a run is copied at once.
+        let mut run = 0;
         unrolled!(self.keys, |width| {
             self.hash_all(keys, width, hashes);
-            for (index, &hash) in hashes.iter().enumerate() {
-                if let Some(row) = self.find_or_put(hash, keys.get(index, width)) {
-                    repeats[len] = (index as u32, row);
+            while run < hashes.len() {
+                let rows = (self.rows.len()..).zip(&hashes[run..]);
+                let new = rows.take_while(|&(row, &hash)| self.index.try_put(hash, row));
+                let mut end = run + new.count();
+                self.rows.extend(batch, run..end);
+                while let Some(&hash) = hashes.get(end) {
+                    end += 1;
+                    let Some(row) = self.find_or_put(hash, keys.get(end - 1, width)) else {
+                        self.rows.extend(batch, end - 1..end);
+                        break;
+                    };
+                    repeats[len] = (end as u32 - 1, row);
                     len += 1;
-                } else {
-                    self.rows.push(batch.row(index));
                 }
+                run = end;
             }
         });
         let repeats = repeats[..len].iter();
