@@ -18,6 +18,9 @@ use crate::{Inputs, Program};
 /// Past this many records, the index grows as keys turn up: most of them may be repeats.
 const RESERVED_KEYS: usize = 1 << 16;
 
+/// Expressions are evaluated on this many records at once, so that their results stay in cache.
+const SLICE_RECORDS: usize = 8192;
+
 impl Program {
     /// What the view needs from some records of an alias's stream, with one row for each key.
     pub fn project(&self, alias: usize, batches: &[RecordBatch]) -> Inputs {
@@ -35,8 +38,8 @@ impl Program {
         );
         let (mut dictionary, mut block, mut failure) =
             (Dictionary::default(), Block::new(shape.width), None);
-        for batch in batches {
-            let columns = Columns::evaluate(self, alias, batch, &mut failure);
+        for batch in batches.iter().flat_map(slices) {
+            let columns = Columns::evaluate(self, alias, &batch, &mut failure);
             for records in columns.kept.chunks(STRIDE) {
                 columns.fill(relation, records, &mut block, &mut dictionary);
                 table.combine(block.batch(), &relation.layout, dictionary.boxes());
@@ -48,6 +51,11 @@ impl Program {
             ..Inputs::new(relation, alias, table.rows)
         }
     }
+}
+
+fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    let starts = (0..batch.num_rows()).step_by(SLICE_RECORDS);
+    starts.map(|start| batch.slice(start, SLICE_RECORDS.min(batch.num_rows() - start)))
 }
 
 /// An alias's expressions, evaluated on one batch.

@@ -1,9 +1,13 @@
 //! Remembers where long chains meet, so that a repeated edge between two hubs does not intersect
 //! their neighbours all over again.
 //!
-//! Rows are never deleted and lists only grow. So a remembered intersection is brought up to date
+//! The rows of a chain that has met another are also *listed*, side by side and oldest first. Rows
+//! are never deleted, so lists only grow.
+//! So a remembered intersection is brought up to date
 //! by trying just the rows that each list has gained. It records which keys exist, never payloads,
 //! and it is only a cache: forgetting it changes no answer.
+
+use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -12,6 +16,9 @@ use super::search::{DeltaJoin, gather};
 use crate::plan::Choice;
 use crate::storage::{NO_ROW, STRIDE};
 use crate::word::Word;
+
+/// Chains meet if they all have this many rows.
+pub(super) const LONG: u32 = 32;
 
 /// What a meeting costs besides its rows.
 const OVERHEAD_BYTES: usize = 160;
@@ -38,11 +45,14 @@ impl Meeting {
 pub(crate) struct Meetings {
     known: HashMap<(usize, Vec<Word>), Meeting, FixedState>,
     bytes: usize,
+    /// By source, lookup and the lookup's row.
+    lists: HashMap<(usize, usize, u32), Arc<Vec<u32>>, FixedState>,
+    list_bytes: usize,
 }
 
 impl Meetings {
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.list_bytes
     }
 }
 
@@ -51,9 +61,9 @@ pub(super) fn is_intersection(choices: &[Choice]) -> bool {
     choices.len() > 1 && choices.is_sorted_by(|a, b| a.then.stage == b.then.stage)
 }
 
-impl<'a> DeltaJoin<'a, '_> {
+impl DeltaJoin<'_, '_> {
     /// The rows of a stage's first choice that extend a tuple and match all its other choices. The
-    /// stage must be an intersection, and all the tuple's chains must be long enough to be listed.
+    /// stage must be an intersection, and all the tuple's chains must be long.
     pub(super) fn meet(&mut self, stage: usize, tuple: &[Word]) -> Vec<u32> {
         let choices = &self.node.stages[stage][..];
         let lists: Vec<_> = choices
@@ -73,7 +83,7 @@ impl<'a> DeltaJoin<'a, '_> {
             |old: &Meeting| lengths.iter().sum::<usize>() - old.tried.iter().sum::<usize>();
         let mut rows = Vec::new();
         match old.filter(|old| gained(old) < lengths[shortest]) {
-            None => self.try_rows(choices, shortest, lists[shortest], tuple, &mut rows),
+            None => self.try_rows(choices, shortest, &lists[shortest], tuple, &mut rows),
             Some(old) => {
                 for (choice, list) in lists.iter().enumerate() {
                     self.try_rows(
@@ -96,7 +106,8 @@ impl<'a> DeltaJoin<'a, '_> {
             .map(|choice| self.table(choice.source).rows.len() as usize);
         let budget = LEAST_BUDGET_BYTES.max(stored.sum::<usize>() * BYTES_A_ROW);
         if self.meetings.bytes > budget {
-            *self.meetings = Meetings::default();
+            self.meetings.known.clear();
+            self.meetings.bytes = 0;
         }
         let meeting = Meeting {
             tried: lengths,
@@ -107,15 +118,22 @@ impl<'a> DeltaJoin<'a, '_> {
         rows
     }
 
-    fn list(&mut self, choice: &Choice, tuple: &[Word]) -> &'a [u32] {
+    fn list(&mut self, choice: &Choice, tuple: &[Word]) -> Arc<Vec<u32>> {
         let lookup = self.table(choice.source).lookup(choice.lookup);
         gather(
             &mut self.buffers.keys,
             std::iter::once(tuple),
             &choice.known,
         );
-        let row = lookup.find(&self.buffers.keys);
-        lookup.chain(row.unwrap_or(NO_ROW)).list
+        let row = lookup.find(&self.buffers.keys).unwrap_or(NO_ROW);
+        let name = (choice.source, choice.lookup, row);
+        let shared = self.meetings.lists.entry(name).or_default();
+        let (chain, list) = (lookup.chain(row), Arc::make_mut(shared));
+        let (listed, room) = (list.len(), list.capacity());
+        list.extend(lookup.chains.rows(chain).take(chain.len as usize - listed));
+        list[listed..].reverse();
+        self.meetings.list_bytes += (list.capacity() - room) * size_of::<u32>();
+        Arc::clone(shared)
     }
 
     /// For each of one choice's `rows` that all the others match, notes the first choice's row.

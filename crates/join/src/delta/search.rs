@@ -96,20 +96,20 @@ impl<'a> DeltaJoin<'a, '_> {
         let mut met = Vec::new();
         if meeting::is_intersection(choices) {
             for (index, (_, chain)) in best.iter_mut().enumerate() {
-                if !chain.list.is_empty() {
-                    met.push((index, self.meet(stage, tuple(index))));
+                if chain.len >= meeting::LONG {
+                    met.push((index as u32, self.meet(stage, tuple(index))));
                     *chain = Chain::default();
                 }
             }
         }
         let mut longer = self.buffers.spare.pop().unwrap_or_default();
-        let mut cursors = Vec::with_capacity(best.len());
+        let mut chains = Vec::with_capacity(best.len());
         for (number, choice) in choices.iter().enumerate() {
             let table = self.table(choice.source);
-            let mut pair = |index: usize, row: u32| {
+            let mut pair = |index: u32, row: u32| {
                 table.rows.prefetch(row);
                 let start = longer.len();
-                longer.extend_from_slice(tuple(index));
+                longer.extend_from_slice(tuple(index as usize));
                 longer[start + self.node.slots + choice.source] = Word::from(row);
                 if longer.len() == STRIDE * width {
                     self.advance(choice.source, &choice.then, &mut longer);
@@ -119,13 +119,13 @@ impl<'a> DeltaJoin<'a, '_> {
             for (index, rows) in met.drain(..) {
                 rows.into_iter().for_each(|row| pair(index, row));
             }
-            for (index, (_, chain)) in best.iter().enumerate().filter(|(_, best)| best.0 == number)
-            {
-                chain.list.iter().for_each(|&row| pair(index, row));
-                cursors.extend(chain.cursor(index));
+            for (index, &(chosen, chain)) in (0..).zip(&best) {
+                if chosen == number && chain.len > 0 {
+                    chains.push((index, chain));
+                }
             }
-            while !cursors.is_empty() {
-                (table.lookup(choice.lookup).chains).advance(&mut cursors, &mut pair);
+            while !chains.is_empty() {
+                (table.lookup(choice.lookup).chains).advance(&mut chains, &mut pair);
             }
             if !longer.is_empty() {
                 self.advance(choice.source, &choice.then, &mut longer);
@@ -135,7 +135,7 @@ impl<'a> DeltaJoin<'a, '_> {
     }
 
     /// For each tuple, a choice and its chain. A chain of one row is good enough to stop looking.
-    fn shortest_chains(&mut self, choices: &[Choice], tuples: &[Word]) -> Vec<(usize, Chain<'a>)> {
+    fn shortest_chains(&mut self, choices: &[Choice], tuples: &[Word]) -> Vec<(usize, Chain)> {
         let width = self.width();
         let mut best = vec![(0, Chain::default()); tuples.len() / width];
         let mut undecided: Vec<_> = (0..best.len()).collect();

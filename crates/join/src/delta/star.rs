@@ -39,18 +39,21 @@ impl StarJoin<'_, '_> {
             }
             return self.join(source, &mut pairs[..rows.len()]);
         }
-        let (changed, mut cursors) = (&self.node.sources[source], Vec::with_capacity(rows.len()));
+        let (changed, mut chains) = (&self.node.sources[source], Vec::with_capacity(rows.len()));
         let spoke = &self.tables[changed.table];
-        for (index, &row) in rows.iter().enumerate() {
-            if changed.relations.len() == 1 || changed.is_full(spoke.rows.words(row)) {
-                cursors.extend(spoke.chain(row).cursor(index));
+        for (change, &row) in (0..).zip(rows) {
+            let chain = spoke.chain(row);
+            if chain.len > 0
+                && (changed.counts.len() == 1 || changed.is_full(spoke.rows.words(row)))
+            {
+                chains.push((change, chain));
             }
         }
-        while !cursors.is_empty() {
+        while !chains.is_empty() {
             let (hub, mut len) = (self.rows(self.star.hub), 0);
-            (self.tables[changed.table].chains).advance(&mut cursors, |change, row| {
+            (self.tables[changed.table].chains).advance(&mut chains, |change, row| {
                 hub.prefetch(row);
-                (pairs[len].change, pairs[len].hub) = (change as u32, row);
+                (pairs[len].change, pairs[len].hub) = (change, row);
                 len += 1;
             });
             self.join(source, &mut pairs[..len]);

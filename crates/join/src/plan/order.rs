@@ -80,8 +80,7 @@ impl Planner<'_> {
             return stage;
         }
         let mut choices = Vec::new();
-        let candidates = self.candidates(&bound, unvisited);
-        for &source in &candidates {
+        for source in self.candidates(&bound, unvisited) {
             let Source { table, slots, .. } = &self.sources[source];
             let (columns, known) = slots
                 .iter()
@@ -90,7 +89,6 @@ impl Planner<'_> {
                 .filter(|(_, slot)| bound.contains(slot))
                 .unzip();
             let lookup = self.tables[*table].lookup(columns);
-            self.tables[*table].lookups[lookup].is_listed |= candidates.len() > 1;
             choices.push(Choice {
                 source,
                 lookup,

@@ -53,7 +53,6 @@ impl Bucket {
     }
 }
 
-#[derive(Clone)]
 struct Shard {
     /// At least one, and never all full.
     buckets: Box<[Bucket]>,
@@ -103,11 +102,6 @@ impl Shard {
         }
     }
 
-    #[cold]
-    fn guess_spilled(&self, hash: u32) -> u32 {
-        self.find(hash, |_| true).unwrap_or(NO_ROW)
-    }
-
     fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
         let lanes = (self.buckets.iter()).flat_map(|held| held.hashes.iter().zip(&held.rows));
         lanes.filter_map(|(&hash, &row)| (hash != EMPTY).then_some((hash, row)))
@@ -133,7 +127,6 @@ impl Shard {
     }
 }
 
-#[derive(Clone)]
 pub(super) struct Index {
     /// One, or [`SHARDS`].
     shards: Vec<Shard>,
@@ -157,18 +150,18 @@ impl Index {
         prefetch(shard.buckets.as_ptr().wrapping_add(shard.home(hash)));
     }
 
-    /// The first row with this hash, or [`NO_ROW`]. It seldom branches on what it reads, so many
-    /// of these can wait for memory at once.
+    /// The first row with this hash in its own bucket, or [`NO_ROW`], and whether one may be in the
+    /// next, which is then prefetched. It does not branch, so many of these can wait at once.
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> u32 {
+    pub fn guess(&self, hash: u32) -> (u32, bool) {
         let shard = &self.shards[self.shard(hash)];
         let held = &shard.buckets[shard.home(hash)];
         let lanes = held.lanes(hash);
-        if lanes | u32::from(!held.is_full()) == 0 {
-            return shard.guess_spilled(hash);
-        }
+        let may_have_spilled = lanes | held.lanes(EMPTY) == 0;
+        prefetch(std::ptr::from_ref(held).wrapping_add(may_have_spilled.into()));
         let row = held.rows[lanes.trailing_zeros() as usize % LANES];
-        std::hint::select_unpredictable(lanes == 0, NO_ROW, row)
+        let row = std::hint::select_unpredictable(lanes == 0, NO_ROW, row);
+        (row, may_have_spilled)
     }
 
     #[inline(always)]

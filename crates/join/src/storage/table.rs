@@ -32,8 +32,6 @@ pub(crate) struct TableShape {
 #[derive(Clone)]
 pub(crate) struct LookupShape {
     pub columns: Vec<usize>,
-    /// Whether its long chains get lists.
-    pub is_listed: bool,
 }
 
 impl TableShape {
@@ -53,10 +51,7 @@ impl TableShape {
             .iter()
             .position(|known| known.columns == columns);
         known.unwrap_or_else(|| {
-            self.lookups.push(LookupShape {
-                columns,
-                is_listed: false,
-            });
+            self.lookups.push(LookupShape { columns });
             self.lookups.len() - 1
         })
     }
@@ -99,26 +94,20 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(shape: &TableShape) -> Self {
-        let lookup = |LookupShape { columns, is_listed }: &LookupShape| {
-            let width = Width::of_words(columns.len() + 1);
-            Lookup {
-                columns: columns.clone(),
-                parent: Self::empty(columns.len(), width, *is_listed),
-            }
+        let lookup = |LookupShape { columns }: &LookupShape| Lookup {
+            columns: columns.clone(),
+            parent: Self::new(&TableShape {
+                keys: columns.len(),
+                width: Width::of_words(columns.len() + 1),
+                lookups: Vec::new(),
+            }),
         };
         Self {
-            lookups: shape.lookups.iter().map(lookup).collect(),
-            ..Self::empty(shape.keys, shape.width, false)
-        }
-    }
-
-    fn empty(keys: usize, width: Width, is_listed: bool) -> Self {
-        Self {
-            rows: Rows::new(width),
-            keys,
+            rows: Rows::new(shape.width),
+            keys: shape.keys,
             index: Index::new(),
-            chains: Chains::new(is_listed),
-            lookups: Vec::new(),
+            chains: Chains::default(),
+            lookups: shape.lookups.iter().map(lookup).collect(),
         }
     }
 
@@ -206,9 +195,17 @@ impl Table {
     #[inline(always)]
     fn guess(&self, keys: Keys<'_>, width: usize, hashes: &mut [u32], guesses: &mut [u32]) {
         self.hash_all(keys, width, hashes);
-        for (guess, &hash) in guesses.iter_mut().zip(&*hashes) {
-            *guess = self.index.guess(hash);
+        let (spilled, mut len) = (&mut [0; STRIDE], 0);
+        for (index, (guess, &hash)) in guesses.iter_mut().zip(&*hashes).enumerate() {
+            let may_have_spilled;
+            (*guess, may_have_spilled) = self.index.guess(hash);
             self.rows.prefetch(*guess);
+            spilled[len % STRIDE] = index as u16;
+            len += usize::from(may_have_spilled);
+        }
+        for index in spilled[..len].iter().copied().map(usize::from) {
+            guesses[index] = self.index.find(hashes[index], |_| true).unwrap_or(NO_ROW);
+            self.rows.prefetch(guesses[index]);
         }
     }
 
@@ -236,9 +233,9 @@ impl Table {
 
     /// The child's rows under one row of a parent, or under [`NO_ROW`].
     #[inline]
-    pub fn chain(&self, row: u32) -> Chain<'_> {
+    pub fn chain(&self, row: u32) -> Chain {
         let head = (row != NO_ROW).then(|| self.rows.words(row).last());
-        self.chains.get(head.flatten().map_or(0, |head| *head))
+        Chain::of(head.flatten().map_or(0, |head| *head))
     }
 
     /// For each position in `batch` and row here, adds the one's payload to the other's at `place`.
