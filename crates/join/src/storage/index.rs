@@ -217,8 +217,10 @@ impl Index {
     #[inline(never)]
     fn grow(&mut self, shard: usize) {
         let buckets = self.shards[shard].buckets.len();
-        if self.shards.len() == SHARDS || buckets < SPLIT_BUCKETS {
+        if self.shards.len() == SHARDS {
             return self.shards[shard].resize(buckets * 2);
+        } else if buckets < SPLIT_BUCKETS {
+            return self.shards[shard].resize(buckets + buckets.div_ceil(2));
         }
         let size = |shard: usize| buckets * (SHARDS + 1 + shard) / SHARDS / SHARDS;
         let shards = (0..SHARDS).map(size).map(Shard::new).collect();
