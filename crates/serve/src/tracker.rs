@@ -28,8 +28,9 @@ const SPARE_SUSPECTS: usize = 512;
 /// is one. Beyond this many followed groups, and a few for each row wanted, parts are streamed.
 const SPARE_FOLLOWED: usize = 8192;
 
-/// Versions after which a search that had to stream or refine its bounds tries without again.
-const RETRY_VERSIONS: u64 = 2048;
+/// Versions after which a search that had to stream or refine its bounds tries without again. A
+/// young view is flat, and soon outgrows that. But trying costs a scan, so each wait is longer.
+const FIRST_RETRY_VERSIONS: u64 = 128;
 
 /// Whether a tracker has its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,6 +68,7 @@ pub(crate) struct Tracker {
     has_settled: bool,
     /// The version from which to go back to `compiled`.
     retry_at: Option<u64>,
+    retry_versions: u64,
 }
 
 impl Tracker {
@@ -89,6 +91,7 @@ impl Tracker {
             completions: 0,
             has_settled: false,
             retry_at: None,
+            retry_versions: FIRST_RETRY_VERSIONS,
             selection,
         }
     }
@@ -314,6 +317,7 @@ impl Tracker {
             .take_if(|retry_at| *retry_at <= version)
             .is_some()
         {
+            self.retry_versions = self.retry_versions.saturating_mul(4);
             return Some(self.compiled.parts);
         }
         let load = match (self.search.is_limited, self.completions) {
@@ -333,7 +337,7 @@ impl Tracker {
             _ if excess > SPARE_FOLLOWED => Parts::Streamed,
             _ => return None,
         };
-        self.retry_at = Some(version.saturating_add(RETRY_VERSIONS));
+        self.retry_at = Some(version.saturating_add(self.retry_versions));
         Some(parts)
     }
 

@@ -15,7 +15,7 @@ use std::ops::{ControlFlow, Range};
 use skewproof_query::Value;
 
 use super::outline::is_integer;
-use super::score::{Measure, as_double, band};
+use super::score::{Measure, band};
 use super::{Entry, Fixed, Outline, Ranking, Reading, pairs};
 use crate::storage::{LOOKAHEAD, Row, STRIDE, prefetch};
 
@@ -114,22 +114,21 @@ impl<'a> Reading<'a> {
         let is_held = |ranking: &Ranking| Measure::find(self, ranking.by).holder() == Some(side);
         let wants_all = interest.is_total || interest.rankings.iter().any(is_held);
         let is_scaled = self.is_scaled(interest);
-        let top = |row: Row<'_>| band(layout.count(row.after(place).words, 0)).1;
         let lookup = self.cell.program.factors[side].lookup;
         for number in self.factor(side).changed(old.mark(side), self.mark(side)) {
             let Some(new) = self.row(side, number) else {
                 continue;
             };
-            let (before, after) = (old.row(side, number).map_or(0, top), top(new));
+            let top = |row: Row<'_>| band(layout.count(row.after(place).words, 0), number).1;
+            let (before, after) = (old.row(side, number).map_or(0.0, top), top(new));
             let has_failed = layout.failures(new.after(place).words).next().is_some();
-            if wants_all || has_failed || before == 0 || (is_scaled && before != after) {
+            if wants_all || has_failed || before == 0.0 || (is_scaled && before != after) {
                 let first = rows.len();
                 rows.extend(self.factor(0).table.walk(lookup, &new.words[..place.words]));
                 if before != after {
-                    let growth = as_double(after) / as_double(before);
                     for &row in &rows[first..] {
                         if let Some(scale) = interest.scales.get_mut(row as usize) {
-                            *scale = round_up(f64::from(*scale) * growth);
+                            *scale = round_up(f64::from(*scale) * after / before);
                         }
                     }
                 }
@@ -194,7 +193,7 @@ impl<'a> Reading<'a> {
         }
         self.visit(rows.iter().copied(), |entry| {
             if let Some(scale) = interest.scales.get_mut(entry.id() as usize) {
-                let tops = (1..entry.parts.len()).map(|side| as_double(band(entry.count(side)).1));
+                let tops = (1..entry.parts.len()).map(|side| entry.band(side).1);
                 *scale = round_up(tops.product());
             }
             if observer.see(entry) {

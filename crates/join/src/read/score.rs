@@ -167,12 +167,22 @@ impl Measure {
     }
 }
 
-/// A count's *band*: the least and greatest counts that start with the same three bits.
-pub(super) fn band(count: Count) -> (Count, Count) {
-    let loose = (Count::MAX >> 3)
-        .checked_shr(count.leading_zeros())
-        .unwrap_or(0);
-    (count & !loose, count | loose)
+/// The *band* of the count in a side's row: bounds that stay the same until it has grown by up to
+/// a quarter. A small count is its own band.
+///
+/// Each row has its edges elsewhere. Counts often grow in step, and would otherwise all leave
+/// their bands, and have the whole view looked at again, in the same second.
+#[inline]
+pub(super) fn band(count: Count, row: u32) -> (f64, f64) {
+    /// A quarter of a doubling, in the bits of a double.
+    const WIDTH: u64 = 1 << 50;
+    let exact = as_double(count);
+    if count < 8 {
+        return (exact, exact);
+    }
+    let phase = u64::from(row).wrapping_mul(0x9e37_79b9_7f4a_7c15) / (u64::MAX / WIDTH + 1);
+    let least = exact.to_bits() - (exact.to_bits() + phase) % WIDTH;
+    (f64::from_bits(least), f64::from_bits(least + WIDTH))
 }
 
 impl Entry<'_> {
@@ -188,17 +198,21 @@ impl Entry<'_> {
                 return (f64::INFINITY, f64::INFINITY);
             }
             if measure.is_scaled() && measure.holder() != Some(factor) {
-                let count = self.count(factor);
+                let count = as_double(self.count(factor));
                 let (least, most) = if factor == 0 {
                     (count, count)
                 } else {
-                    band(count)
+                    self.band(factor)
                 };
-                score *= as_double(count);
-                ceiling *= as_double(if own < 0.0 { least } else { most });
+                score *= count;
+                ceiling *= if own < 0.0 { least } else { most };
             }
         }
         (score, ceiling)
+    }
+
+    pub(super) fn band(&self, side: usize) -> (f64, f64) {
+        band(self.count(side), self.parts[side].0)
     }
 
     fn unscaled_score(&self, ranking: &Ranking, measure: Measure) -> f64 {
@@ -247,4 +261,26 @@ impl Entry<'_> {
 #[inline]
 pub(super) fn as_double(count: Count) -> f64 {
     (count >> 64) as u64 as f64 * 2_f64.powi(64) + count as u64 as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_band_holds_its_count_and_is_narrow() {
+        let counts = (1..5000).chain((12..128).map(|bits| Count::MAX >> (127 - bits)));
+        for (count, row) in counts.flat_map(|count| (0..20).map(move |row| (count, row))) {
+            let ((least, most), exact) = (band(count, row), as_double(count));
+            assert!(least <= exact && exact <= most && most <= least * 1.25);
+        }
+    }
+
+    #[test]
+    fn counts_that_grow_in_step_leave_their_bands_at_different_times() {
+        for count in 128..1000 {
+            let leaving = (0..1000).filter(|&row| band(count, row) != band(count + 1, row));
+            assert!(leaving.count() < 50, "at {count}");
+        }
+    }
 }
