@@ -35,5 +35,5 @@ pub use graph::{join_graph, routed_by};
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;
-pub use read::{Entry, Interest, Observer, Outline, Ranked, Ranking, Reading, Scorer};
+pub use read::{Entry, Interest, Observer, Outlines, Ranked, Ranking, Reading, Scorer};
 pub use wire::Malformed;

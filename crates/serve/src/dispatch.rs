@@ -2,12 +2,12 @@
 //! watches there are on other values.
 
 use hashbrown::HashTable;
-use skewproof_join::{Entry, Observer, Outline};
+use skewproof_join::{Entry, Observer, Outlines};
 use skewproof_query::{Row, Value};
 
 use crate::Map;
-use crate::digest::digest;
-use crate::local::{Local, Marks};
+use crate::digest::{digest, digest_of, digests};
+use crate::local::{Local, Marks, Stride};
 use crate::protocol::WatchId;
 use crate::watch::Watch;
 
@@ -22,12 +22,6 @@ impl Family {
     fn find(&mut self, digest: u64) -> &mut [(WatchId, Watch)] {
         let found = self.members.find_mut(digest, |(held, _)| *held == digest);
         found.map_or(&mut [], |(_, watches)| watches)
-    }
-
-    /// The watches that may have fixed the values with these fingerprints.
-    #[inline]
-    fn concerned(&mut self, fingerprints: &[u64]) -> &mut [(WatchId, Watch)] {
-        self.find(digest(self.keys.iter().map(|&key| fingerprints[key])))
     }
 }
 
@@ -109,7 +103,11 @@ pub(crate) struct Pass<'a> {
     /// How many items have been added to reports.
     pub told: usize,
     key: Row,
-    fingerprints: Vec<u64>,
+    // Columns that are used again for each stride.
+    fingerprints: Vec<Vec<u64>>,
+    group_digests: Vec<u64>,
+    family_digests: Vec<u64>,
+    scores: Vec<f64>,
 }
 
 impl<'a> Pass<'a> {
@@ -125,38 +123,57 @@ impl<'a> Pass<'a> {
             seen: 0,
             told: 0,
             key: vec![Value::Null; local.view.group_keys],
-            fingerprints: vec![0; local.view.group_keys],
+            fingerprints: vec![Vec::new(); local.view.group_keys],
+            group_digests: Vec::new(),
+            family_digests: Vec::new(),
+            scores: Vec::new(),
         }
     }
 }
 
 impl Observer for Pass<'_> {
-    #[inline]
-    fn wants(&mut self, outline: Outline<'_>) -> bool {
-        for (key, fingerprint) in self.fingerprints.iter_mut().enumerate() {
-            *fingerprint = outline.fingerprint(key);
+    fn sift(&mut self, outlines: &Outlines<'_>, wanted: &mut [bool]) {
+        for (key, column) in self.fingerprints.iter_mut().enumerate() {
+            outlines.fingerprints(key, column);
         }
-        let marks = Marks::new(outline.id(), &self.fingerprints);
+        digests(&self.fingerprints, wanted.len(), &mut self.group_digests);
+        let stride = Stride {
+            outlines,
+            fingerprints: &self.fingerprints,
+            digests: &self.group_digests,
+        };
         for family in &mut self.directory.families {
-            for (_, watch) in family.concerned(marks.fingerprints) {
-                if watch.wants(&self.local, &outline, &marks) {
-                    return true;
+            if family.keys.is_empty() {
+                for (_, watch) in family.find(digest([])) {
+                    watch.sift(&self.local, &stride, &mut self.scores, wanted);
+                }
+                continue;
+            }
+            let columns = family.keys.iter().map(|&key| &self.fingerprints[key]);
+            digests(columns, wanted.len(), &mut self.family_digests);
+            for (position, &digest) in self.family_digests.iter().enumerate() {
+                for (_, watch) in family.find(digest) {
+                    wanted[position] |= watch.wants(&self.local, &stride, position);
                 }
             }
         }
-        false
     }
 
     fn see(&mut self, entry: Entry<'_>) -> bool {
         self.seen += 1;
         for (key, value) in self.key.iter_mut().enumerate() {
             *value = entry.key_value(key);
-            self.fingerprints[key] = value.fingerprint();
         }
-        let marks = Marks::new(entry.id(), &self.fingerprints);
+        let fingerprint = |key: usize| self.key[key].fingerprint();
+        let marks = Marks {
+            id: entry.id(),
+            digest: digest_of(&self.key),
+            fingerprint: &fingerprint,
+        };
         let mut wants_reminding = false;
         for family in &mut self.directory.families {
-            for (id, watch) in family.concerned(marks.fingerprints) {
+            let fixed = digest(family.keys.iter().map(|&key| fingerprint(key)));
+            for (id, watch) in family.find(fixed) {
                 let (was_roused, told) = (watch.is_roused, watch.told());
                 wants_reminding |= watch.see(&self.local, entry, &self.key, &marks);
                 self.told += watch.told() - told;
@@ -172,8 +189,8 @@ impl Observer for Pass<'_> {
 pub(crate) struct Follower;
 
 impl Observer for Follower {
-    fn wants(&mut self, _: Outline<'_>) -> bool {
-        true
+    fn sift(&mut self, _: &Outlines<'_>, wanted: &mut [bool]) {
+        wanted.fill(true);
     }
 
     fn see(&mut self, _: Entry<'_>) -> bool {

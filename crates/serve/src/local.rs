@@ -7,10 +7,9 @@ use std::ops::ControlFlow;
 
 use skewproof_aggregate::Group;
 use skewproof_hypercube::Plan;
-use skewproof_join::{Entry, Reading};
-use skewproof_query::{Value, View};
+use skewproof_join::{Entry, Outlines, Reading};
+use skewproof_query::{Expr, Value, View};
 
-use crate::digest::digest;
 use crate::protocol::Key;
 use crate::{Map, Set};
 
@@ -26,19 +25,17 @@ pub(crate) struct Local<'a> {
 pub(crate) struct Marks<'a> {
     /// The id of one of its entries.
     pub id: u32,
-    pub fingerprints: &'a [u64],
     pub digest: u64,
+    /// Gives the fingerprint of each key.
+    pub fingerprint: &'a dyn Fn(usize) -> u64,
 }
 
-impl<'a> Marks<'a> {
-    #[inline]
-    pub fn new(id: u32, fingerprints: &'a [u64]) -> Self {
-        Self {
-            id,
-            fingerprints,
-            digest: digest(fingerprints.iter().copied()),
-        }
-    }
+/// Some rows of a pass, with their keys' fingerprints.
+pub(crate) struct Stride<'a> {
+    pub outlines: &'a Outlines<'a>,
+    /// A column for each of the group's keys.
+    pub fingerprints: &'a [Vec<u64>],
+    pub digests: &'a [u64],
 }
 
 impl Local<'_> {
@@ -48,9 +45,11 @@ impl Local<'_> {
 
     /// How many cells the group may lie in. `scratch` only saves an allocation.
     pub fn span(&self, marks: &Marks<'_>, scratch: &mut Vec<(usize, u64)>) -> usize {
-        let keys = self.view.keys.iter().zip(marks.fingerprints);
+        let keys = self.view.keys[..self.view.group_keys].iter().enumerate();
+        let known =
+            |(key, expr): (usize, &Expr)| Some((expr.as_column()?, (marks.fingerprint)(key)));
         scratch.clear();
-        scratch.extend(keys.filter_map(|(key, &mark)| Some((key.as_column()?, mark))));
+        scratch.extend(keys.filter_map(known));
         self.plan.map_or(1, |plan| plan.span(scratch))
     }
 

@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use skewproof_aggregate::Group;
-use skewproof_join::{Entry, Outline, Ranking, Scorer};
+use skewproof_join::{Entry, Ranking, Scorer};
 use skewproof_query::Value;
 
 use crate::Set;
-use crate::digest::Keys;
-use crate::local::{Local, Marks};
+use crate::digest::{Keys, digest_of};
+use crate::local::{Local, Marks, Stride};
 use crate::protocol::{Key, Report};
 use crate::rank::{self, Place, Rank, makes};
 use crate::search::{Found, Parts, Search};
@@ -130,19 +130,57 @@ impl Watch {
         self.report.len()
     }
 
-    /// Whether a row that may have the fixed keys could matter, whatever its sides turn out to be.
-    #[inline(always)]
-    pub fn wants(&mut self, local: &Local<'_>, outline: &Outline<'_>, marks: &Marks<'_>) -> bool {
-        let best = match self.scorer(local) {
-            Some(scorer) => outline.best_score(scorer),
-            None => f64::INFINITY,
-        };
-        self.matters(local, marks, best) && self.admits(local, outline)
+    /// Sets `wanted` for each row that could matter, whatever its sides turn out to be. `scores`
+    /// only saves an allocation.
+    pub fn sift(
+        &mut self,
+        local: &Local<'_>,
+        stride: &Stride<'_>,
+        scores: &mut Vec<f64>,
+        wanted: &mut [bool],
+    ) {
+        match self.scorer(local) {
+            Some(scorer) => stride.outlines.best_scores(scorer, scores),
+            None => {
+                scores.clear();
+                scores.resize(wanted.len(), f64::INFINITY);
+            }
+        }
+        let rows = scores.iter().zip(stride.digests).zip(wanted);
+        for (position, ((&score, &digest), wanted)) in rows.enumerate() {
+            if self.may_matter(digest, score) {
+                *wanted = *wanted || self.wants_at(local, stride, position, score);
+            }
+        }
     }
 
-    fn admits(&self, local: &Local<'_>, outline: &Outline<'_>) -> bool {
-        let key = (0..local.view.group_keys).map(|key| outline.key_value(key));
-        self.search.key_filter.is_empty() || self.search.admits(&key.collect::<Vec<_>>())
+    /// The same for one row, which may have the fixed keys.
+    #[inline]
+    pub fn wants(&mut self, local: &Local<'_>, stride: &Stride<'_>, position: usize) -> bool {
+        let score = match self.scorer(local) {
+            Some(scorer) => stride.outlines.best_score(position, scorer),
+            None => f64::INFINITY,
+        };
+        self.may_matter(stride.digests[position], score)
+            && self.wants_at(local, stride, position, score)
+    }
+
+    /// Rules out nearly all that [`Watch::matters`] does, and at less cost.
+    #[inline(always)]
+    fn may_matter(&self, digest: u64, score: f64) -> bool {
+        score >= self.least_news || self.followed.may_contain(digest)
+    }
+
+    #[inline(never)]
+    fn wants_at(&mut self, local: &Local<'_>, stride: &Stride<'_>, at: usize, score: f64) -> bool {
+        let marks = Marks {
+            id: stride.outlines.ids()[at],
+            digest: stride.digests[at],
+            fingerprint: &|key| stride.fingerprints[key][at],
+        };
+        let key = (0..local.view.group_keys).map(|key| stride.outlines.key_value(at, key));
+        self.matters(local, &marks, score)
+            && (self.search.key_filter.is_empty() || self.search.admits(&Vec::from_iter(key)))
     }
 
     /// Looks at an entry that may have the fixed keys and may have changed. Returns whether it
@@ -177,7 +215,6 @@ impl Watch {
     }
 
     /// Whether the gateway might have to be told of this group, if it scored this or less.
-    #[inline(always)]
     fn matters(&mut self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
         (score >= self.least_news && self.is_news(local, marks, score))
             || self.followed.may_contain(marks.digest)
@@ -289,8 +326,12 @@ impl Watch {
         self.is_roused = false;
         if !self.touched.is_empty() {
             for (key, (id, group)) in local.groups(std::mem::take(&mut self.touched)) {
-                let fingerprints: Vec<_> = key.iter().map(Value::fingerprint).collect();
-                self.judge(local, key, &Marks::new(id, &fingerprints), group);
+                let marks = Marks {
+                    id,
+                    digest: digest_of(&key),
+                    fingerprint: &|index| key[index].fingerprint(),
+                };
+                self.judge(local, key.clone(), &marks, group);
             }
         }
         self.keep_best_candidates();

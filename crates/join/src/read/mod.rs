@@ -13,7 +13,7 @@ use skewproof_query::{SqlError, Type, Value, View};
 
 pub use entry::Entry;
 pub use observe::{Interest, Observer};
-pub use outline::{Outline, Scorer};
+pub use outline::{Outlines, Scorer};
 pub use score::{Ranked, Ranking};
 
 use crate::Cell;

@@ -14,16 +14,15 @@ use std::ops::{ControlFlow, Range};
 
 use skewproof_query::Value;
 
-use super::outline::is_integer;
 use super::score::{Measure, band};
-use super::{Entry, Fixed, Outline, Ranking, Reading, pairs};
-use crate::storage::{LOOKAHEAD, Row, STRIDE, prefetch};
+use super::{Entry, Outlines, Ranking, Reading, pairs};
+use crate::storage::{Row, STRIDE, prefetch};
 
 /// What a pass shows entries to.
 pub trait Observer {
-    /// Whether to be shown this row's entry. The answer must not depend on a side, other than
-    /// through [`Outline::best_score`].
-    fn wants(&mut self, outline: Outline<'_>) -> bool;
+    /// Sets `wanted` for each entry that it must be shown. That must not depend on a side, other
+    /// than through [`Outlines::best_score`].
+    fn sift(&mut self, outlines: &Outlines<'_>, wanted: &mut [bool]);
 
     /// Looks at an entry. Returns whether to be shown it again at the next change to its sides.
     fn see(&mut self, entry: Entry<'_>) -> bool;
@@ -56,10 +55,11 @@ impl<'a> Reading<'a> {
         let Some(fixed) = self.resolve(pairs(fixed)) else {
             return Some(0);
         };
-        let mut rows = self.slice_within(&fixed, most)?;
+        let slice = self.slice_within(&fixed, most)?;
+        let mut rows: Vec<_> = self.matching(&slice, &fixed).map(|(id, _)| id).collect();
         rows.sort_unstable_by(|a, b| b.cmp(a));
-        self.offer(&rows, &fixed, interest, observer);
-        Some(rows.len())
+        self.offer(&rows, interest, observer);
+        Some(slice.len())
     }
 
     /// Offers the observer every entry with an id in this range, newest first.
@@ -70,7 +70,7 @@ impl<'a> Reading<'a> {
         observer: &mut impl Observer,
     ) {
         let rows: Vec<_> = (ids.start..ids.end.min(self.ids())).rev().collect();
-        self.offer(&rows, &[], interest, observer);
+        self.offer(&rows, interest, observer);
     }
 
     /// Offers the observer each entry that is new since `version`, has a changed row of the
@@ -88,15 +88,17 @@ impl<'a> Reading<'a> {
         if !self.is_scaled(interest) {
             interest.scales = Vec::new();
         }
-        let mut rows: Vec<_> = self.factor(0).changed(old.mark(0), self.mark(0)).collect();
+        let mut rows = self.factor(0).touched(old.mark(0), self.mark(0));
         for side in 1..self.cell.factors.len() {
             self.add_rows_under(side, old, interest, &mut rows);
         }
         // Few rows are wanted, so repeats are cheaper to drop afterwards.
         let mut wanted = Vec::new();
-        self.sift(&rows, &[], interest, observer, &mut wanted);
-        wanted.sort_unstable_by_key(|(number, _)| *number);
-        wanted.dedup_by_key(|(number, _)| *number);
+        for stride in rows.chunks(STRIDE) {
+            self.sift(stride, interest, observer, &mut wanted);
+        }
+        wanted.sort_unstable();
+        wanted.dedup();
         for stride in wanted.chunks(STRIDE) {
             self.show(stride, interest, observer);
         }
@@ -124,7 +126,8 @@ impl<'a> Reading<'a> {
             let has_failed = layout.failures(new.after(place).words).next().is_some();
             if wants_all || has_failed || before == 0.0 || (is_scaled && before != after) {
                 let first = rows.len();
-                rows.extend(self.factor(0).table.walk(lookup, &new.words[..place.words]));
+                let under = self.factor(0).table.walk(lookup, &new.words[..place.words]);
+                rows.extend(under.filter(|&row| row < self.ids()));
                 if before != after {
                     for &row in &rows[first..] {
                         if let Some(scale) = interest.scales.get_mut(row as usize) {
@@ -135,58 +138,59 @@ impl<'a> Reading<'a> {
             }
             let under = (side as u32, number, 0)..=(side as u32, number, u32::MAX);
             let reminded = interest.reminders.extract_if(under, |_| true);
-            rows.extend(reminded.map(|(_, _, row)| row));
+            rows.extend(
+                reminded
+                    .map(|(_, _, row)| row)
+                    .filter(|&row| row < self.ids()),
+            );
         }
     }
 
     /// Goes a stride at a time, so that what the observer sees can make it want less.
-    fn offer(
-        &self,
-        rows: &[u32],
-        fixed: &Fixed,
-        interest: &mut Interest,
-        observer: &mut impl Observer,
-    ) {
+    fn offer(&self, rows: &[u32], interest: &mut Interest, observer: &mut impl Observer) {
         let mut wanted = Vec::new();
         for stride in rows.chunks(STRIDE) {
             wanted.clear();
-            self.sift(stride, fixed, interest, observer, &mut wanted);
+            self.sift(stride, interest, observer, &mut wanted);
             if !wanted.is_empty() {
                 self.show(&wanted, interest, observer);
             }
         }
     }
 
+    /// Adds to `wanted` those of at most a stride of rows that the observer wants.
     fn sift(
         &self,
-        rows: &[u32],
-        fixed: &Fixed,
+        ids: &[u32],
         interest: &Interest,
         observer: &mut impl Observer,
-        wanted: &mut Vec<(u32, Row<'a>)>,
+        wanted: &mut Vec<u32>,
     ) {
-        let describe = |&column: &usize| (column, is_integer(self.relation(0).types[column]));
-        let keys: Vec<_> = self.cell.program.key_columns.iter().map(describe).collect();
-        let mut ahead = rows.iter().skip(LOOKAHEAD);
-        for (number, row) in self.matching(rows, fixed) {
-            let later = ahead.next().map_or(number, |&later| later);
-            prefetch(interest.scales.as_ptr().wrapping_add(later as usize));
-            let scale = interest.scales.get(number as usize);
-            let outline = Outline {
-                reading: self,
-                keys: &keys,
-                number,
-                row,
-                scale: scale.copied().unwrap_or(f32::INFINITY),
-            };
-            if observer.wants(outline) {
-                wanted.push((number, row));
-            }
+        if !interest.scales.is_empty() {
+            let scales = interest.scales.as_ptr();
+            ids.iter()
+                .for_each(|&id| prefetch(scales.wrapping_add(id as usize)));
         }
+        let rows = &mut [&[][..]; STRIDE][..ids.len()];
+        self.factor(0).words_at(ids, self.mark(0), rows);
+        let outlines = Outlines {
+            reading: *self,
+            ids,
+            rows,
+            scales: &interest.scales,
+        };
+        let is_wanted = &mut [false; STRIDE][..ids.len()];
+        observer.sift(&outlines, is_wanted);
+        let chosen = ids
+            .iter()
+            .zip(is_wanted)
+            .filter(|(_, is_wanted)| **is_wanted);
+        wanted.extend(chosen.map(|(id, _)| id));
     }
 
     /// Shows the entries of at most a stride of rows.
-    fn show(&self, rows: &[(u32, Row<'a>)], interest: &mut Interest, observer: &mut impl Observer) {
+    fn show(&self, ids: &[u32], interest: &mut Interest, observer: &mut impl Observer) {
+        let rows = &self.matching(ids, &[]).collect::<Vec<_>>();
         self.warm_sides(rows);
         if self.is_scaled(interest) && interest.scales.len() < self.ids() as usize {
             interest.scales.resize(self.ids() as usize, f32::INFINITY);

@@ -1,27 +1,26 @@
-//! A row of the spine by itself: what a pass can learn of an entry without probing its sides.
+//! Rows of the spine by themselves: what a pass can learn of entries without probing their sides.
 //!
-//! Every changed row comes through here for every gateway, so the usual cases read a word or two.
+//! Every changed row comes through here for every gateway. So they are read a stride and a column
+//! at a time, and the usual cases take a word or two.
+
+use std::ops::RangeInclusive;
 
 use skewproof_query::{Type, Value};
 
-use super::score::{Measure, as_double};
+use super::score::Measure;
 use super::{Entry, Ranking, Reading};
-use crate::storage::Row;
-use crate::word::{SIGN, is_plain};
+use crate::word::{SIGN, Word, is_plain};
 
 /// The most that a count can grow by within its band.
 const BAND_WIDTH: f64 = 1.25;
 
-/// What is known of an entry before its sides are probed. It may turn out not to exist yet.
-#[derive(Clone, Copy)]
-pub struct Outline<'a> {
-    pub(super) reading: &'a Reading<'a>,
-    /// For each of the view's keys, its column and whether it is a whole number.
-    pub(super) keys: &'a [(usize, bool)],
-    pub(super) number: u32,
-    pub(super) row: Row<'a>,
-    /// The most that its own sides multiply a count by, or infinity if that is not known.
-    pub(super) scale: f32,
+/// What is known of some entries before their sides are probed. They may turn out not to exist yet.
+pub struct Outlines<'a> {
+    pub(super) reading: Reading<'a>,
+    pub(super) ids: &'a [u32],
+    pub(super) rows: &'a [&'a [Word]],
+    /// By id, the most that an entry's own sides multiply a count by, where that is known.
+    pub(super) scales: &'a [f32],
 }
 
 /// A ranking, ready to score the entries of one reading.
@@ -44,7 +43,7 @@ enum Shortcut {
     None,
 }
 
-pub(super) fn is_integer(ty: Type) -> bool {
+fn is_integer(ty: Type) -> bool {
     matches!(ty, Type::Int | Type::BigInt | Type::Timestamp | Type::Date)
 }
 
@@ -62,7 +61,10 @@ impl Reading<'_> {
             ranking,
             measure,
             scale,
-            shortcut: self.shortcut(measure),
+            shortcut: match scale.is_finite() {
+                true => self.shortcut(measure),
+                false => Shortcut::None,
+            },
         }
     }
 
@@ -99,67 +101,111 @@ impl Reading<'_> {
     }
 }
 
-impl Outline<'_> {
-    /// Its [`Entry::id`].
+impl Outlines<'_> {
+    /// The [`Entry::id`] of each. Other methods take a position in this list.
     #[inline]
-    pub fn id(&self) -> u32 {
-        self.number
+    pub fn ids(&self) -> &[u32] {
+        self.ids
     }
 
     /// The value of one of the view's keys.
-    pub fn key_value(&self, key: usize) -> Value {
-        self.with_entry(|entry| entry.key_value(key))
+    pub fn key_value(&self, position: usize, key: usize) -> Value {
+        let (cell, column) = (
+            self.reading.cell,
+            self.reading.cell.program.key_columns[key],
+        );
+        let ty = self.reading.relation(0).types[column];
+        (cell.dictionary.boxes()).value(self.rows[position][column], ty)
     }
 
-    /// The [`Value::fingerprint`] of one of the view's keys.
-    #[inline]
-    pub fn fingerprint(&self, key: usize) -> u64 {
-        match self.keys[key] {
-            (column, true) if is_plain(self.row.words[column]) => self.row.words[column] ^ SIGN,
-            _ => self.key_value(key).fingerprint(),
+    /// Makes `out` the [`Value::fingerprint`] of one of the view's keys in each.
+    pub fn fingerprints(&self, key: usize, out: &mut Vec<u64>) {
+        let column = self.reading.cell.program.key_columns[key];
+        let is_integer = is_integer(self.reading.relation(0).types[column]);
+        out.resize(self.rows.len(), 0);
+        for (position, (out, row)) in out.iter_mut().zip(self.rows).enumerate() {
+            *out = match row[column] {
+                word if is_integer && is_plain(word) => word ^ SIGN,
+                _ => self.key_value(position, key).fingerprint(),
+            };
         }
     }
 
     /// No less than either of its entry's [`Entry::score_and_ceiling`].
-    #[inline(always)]
-    pub fn best_score(&self, scorer: &Scorer) -> f64 {
-        if scorer.scale.is_infinite() {
-            return f64::INFINITY;
+    #[inline]
+    pub fn best_score(&self, position: usize, scorer: &Scorer) -> f64 {
+        let own = self.own_score(position, scorer, scorer.shortcut);
+        self.scaled(position, scorer, own)
+    }
+
+    /// Makes `out` the [`Outlines::best_score`] of each.
+    pub fn best_scores(&self, scorer: &Scorer, out: &mut Vec<f64>) {
+        out.resize(self.rows.len(), 0.0);
+        // Each arm gets a loop of its own.
+        match scorer.shortcut {
+            known @ Shortcut::Double(_) => self.own_scores(scorer, known, out),
+            known @ Shortcut::Integer(_) => self.own_scores(scorer, known, out),
+            known @ Shortcut::Count(..) => self.own_scores(scorer, known, out),
+            known @ Shortcut::None => self.own_scores(scorer, known, out),
         }
-        let own = self.own_score(scorer);
-        if own > 0.0 {
-            own * scorer.scale.min(self.scale.into())
-        } else {
-            own
+        if scorer.scale != 1.0 {
+            for (position, score) in out.iter_mut().enumerate() {
+                *score = self.scaled(position, scorer, *score);
+            }
         }
     }
 
     #[inline(always)]
-    fn own_score(&self, scorer: &Scorer) -> f64 {
-        let words = self.row.words;
-        let number = match scorer.shortcut {
-            // The word of a double that is not negative is its bits, with the top one set.
-            Shortcut::Double(at) if words[at] >= SIGN => f64::from_bits(words[at] ^ SIGN),
-            Shortcut::Integer(at) if is_plain(words[at]) => (words[at] ^ SIGN).cast_signed() as f64,
-            Shortcut::Count(low, high) if high.is_none_or(|high| words[high] == 0) => {
-                as_double(words[low].into())
+    fn own_scores(&self, scorer: &Scorer, shortcut: Shortcut, out: &mut [f64]) {
+        for (position, score) in out.iter_mut().enumerate() {
+            *score = self.own_score(position, scorer, shortcut);
+        }
+    }
+
+    #[inline(always)]
+    fn own_score(&self, position: usize, scorer: &Scorer, shortcut: Shortcut) -> f64 {
+        /// The word of a double that is not negative is its bits, with the top one set.
+        const DOUBLES: RangeInclusive<Word> = SIGN..=SIGN | f64::INFINITY.to_bits();
+        let words = self.rows[position];
+        let number = match shortcut {
+            Shortcut::Double(at) if DOUBLES.contains(&words[at]) => {
+                f64::from_bits(words[at] ^ SIGN)
             }
-            _ => return self.slow_score(scorer),
+            Shortcut::Integer(at) if is_plain(words[at]) => (words[at] ^ SIGN).cast_signed() as f64,
+            Shortcut::Count(low, high)
+                if words[low] < SIGN && high.is_none_or(|at| words[at] == 0) =>
+            {
+                words[low].cast_signed() as f64
+            }
+            _ => return self.slow_score(position, scorer),
         };
-        scorer.ranking.of_number(number)
+        number * if scorer.ranking.descending { 1.0 } else { -1.0 }
     }
 
     #[inline(never)]
-    fn slow_score(&self, scorer: &Scorer) -> f64 {
-        self.with_entry(|entry| entry.score_and_ceiling(scorer).0)
+    fn slow_score(&self, position: usize, scorer: &Scorer) -> f64 {
+        let (reading, id) = (self.reading, self.ids[position]);
+        match reading.row(0, id) {
+            Some(row) if scorer.scale.is_finite() => {
+                let parts = &[(id, row)];
+                Entry { reading, parts }.score_and_ceiling(scorer).0
+            }
+            _ => f64::INFINITY,
+        }
     }
 
-    /// Lends an entry that has no sides.
-    fn with_entry<T>(&self, read: impl FnOnce(Entry<'_>) -> T) -> T {
-        read(Entry {
-            reading: *self.reading,
-            parts: &[(self.number, self.row)],
-        })
+    #[inline(always)]
+    fn scaled(&self, position: usize, scorer: &Scorer, own: f64) -> f64 {
+        let noted = self.scales.get(self.ids[position] as usize);
+        let noted = noted.map_or(f64::INFINITY, |&scale| scale.into());
+        // No scale is under 1, so a negative score is its own bound.
+        let scaled = own
+            * if noted < scorer.scale {
+                noted
+            } else {
+                scorer.scale
+            };
+        if scaled > own { scaled } else { own }
     }
 }
 

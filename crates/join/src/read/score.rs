@@ -53,8 +53,7 @@ impl Ranking {
         })
     }
 
-    #[inline]
-    pub(super) fn of_number(&self, number: f64) -> f64 {
+    fn of_number(&self, number: f64) -> f64 {
         let number = if number.is_nan() {
             f64::INFINITY
         } else {
@@ -259,7 +258,7 @@ impl Entry<'_> {
 
 /// Converting 128 bits at once is a slow library call.
 #[inline]
-pub(super) fn as_double(count: Count) -> f64 {
+fn as_double(count: Count) -> f64 {
     (count >> 64) as u64 as f64 * 2_f64.powi(64) + count as u64 as f64
 }
 

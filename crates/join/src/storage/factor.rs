@@ -14,9 +14,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
-use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width};
+use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width, prefetch};
 use crate::payload::{Layout, with_form};
-use crate::word::Boxes;
+use crate::word::{Boxes, Word};
 
 /// Undo records are allocated, and freed, this many at a time.
 const UNDO_PAGE: u64 = 256;
@@ -253,6 +253,38 @@ impl Factor {
             row = self.undo.get(stamp(row) - 1).1;
         }
         Some(row)
+    }
+
+    /// Fills `out` with the words of rows as they were at a mark, which must have had them all.
+    pub fn words_at<'a>(&'a self, numbers: &[u32], mark: &'a Mark, out: &mut [&'a [Word]]) {
+        for (words, &number) in out.iter_mut().zip(numbers) {
+            *words = self.table.rows.words(number);
+            prefetch(&words[0]);
+            prefetch(&words[words.len() - 1]);
+        }
+        for (words, &number) in out.iter_mut().zip(numbers) {
+            if words[words.len() - 1] > mark.records {
+                *words = self.row_at(number, mark).map_or(words, |row| row.words);
+            }
+        }
+    }
+
+    /// The rows of [`Factor::changed`], some perhaps many times. It reads none of their copies.
+    pub fn touched(&self, old: &Mark, new: &Mark) -> Vec<u32> {
+        let mut rows = Vec::from_iter(old.rows..new.rows);
+        if let Some(kept) = &old.kept {
+            rows.extend(&kept.copies.numbers);
+        }
+        let mut record = old.records.max(self.undo.start);
+        while record < new.records {
+            let page = (record / UNDO_PAGE - self.undo.start / UNDO_PAGE) as usize;
+            let len = (UNDO_PAGE - record % UNDO_PAGE).min(new.records - record);
+            rows.extend(
+                &self.undo.pages[page].numbers[(record % UNDO_PAGE) as usize..][..len as usize],
+            );
+            record += len;
+        }
+        rows
     }
 
     /// Once each, at least the rows that were added or changed between two marks.

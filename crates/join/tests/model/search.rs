@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use skewproof_aggregate::{Partial, State};
-use skewproof_join::{Entry, Interest, Observer, Outline, Ranked, Ranking, Reading, Scorer};
+use skewproof_join::{Entry, Interest, Observer, Outlines, Ranked, Ranking, Reading, Scorer};
 use skewproof_query::{Argument, Function, Row, Value, View};
 
 use crate::naive::Answer;
@@ -55,8 +55,16 @@ struct Pass<'a> {
 }
 
 impl Observer for Pass<'_> {
-    fn wants(&mut self, outline: Outline<'_>) -> bool {
-        outline.best_score(&self.scorer) >= self.threshold
+    fn sift(&mut self, outlines: &Outlines<'_>, wanted: &mut [bool]) {
+        let mut scores = Vec::new();
+        outlines.best_scores(&self.scorer, &mut scores);
+        for (position, wanted) in wanted.iter_mut().enumerate() {
+            assert_eq!(
+                scores[position],
+                outlines.best_score(position, &self.scorer)
+            );
+            *wanted = scores[position] >= self.threshold;
+        }
     }
 
     fn see(&mut self, entry: Entry<'_>) -> bool {
