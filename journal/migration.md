@@ -25,7 +25,7 @@ wrong answer ([simulator.md](simulator.md)).
 A copied row must reach each new cell once. Every old cell works out, from the two plans alone, whether it
 is the one to send it, and prefers the copy already on the same worker. Most of a rebuild is thus local.
 
-## What it costs
+## What it cost to rebuild every cell
 
 All at 2M events/s unless it says otherwise, with 400 dashboards. "Worst second" is p99 staleness.
 
@@ -47,8 +47,4 @@ must rescan the new cells at the switch ([serving.md](serving.md)); we have not 
 Rebuilding also repeats the joining. On a many-to-many view that can take longer than the plan lasts, and the
 planner, which prices a move by its bytes, does not know ([checking.md](checking.md)).
 
-## What to try next
-
-Most cells only *gain* rows when a value turns hot. Such a cell could start as a copy-on-write clone of its old
-self, with its readers' watches, and load only the gain. That keeps every property above, and would leave
-full rebuilds to the few cells that lose the hot value.
+That led to [amendments](amendments.md): most cells only *gain* rows when a value turns hot, and now carry on in place.
