@@ -218,6 +218,7 @@ pub struct ViewWork {
     pub apply_seconds: f64,
     pub read_seconds: f64,
     pub state_bytes: u64,
+    pub stored_rows: u64,
     pub cells: u64,
     /// The newest amendment that is waiting here, and about how long it would take to add.
     pub amendment: Option<(GridId, Duration)>,

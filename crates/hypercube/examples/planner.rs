@@ -105,7 +105,7 @@ fn time_a_router(view: View) {
     });
     let mut traffic = Traffic::new(&cluster.feed.graph);
     let sampling = per_row(&mut || {
-        traffic = Traffic::new(&cluster.feed.graph);
+        traffic.take(&cluster.feed.graph);
         for (alias, columns) in batches() {
             traffic.observe(alias, columns[0].len(), columns, &|row, _| row.to_string());
         }

@@ -16,8 +16,11 @@ use crate::{
     hash::{self, Dice, Map},
 };
 
-/// A report holds at most this many fingerprints: about 50 kB.
+/// In the long run a report holds at most this many fingerprints: about 50 kB.
 const MAX_FINGERPRINTS: usize = 6144;
+/// Room left unused is saved, up to this much, and a report may take half of it. So the first
+/// reports of a feed are detailed, and one plan made from them lasts.
+const MAX_SAVED: usize = 12 * MAX_FINGERPRINTS;
 /// A report names at most this many values.
 const MAX_LABELS: usize = 128;
 /// A name is cut to this many characters.
@@ -50,6 +53,8 @@ struct Sampler {
     dice: Dice,
     /// Rows to pass before the next is kept.
     skip: usize,
+    /// How much of [`MAX_SAVED`] earlier reports have spent.
+    spent: usize,
     /// Values sampled once so far, which get a label if they come again.
     met: Map<(usize, u64), ()>,
 }
@@ -68,6 +73,22 @@ impl Traffic {
             labels: BTreeMap::new(),
             sampler: Sampler::default(),
         }
+    }
+
+    /// Returns the report so far, and starts the next.
+    pub fn take(&mut self, graph: &JoinGraph) -> Traffic {
+        let report = std::mem::replace(self, Traffic::new(graph));
+        // Halving leaves part of the room empty, which is no saving.
+        let used = match report.level {
+            0 => report.size(),
+            _ => report.room(),
+        };
+        self.sampler.spent = (report.sampler.spent + used).saturating_sub(MAX_FINGERPRINTS);
+        report
+    }
+
+    fn room(&self) -> usize {
+        MAX_FINGERPRINTS + MAX_SAVED.saturating_sub(self.sampler.spent) / 2
     }
 
     /// Whether no row has been seen.
@@ -90,7 +111,7 @@ impl Traffic {
         self.sampler.dice.0 = last.fold(self.sampler.dice.0, |state, &v| hash::mix(state, v));
         // Thin first, to spare keeping rows that would be dropped before this call ends.
         let arriving = rows * fingerprints.len();
-        while self.size() + (arriving >> self.level) > MAX_FINGERPRINTS && self.halve() {}
+        while self.size() + (arriving >> self.level) > self.room() && self.halve() {}
         let mut row = self.sampler.skip;
         while row < rows {
             self.keep(alias, fingerprints, row, label);

@@ -96,19 +96,26 @@ fn a_rare_key_is_spread_once_it_keeps_a_worker_busy() {
     cluster
         .cells
         .iter_mut()
-        .for_each(|cell| cell.busy_fraction = 0.1);
+        .for_each(|cell| (cell.busy_fraction, cell.cpu_fraction) = (0.1, 0.1));
     cluster.run_until(10_000);
     assert_eq!(cluster.moves, []);
     let cell = cluster.plan.cells_meeting(&[(0, 7)])[0];
+    // A worker that only waits for its core is no reason to move.
     cluster.cells[cell].busy_fraction = 0.9;
-    cluster.run_until(14_000);
+    cluster.run_until(20_000);
+    assert_eq!(cluster.moves, []);
+    cluster.cells[cell].cpu_fraction = 0.9;
+    cluster.run_until(24_000);
     assert!(cluster.plan.span(&[(0, 7)]) >= 32, "{:?}", cluster.plan);
 }
 
 #[test]
 fn a_slow_worker_alone_causes_no_move() {
     let mut cluster = start(feeds::many_to_many(0.0), 64);
-    cluster.cells[5].busy_fraction = 1.0;
+    (
+        cluster.cells[5].busy_fraction,
+        cluster.cells[5].cpu_fraction,
+    ) = (1.0, 1.0);
     cluster.run_until(20_000);
     assert_eq!(cluster.moves, []);
 }
@@ -148,18 +155,67 @@ fn a_trickle_causes_no_move_however_skewed() {
 
 #[test]
 fn more_state_takes_a_longer_lasting_gain_to_move() {
-    let delay_ms = |state_bytes| {
+    let delay_ms = |stored_rows| {
         let mut cluster = start(feeds::corvane(View::Peaks, Skew::Corvane), 64);
         cluster.run_until(SHIFT_MS);
         cluster
             .cells
             .iter_mut()
-            .for_each(|cell| cell.state_bytes = state_bytes);
+            .for_each(|cell| cell.stored_rows = stored_rows);
         cluster.moves.clear();
         cluster.run_until(2 * SHIFT_MS);
         cluster.moves[0].0 - SHIFT_MS
     };
-    assert!(delay_ms(50_000_000) > 2 * delay_ms(0));
+    assert!(delay_ms(500_000) > 2 * delay_ms(0));
+}
+
+#[test]
+fn a_slow_rebuild_is_not_started_for_hot_values_that_take_turns() {
+    let moves = |row_seconds, turn_ms: u64| {
+        let mut feed = feeds::many_to_many(0.5);
+        let usual = feed.draw;
+        feed.draw = Box::new(move |rng, now_ms| {
+            let (alias, [key, x, y]) = usual(rng, now_ms);
+            (alias, [if key == 7 { now_ms / turn_ms } else { key }, x, y])
+        });
+        let mut cluster = start(feed, 16);
+        cluster.rate = 8000;
+        for cell in &mut cluster.cells {
+            (cell.stored_rows, cell.row_seconds) = (75_000, row_seconds);
+        }
+        cluster.run_until(120_000);
+        cluster.moves.len()
+    };
+    assert!(moves(1e-6, 10_000) >= 10);
+    assert_eq!(moves(200e-6, 10_000), 0);
+    assert_eq!(moves(200e-6, 120_000), 1);
+}
+
+#[test]
+fn one_early_move_covers_any_busy_job_that_later_turns_hot() {
+    for view in VIEWS {
+        let mut cluster = start(feeds::corvane(view, Skew::Corvane), 64);
+        cluster.rate = 2_000_000;
+        cluster.run_until(SHIFT_MS);
+        assert!(
+            matches!(cluster.moves[..], [(..=250, _)]),
+            "{:?}",
+            cluster.moves
+        );
+        for rank in 0..50 {
+            let span = cluster.plan.span(&[(JOB, feeds::job(rank))]);
+            assert!(span >= 16, "job {rank} has {span} cells");
+        }
+    }
+}
+
+#[test]
+fn an_older_view_changes_only_the_loans_that_matter() {
+    let mut cluster = start(feeds::corvane(View::TaskPeaks, Skew::Corvane), 64);
+    cluster.run_until(SHIFT_MS);
+    let before = cluster.plan.hot_values();
+    cluster.run_until(SHIFT_MS + 2000);
+    assert_eq!(cluster.plan.hot_values(), before + 1);
 }
 
 #[test]
@@ -236,7 +292,7 @@ fn a_dropped_proposal_is_made_again_after_a_pause() {
 }
 
 #[test]
-fn a_cooled_key_leaves_the_list_at_once_and_the_plan_at_a_later_move() {
+fn a_cooled_key_leaves_the_list_at_once_and_the_plan_when_every_cell_is_rebuilt() {
     let key_is = |hot: u64| {
         let mut feed = feeds::many_to_many(0.3);
         let usual = feed.draw;
@@ -258,7 +314,11 @@ fn a_cooled_key_leaves_the_list_at_once_and_the_plan_at_a_later_move() {
     cluster.feed = key_is(8);
     cluster.run_until(90_000);
     let spans = [7, 8].map(|key| cluster.plan.span(&[(0, key)]));
-    assert_eq!(spans, [1, 4]);
+    assert_eq!(spans, [4, 4]);
+    cluster.workers = 9;
+    cluster.run_until(95_000);
+    let spans = [7, 8].map(|key| cluster.plan.span(&[(0, key)]));
+    assert_eq!(spans, [1, 9]);
 }
 
 #[test]
@@ -299,10 +359,11 @@ fn merged_reports_lead_to_the_same_hot_value_and_foreign_ones_are_ignored() {
     }
     cluster.planner.observe(0, &merged);
     cluster.planner.observe(0, &foreign);
+    cluster.now_ms = 750;
     cluster.decide();
     let hitters = cluster.planner.heavy_hitters(&cluster.plan);
     assert_eq!(hitters[0].value, "seven");
-    assert!((hitters[0].records_per_second / (4.0 * 205_100.0) - 0.3).abs() < 0.05);
+    assert!((hitters[0].records_per_second / 205_100.0 - 0.3).abs() < 0.05);
 }
 
 #[test]

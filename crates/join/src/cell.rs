@@ -242,6 +242,20 @@ impl Cell {
         pages
     }
 
+    /// How many rows a snapshot would hold, at most.
+    pub fn stored_rows(&self) -> usize {
+        let rows = |alias: usize| match self.program.relations[alias].home {
+            Home::Factor(factor) => self.factors[factor].table.rows.len(),
+            Home::Operand { node, source } => self.tables
+                [self.program.nodes[node].sources[source].table]
+                .rows
+                .len(),
+        };
+        (0..self.failures.len())
+            .map(|alias| rows(alias) as usize)
+            .sum()
+    }
+
     /// About how much memory it holds, with indexes, undo records and pins.
     pub fn state_bytes(&self) -> usize {
         let tables = self.tables.iter().map(Table::bytes);

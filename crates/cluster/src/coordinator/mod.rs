@@ -7,6 +7,7 @@ mod builds;
 mod chronicle;
 mod cuts;
 mod decider;
+mod gauges;
 mod membership;
 mod overview;
 mod placement;

@@ -205,6 +205,10 @@ impl Roster {
         self.heard.iter()
     }
 
+    pub fn heard(&self, node: &Node) -> Option<&Heard> {
+        self.heard.get(node)
+    }
+
     pub fn report(&self, node: &Node) -> Option<&Report> {
         self.heard.get(node).map(|heard| &heard.report)
     }

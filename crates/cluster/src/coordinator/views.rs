@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
+use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 
 use super::builds::Extent;
+use super::gauges::Gauges;
 use super::placement::Loads;
 use super::roster::Roster;
 use super::{Policy, builds};
-use crate::control::{Build, Change, ControlState, Deployment, Grid, Layout, ViewId, WorkerId};
+use crate::control::{Build, Change, ControlState, Deployment, Grid, Layout, ViewId};
 use crate::{PlanStatus, join_graph};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
-const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Workers come and go in groups. New cells wait this long for the rest, and new plans longer.
 const CALM_BEFORE_BUILDING: Duration = Duration::from_millis(150);
 const CALM_BEFORE_PLANNING: Duration = Duration::from_millis(1500);
@@ -40,9 +40,7 @@ struct Steward {
     /// When it last had no build, and how long its last build took.
     idle_at: Duration,
     build_took: Duration,
-    sampled_at: Duration,
-    /// Each worker's total time spent applying at `sampled_at`, and its rate before then.
-    busy: BTreeMap<WorkerId, (f64, f64)>,
+    gauges: Gauges,
 }
 
 impl Views {
@@ -60,8 +58,7 @@ impl Views {
                     deferred: None,
                     idle_at: Duration::ZERO,
                     build_took: Duration::ZERO,
-                    sampled_at: Duration::ZERO,
-                    busy: BTreeMap::new(),
+                    gauges: Gauges::default(),
                 }
             });
         }
@@ -186,7 +183,7 @@ impl Steward {
                 reason: "plans are being shuffled".into(),
             })
         } else {
-            let cells = self.cell_loads(&state.layout, roster, grid);
+            let cells = self.gauges.read(self.view, &state.layout, roster, grid);
             let situation = Situation {
                 plan: &grid.plan,
                 workers,
@@ -213,28 +210,5 @@ impl Steward {
         let lead = (self.build_took * 3 / 2 + STEP_MARGIN).as_micros() as i64;
         let half_span = grid.span.end.saturating_sub(grid.span.start) / 2;
         state.clock_micros >= grid.span.end.saturating_sub(lead.min(half_span))
-    }
-
-    fn cell_loads(&mut self, layout: &Layout, roster: &Roster, grid: &Grid) -> Vec<CellLoad> {
-        let view = self.view;
-        let work = |worker: &WorkerId| {
-            let report = roster.report(&layout.workers.get(worker)?.node)?;
-            report.views.iter().find(|work| work.view == view).copied()
-        };
-        let elapsed = roster.now - self.sampled_at;
-        if elapsed >= LOAD_SAMPLE_INTERVAL {
-            let sample = |worker: &WorkerId| {
-                let total = work(worker)?.apply_seconds;
-                let before = self.busy.get(worker).map_or(total, |(before, _)| *before);
-                Some((*worker, (total, (total - before) / elapsed.as_secs_f64())))
-            };
-            self.busy = layout.workers.keys().filter_map(sample).collect();
-            self.sampled_at = roster.now;
-        }
-        let load = |worker: &WorkerId| CellLoad {
-            busy_fraction: self.busy.get(worker).map_or(0.0, |(_, rate)| *rate),
-            state_bytes: work(worker).map_or(0, |work| work.state_bytes / work.cells.max(1)),
-        };
-        grid.cells.iter().map(|cell| load(&cell.worker)).collect()
     }
 }

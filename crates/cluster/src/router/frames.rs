@@ -100,17 +100,9 @@ impl Framer {
 
     /// The traffic since the last call.
     pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
-        let busy = self
-            .views
-            .iter_mut()
-            .filter(|(_, view)| !view.traffic.is_empty());
-        busy.map(|(id, view)| {
-            (
-                *id,
-                std::mem::replace(&mut view.traffic, Traffic::new(&view.graph)),
-            )
-        })
-        .collect()
+        let reports =
+            (self.views.iter_mut()).map(|(id, view)| (*id, view.traffic.take(&view.graph)));
+        reports.filter(|(_, report)| !report.is_empty()).collect()
     }
 }
 

@@ -247,6 +247,7 @@ impl Cells {
             work.cells += 1;
             work.amendment = work.amendment.max(hosted.newest_amendment());
             work.state_bytes += hosted.cell.state_bytes() as u64;
+            work.stored_rows += hosted.cell.stored_rows() as u64;
         }
         work.into_values().collect()
     }

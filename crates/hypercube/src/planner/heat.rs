@@ -1,8 +1,8 @@
 //! Remembers how hot each lent value has been, and decides which loans the next plan keeps.
 //!
 //! A cold value has no rows to copy, so its loan costs next to nothing, while ending it costs a
-//! move. Cooling therefore never causes a change of plan: the loan is left out of a change that is
-//! made for another reason. Even then it stays if the value's stored rows would crowd one cell.
+//! move. Cooling therefore never causes a change of plan: the loan is left out of a change that
+//! rebuilds most cells anyway. Even then it stays if the value's stored rows would crowd one cell.
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,11 @@
 //! Finds the values that overload a cell, and gives each the loan that suits it.
 //!
 //! Axes are treated one at a time, widest first, each given the loans on the others. A value is
-//! hot if it puts more than [`HOT`] of a fair load on some cell. That bar is low because the long
-//! tail matters: a few values of a tenth of a load each are enough to make one cell the busiest.
+//! hot if it has more than [`HOT`] of a fair load. That bar is low because the long tail matters:
+//! a few values of a tenth of a load each are enough to make one cell the busiest.
+//!
+//! A hot value gets its loan even if the other axes thin it enough for now. The next value to
+//! flare up is likely to be a busy one, and if it is spread already, nothing has to move.
 
 use super::{spread::Spread, window::Sample};
 use crate::{
@@ -21,6 +24,14 @@ pub(super) const MAX_LOANS: usize = 512;
 /// A loan is replaced only for a gain of this part of a fair load, since its rows must move.
 const REPLACEMENT_GAIN: f64 = 0.25;
 
+/// Which loans to make or change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Reach {
+    All,
+    /// Only those that gain [`REPLACEMENT_GAIN`], so that few cells are disturbed.
+    Urgent,
+}
+
 /// A value that is frequent in the sample.
 struct Candidate {
     value: u64,
@@ -30,7 +41,7 @@ struct Candidate {
 }
 
 /// Adds the loans that `sample` calls for, and changes those that no longer suit it.
-pub(super) fn lend(graph: &JoinGraph, plan: &mut Plan, sample: &Sample) {
+pub(super) fn lend(graph: &JoinGraph, plan: &mut Plan, sample: &Sample, reach: Reach) {
     let fair = shares::even_load(graph, &sample.rates, |variable| plan.share(variable));
     let mut order: Vec<usize> = (0..plan.axes.len()).collect();
     order.sort_by_key(|&index| std::cmp::Reverse(plan.axes[index].share));
@@ -45,7 +56,7 @@ pub(super) fn lend(graph: &JoinGraph, plan: &mut Plan, sample: &Sample) {
             cells,
             fair,
         };
-        lend_axis(&setting, &mut axis);
+        lend_axis(&setting, &mut axis, reach);
         plan.axes.insert(index, axis);
     }
 }
@@ -63,7 +74,7 @@ pub(super) struct Setting<'a> {
     pub fair: f64,
 }
 
-fn lend_axis(setting: &Setting<'_>, axis: &mut Axis) {
+fn lend_axis(setting: &Setting<'_>, axis: &mut Axis, reach: Reach) {
     // The load that the values handled so far put on each coordinate.
     let mut taken = vec![0.0; axis.share];
     for Candidate { value, rate, rows } in candidates(setting, axis.variable) {
@@ -72,12 +83,11 @@ fn lend_axis(setting: &Setting<'_>, axis: &mut Axis) {
             continue;
         }
         let spread = Spread::new(setting, axis, &rows, held);
-        let bar = setting.fair
-            * if held.is_some() {
-                REPLACEMENT_GAIN
-            } else {
-                HOT
-            };
+        let bar = if held.is_some() || reach == Reach::Urgent {
+            REPLACEMENT_GAIN * setting.fair
+        } else {
+            (HOT * setting.fair).min(spread.present() / 2.0)
+        };
         if let Some(factors) = spread.improvement(bar) {
             let mut loan = Loan { start: 0, factors };
             if loan.factors.is_empty() {

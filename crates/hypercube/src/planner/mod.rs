@@ -2,9 +2,9 @@
 //!
 //! The planner keeps a few seconds of sampled rows ([`window`]). To *study* a plan, it lends axes
 //! to the values that need it ([`lending`]) and routes the sample by the old plan and the new
-//! ([`forecast`]). Every change rebuilds cells, so it moves only once the load that the old plan
-//! has wasted would pay for that. Loans outlive the heat that caused them ([`heat`]), so a key
-//! that flaps costs one move.
+//! ([`forecast`]). Every change rebuilds cells, so it moves only once the same gain has lasted
+//! long enough to pay for that ([`price`]). Loans outlive the heat that caused them ([`heat`]), so
+//! a key that flaps costs one move.
 //!
 //! The plan in force is always given to the planner, never assumed. So a proposal may be dropped,
 //! and a new planner may take over any plan.
@@ -12,6 +12,7 @@
 mod forecast;
 mod heat;
 mod lending;
+mod price;
 mod spread;
 mod strain;
 mod window;
@@ -21,12 +22,14 @@ use serde::{Deserialize, Serialize};
 use self::{
     forecast::Forecast,
     heat::Heat,
+    lending::Reach,
+    price::Price,
     strain::Strain,
     window::{REPORT_INTERVAL_MS, Sample, Window},
 };
 use crate::{JoinGraph, Partitioning, Plan, Traffic, shares};
 
-/// The time between studies, unless the newest reports look different or a move is in view.
+/// The time between studies, unless the newest reports look different or a move falls due.
 const STUDY_INTERVAL_MS: u64 = 2000;
 /// The newest reports look different if their imbalance is this many times the last study's.
 const ALARM: f64 = 1.3;
@@ -42,14 +45,6 @@ const MIN_RESHAPE_GAIN: f64 = 1.1;
 const MIN_YOUNG_RESHAPE_GAIN: f64 = 1.03;
 /// A gain of fewer rows a second than this is worth nothing.
 const MIN_GAIN_ROWS_PER_SECOND: f64 = 100.0;
-/// Even with no state, a move costs about this many seconds of a cell's input.
-const MOVE_SECONDS: f64 = 0.25;
-/// Rebuilding this much state costs about as much as one row of input.
-const STATE_BYTES_PER_ROW: f64 = 100.0;
-/// A gain is expected to last this many times as long as it has so far.
-const HORIZON: f64 = 10.0;
-/// A reshape sends nearly all state over the network; other moves mostly copy it in place.
-const RESHAPE_COST: f64 = 4.0;
 /// A view is young while its cells store less than this many seconds of their input.
 const YOUNG_SECONDS: f64 = 1.5;
 
@@ -58,8 +53,12 @@ const YOUNG_SECONDS: f64 = 1.5;
 pub struct CellLoad {
     /// The part of recent time that went into joining its rows, from 0 to 1.
     pub busy_fraction: f64,
-    /// The size of its state.
-    pub state_bytes: u64,
+    /// The part of a core that its worker has lately used, for everything.
+    pub cpu_fraction: f64,
+    /// The rows that a rebuild would insert again.
+    pub stored_rows: u64,
+    /// How long it has taken to join a row, on average.
+    pub row_seconds: f64,
 }
 
 /// How things stand for one view.
@@ -111,13 +110,19 @@ pub struct Planner {
     workers_since_ms: u64,
     studied: Option<Study>,
     proposed_at_ms: Option<u64>,
-    /// The rows that a better plan would have spared the busiest cell, since one came into view.
-    regret: f64,
+    prospect: Option<Prospect>,
+}
+
+/// A better plan that has not yet repaid a move.
+#[derive(Debug)]
+struct Prospect {
+    plan: Plan,
+    since_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Study {
-    at_ms: u64,
+    next_ms: u64,
     imbalance: f64,
 }
 
@@ -133,7 +138,7 @@ impl Planner {
             workers_since_ms: 0,
             studied: None,
             proposed_at_ms: None,
-            regret: 0.0,
+            prospect: None,
             graph,
             partitioning,
         }
@@ -159,7 +164,7 @@ impl Planner {
         if *situation.plan != self.plan {
             self.plan = situation.plan.clone();
             self.strain = Strain::default();
-            (self.studied, self.regret) = (None, 0.0);
+            (self.studied, self.prospect) = (None, None);
         }
         if situation.workers != self.workers {
             (self.workers, self.workers_since_ms) = (situation.workers, now_ms);
@@ -177,7 +182,7 @@ impl Planner {
         } else {
             return None;
         };
-        (self.proposed_at_ms, self.regret) = (Some(now_ms), 0.0);
+        (self.proposed_at_ms, self.prospect) = (Some(now_ms), None);
         Some(proposal)
     }
 
@@ -204,7 +209,7 @@ impl Planner {
     fn resize(&mut self, now_ms: u64) -> Proposal {
         let sample = self.window.sample(now_ms);
         self.heat.track(now_ms, &self.graph, &self.plan, &sample);
-        let plan = self.fitted(self.initial(self.workers), &sample);
+        let plan = self.fitted(self.initial(self.workers), &sample, Reach::All);
         self.heat.adopt(&self.graph, &plan, &sample);
         self.heat.label(&self.window);
         let reason = format!(
@@ -216,15 +221,19 @@ impl Planner {
         Proposal { plan, reason }
     }
 
-    fn study_is_due(&self, now_ms: u64) -> bool {
-        let alarmed = |study: Study| {
-            let newest = Forecast::new(&self.graph, &self.plan, &self.window.newest());
-            newest.imbalance() > study.imbalance * ALARM
+    fn study_is_due(&mut self, now_ms: u64) -> bool {
+        if matches!(self.partitioning, Partitioning::Hash(_)) || self.window.is_filling(now_ms) {
+            return false;
+        }
+        let Some(study) = self.studied else {
+            return true;
         };
-        !matches!(self.partitioning, Partitioning::Hash(_))
-            && self.studied.is_none_or(|study| {
-                self.regret > 0.0 || now_ms >= study.at_ms + STUDY_INTERVAL_MS || alarmed(study)
-            })
+        let newest = Forecast::new(&self.graph, &self.plan, &self.window.newest());
+        let alarmed = newest.imbalance() > study.imbalance * ALARM;
+        if alarmed {
+            self.window.note_change(now_ms);
+        }
+        alarmed || now_ms >= study.next_ms
     }
 
     /// Looks for a better plan, and proposes it if it has been missed for long enough.
@@ -233,26 +242,35 @@ impl Planner {
         self.heat.track(now_ms, &self.graph, &self.plan, &sample);
         self.heat.label(&self.window);
         let mut present = Forecast::new(&self.graph, &self.plan, &sample);
-        let last = self.studied.replace(Study {
-            at_ms: now_ms,
-            imbalance: present.imbalance(),
-        });
+        let imbalance = present.imbalance();
+        let again_in = |wait_ms: u64| Study {
+            next_ms: now_ms + wait_ms.min(STUDY_INTERVAL_MS),
+            imbalance,
+        };
+        self.studied = Some(again_in(STUDY_INTERVAL_MS));
         if (self.strain).reweigh(&self.graph, &self.plan, &present, &mut sample) {
             present = Forecast::new(&self.graph, &self.plan, &sample);
         }
-        let state = cells.iter().map(|cell| cell.state_bytes).max();
-        let stored = state.map(|bytes| bytes as f64 / STATE_BYTES_PER_ROW);
-        let young = stored.is_some_and(|rows| rows <= present.mean * YOUNG_SECONDS);
-        let Some((plan, better)) = self.improvement(&present, &sample, young) else {
-            self.regret = 0.0;
-            return None;
+        let stored: f64 = cells.iter().map(|cell| cell.stored_rows as f64).sum();
+        let young = stored < present.mean * YOUNG_SECONDS * cells.len() as f64;
+        let earlier = self.prospect.take();
+        let (plan, better) = self.improvement(&present, &sample, young)?;
+        // Time counts only for as long as one plan would have helped: hot values that take turns
+        // must not add up to a move that helps with none of them.
+        let still_helps = |earlier: &Prospect| {
+            let peak = Forecast::new(&self.graph, &earlier.plan, &sample).peak;
+            peak <= present.peak.midpoint(better.peak)
         };
-        let elapsed_ms = last.map_or(u64::MAX, |study| now_ms.saturating_sub(study.at_ms));
-        let seconds = elapsed_ms.min(REPORT_INTERVAL_MS) as f64 / 1000.0;
-        self.regret += (present.peak - better.peak) * seconds;
-        let price = stored.unwrap_or(0.0) / HORIZON + better.peak * MOVE_SECONDS;
-        let dear = self.reshapes(&plan) && !young;
-        if self.regret < price * if dear { RESHAPE_COST } else { 1.0 } {
+        let prospect = earlier.filter(still_helps).unwrap_or_else(|| Prospect {
+            plan: plan.clone(),
+            since_ms: now_ms.saturating_sub(REPORT_INTERVAL_MS),
+        });
+        let disturbed = self.plan.disturbed_by(&plan);
+        let price = Price::new(cells, &disturbed, self.reshapes(&plan) && !young);
+        let wait_ms = (price.wait_seconds(present.peak, better.peak) * 1000.0) as u64;
+        let left_ms = wait_ms.saturating_sub(now_ms.saturating_sub(prospect.since_ms));
+        if left_ms > 0 {
+            (self.studied, self.prospect) = (Some(again_in(left_ms / 2)), Some(prospect));
             return None;
         }
         self.heat.adopt(&self.graph, &plan, &sample);
@@ -266,15 +284,16 @@ impl Planner {
     }
 
     /// The best plan in the present shape or in the best shape, if it gains enough. A `young` view
-    /// that has to move anyway takes the best shape, while that is still cheap.
+    /// that has to move anyway takes the best shape and every loan, while that is still cheap. An
+    /// older one changes only the loans that matter, if that does about as well.
     fn improvement(
         &self,
         present: &Forecast,
         sample: &Sample,
         young: bool,
     ) -> Option<(Plan, Forecast)> {
-        let beating = |rival: f64, grid: Plan| {
-            let plan = Some(self.fitted(grid, sample)).filter(|plan| *plan != self.plan)?;
+        let beating = |rival: f64, grid: Plan, reach: Reach| {
+            let plan = Some(self.fitted(grid, sample, reach)).filter(|plan| *plan != self.plan)?;
             let forecast = Forecast::new(&self.graph, &plan, sample);
             let needed = (forecast.peak * MIN_GAIN).max(forecast.peak + MIN_GAIN_ROWS_PER_SECOND);
             (needed <= rival).then_some((plan, forecast))
@@ -282,7 +301,11 @@ impl Planner {
         let mut same_shape = None;
         if present.imbalance() >= MIN_GAIN || self.plan.hot_values() > 0 {
             let shares: Vec<_> = self.variables().map(|v| self.plan.share(v)).collect();
-            same_shape = beating(present.peak, Plan::grid(&shares));
+            same_shape = beating(present.peak, Plan::grid(&shares), Reach::All);
+        }
+        if let Some((_, best)) = same_shape.as_ref().filter(|_| !young) {
+            let close = (best.peak * MIN_GAIN * MIN_GAIN).min(present.peak);
+            same_shape = beating(close, self.plan.clone(), Reach::Urgent).or(same_shape);
         }
         let (mix, best_grid) = (self.window.mix(&self.graph), self.initial(self.workers));
         let cost = |plan: &Plan| shares::cost(&self.graph, &mix, |v| plan.share(v));
@@ -292,9 +315,13 @@ impl Planner {
             .map_or(present.peak, |(_, best)| best.peak);
         let reshaped = if young && same_shape.is_some() && promise >= MIN_YOUNG_RESHAPE_GAIN {
             // It need not beat the other new plan, only come close.
-            beating((rival * MIN_GAIN * MIN_GAIN).min(present.peak), best_grid)
+            beating(
+                (rival * MIN_GAIN * MIN_GAIN).min(present.peak),
+                best_grid,
+                Reach::All,
+            )
         } else if promise >= MIN_RESHAPE_GAIN {
-            beating(rival, best_grid)
+            beating(rival, best_grid, Reach::All)
         } else {
             None
         };
@@ -302,10 +329,10 @@ impl Planner {
     }
 
     /// `grid` with the loans worth keeping from the plan in force, and those that `sample` needs.
-    fn fitted(&self, mut grid: Plan, sample: &Sample) -> Plan {
+    fn fitted(&self, mut grid: Plan, sample: &Sample, reach: Reach) -> Plan {
         if self.partitioning == Partitioning::SkewAware {
             self.heat.carry_over(&self.plan, &mut grid);
-            lending::lend(&self.graph, &mut grid, sample);
+            lending::lend(&self.graph, &mut grid, sample, reach);
         }
         grid
     }

@@ -102,9 +102,14 @@ impl Spread {
         }
     }
 
+    /// What the value costs with the loan that it has, or with none.
+    pub fn present(&self) -> f64 {
+        self.cost(&self.held)
+    }
+
     /// The best factors, if they beat the present ones by `bar`. No factors means no loan.
     pub fn improvement(&self, bar: f64) -> Option<Vec<Factor>> {
-        let present = self.cost(&self.held);
+        let present = self.present();
         if present <= bar {
             return None;
         }

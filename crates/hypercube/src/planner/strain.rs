@@ -1,9 +1,10 @@
 //! Output skew: a value with few rows but much work, as on both sides of a many-to-many join.
 //!
 //! It shows only as a cell that is far busier than its input explains. The extra time is blamed on
-//! the cell's most frequent join value, whose sampled rows then weigh that much more. If a cell is
-//! slow for another reason, either no value stands out and nothing happens, or one is spread
-//! needlessly.
+//! the cell's most frequent join value, whose sampled rows then weigh that much more.
+//!
+//! A worker that is throttled, or waits for a core, looks busy too, and a move would only slow it
+//! further. So its processor time must stand out as well.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +12,7 @@ use super::{CellLoad, forecast::Forecast, lending::MIN_SAMPLED, window::Sample};
 use crate::{JoinGraph, Plan, Routes, routes::Footprint};
 
 /// The weight of the newest busy time in the running mean.
-const SMOOTHING: f64 = 0.2;
+const SMOOTHING: f64 = 0.1;
 /// A cell that is less busy than this is no problem, whatever the others do.
 const MIN_BUSY: f64 = 0.2;
 /// A cell is strained if its rows cost this many times the usual.
@@ -25,16 +26,13 @@ const MIN_PART: f64 = 0.02;
 pub(super) struct Strain {
     /// By cell. It starts from zero with each plan, so one busy moment counts for little.
     busy: Vec<f64>,
+    cpu: Vec<f64>,
 }
 
 impl Strain {
     pub fn record(&mut self, cells: &[CellLoad]) {
-        self.busy.resize(cells.len(), 0.0);
-        for (mean, cell) in self.busy.iter_mut().zip(cells) {
-            if cell.busy_fraction.is_finite() {
-                *mean += (cell.busy_fraction.clamp(0.0, 1.0) - *mean) * SMOOTHING;
-            }
-        }
+        smooth(&mut self.busy, cells.iter().map(|cell| cell.busy_fraction));
+        smooth(&mut self.cpu, cells.iter().map(|cell| cell.cpu_fraction));
     }
 
     /// Raises the weights of the rows to blame for strained cells. False if there are none.
@@ -72,15 +70,33 @@ impl Strain {
         if self.busy.len() != loads.len() {
             return Vec::new();
         }
-        let cells = || self.busy.iter().zip(loads);
-        let mut costs: Vec<f64> = cells().map(|(busy, load)| busy / load.max(1.0)).collect();
-        costs.sort_by(f64::total_cmp);
-        let usual = costs[(costs.len() - 1) / 2].max(MIN_ROW_SECONDS);
-        let excess = |(&busy, &load): (&f64, &f64)| {
-            let strained = busy > MIN_BUSY && busy > STRAINED * usual * load;
-            if strained { busy / usual - load } else { 0.0 }
+        let usual = |times: &[f64]| {
+            let cost = |(time, load): (&f64, &f64)| time / load.max(1.0);
+            let mut costs: Vec<f64> = times.iter().zip(loads).map(cost).collect();
+            costs.sort_by(f64::total_cmp);
+            costs[(costs.len() - 1) / 2].max(MIN_ROW_SECONDS)
         };
-        cells().map(excess).collect()
+        let (usual_busy, usual_cpu) = (usual(&self.busy), usual(&self.cpu));
+        let excess = |((&busy, &cpu), &load): ((&f64, &f64), &f64)| {
+            let rows = (busy / usual_busy).min(cpu / usual_cpu);
+            let strained = busy > MIN_BUSY && rows > STRAINED * load;
+            if strained { rows - load } else { 0.0 }
+        };
+        self.busy
+            .iter()
+            .zip(&self.cpu)
+            .zip(loads)
+            .map(excess)
+            .collect()
+    }
+}
+
+fn smooth(means: &mut Vec<f64>, fractions: impl ExactSizeIterator<Item = f64>) {
+    means.resize(fractions.len(), 0.0);
+    for (mean, fraction) in means.iter_mut().zip(fractions) {
+        if fraction.is_finite() {
+            *mean += (fraction.clamp(0.0, 1.0) - *mean) * SMOOTHING;
+        }
     }
 }
 

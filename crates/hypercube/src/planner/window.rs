@@ -1,6 +1,7 @@
 //! The last few seconds of routers' reports, thinned to a fixed size.
 //!
-//! This is how counts age: a row counts in full for [`WINDOW_MS`], and then not at all.
+//! This is how counts age: a row counts in full for [`WINDOW_MS`], and then not at all. When the
+//! traffic has just changed, older rows would only dilute the news, so samples leave them out.
 
 use std::collections::VecDeque;
 
@@ -9,6 +10,10 @@ use crate::{JoinGraph, Traffic, shares};
 /// About how much time one report covers.
 pub(super) const REPORT_INTERVAL_MS: u64 = 250;
 const WINDOW_MS: u64 = 4000;
+/// A change that has just been noticed is taken to be this old.
+const CHANGE_MS: u64 = 2 * REPORT_INTERVAL_MS;
+/// A plan made from fewer fingerprints misses the tail, and soon needs a second move.
+const ENOUGH_FINGERPRINTS: usize = 50_000;
 /// The window is thinned to this many fingerprints, however many routers report.
 const MAX_FINGERPRINTS: usize = 200_000;
 /// More reports than this are merged with their neighbours.
@@ -29,6 +34,8 @@ pub(super) struct Window {
     reports: VecDeque<(u64, Traffic)>,
     /// By alias, all rows ever reported.
     history: Vec<f64>,
+    /// Reports that came before this describe traffic that has since changed.
+    changed_ms: u64,
 }
 
 /// Rows that stand for the traffic.
@@ -54,6 +61,7 @@ impl Window {
             empty: Traffic::new(graph),
             reports: VecDeque::new(),
             history: vec![0.0; graph.aliases.len()],
+            changed_ms: 0,
         }
     }
 
@@ -86,6 +94,18 @@ impl Window {
         (self.reports).retain(|(at_ms, _)| now_ms.saturating_sub(*at_ms) < WINDOW_MS);
     }
 
+    /// Notes that the newest reports look unlike the others.
+    pub fn note_change(&mut self, now_ms: u64) {
+        self.changed_ms = now_ms.saturating_sub(CHANGE_MS - 1);
+    }
+
+    /// Whether traffic has only just begun, and the next reports are worth waiting for.
+    pub fn is_filling(&self, now_ms: u64) -> bool {
+        let just_begun = |&(at_ms, _): &(u64, Traffic)| now_ms < at_ms + CHANGE_MS;
+        self.reports.front().is_some_and(just_begun)
+            && self.reports().map(Traffic::size).sum::<usize>() < ENOUGH_FINGERPRINTS
+    }
+
     fn reports(&self) -> impl DoubleEndedIterator<Item = &Traffic> + Clone {
         self.reports.iter().map(|(_, report)| report)
     }
@@ -109,11 +129,14 @@ impl Window {
         parts(&blended)
     }
 
-    /// The whole window.
+    /// The window since the traffic last changed, or all of it if no report has come since.
     pub fn sample(&self, now_ms: u64) -> Sample {
-        let oldest_ms = self.reports.front().map_or(now_ms, |&(at_ms, _)| at_ms);
+        let is_current = |&(at_ms, _): &(u64, Traffic)| at_ms >= self.changed_ms;
+        let first = self.reports.iter().position(is_current).unwrap_or(0);
+        let oldest_ms = self.reports.get(first).map_or(now_ms, |&(at_ms, _)| at_ms);
         let covered_ms = now_ms.saturating_sub(oldest_ms) + REPORT_INTERVAL_MS;
-        self.gather(self.reports(), covered_ms.min(WINDOW_MS) as f64 / 1000.0)
+        let seconds = covered_ms.min(WINDOW_MS) as f64 / 1000.0;
+        self.gather(self.reports().skip(first), seconds)
     }
 
     /// A few thousand of the newest rows. Its rates are right only in proportion to each other.

@@ -63,9 +63,14 @@ fn zipf(rng: &mut SmallRng, count: u64) -> u64 {
     (point - START) as u64
 }
 
+/// The fingerprint of the job with this rank in traffic, from 0.
+pub fn job(rank: u64) -> u64 {
+    scatter(rank)
+}
+
 /// The fingerprint of the job that is hot at this time.
 pub fn hot_job(now_ms: u64) -> u64 {
-    scatter(JOBS / 2 + now_ms / SHIFT_MS)
+    job(JOBS / 2 + now_ms / SHIFT_MS)
 }
 
 /// Machine events, job events, task events and usage, in Corvane's proportions.

@@ -12,6 +12,8 @@ use self::feeds::Feed;
 /// The time between a router's reports, and between calls to the planner.
 pub const TICK_MS: u64 = 250;
 
+const ROUTERS: usize = 4;
+
 /// The rows that one of four routers combines at a time, at 2M a second and a cut every 25 ms.
 pub const CUT_ROWS: usize = 12_500;
 
@@ -43,13 +45,14 @@ pub struct Cluster {
     pub planner: Planner,
     pub plan: Plan,
     pub workers: usize,
-    pub routers: usize,
     /// Rows a second, over all routers.
     pub rate: usize,
     pub cells: Vec<CellLoad>,
     pub now_ms: u64,
     /// When the plan changed, and why.
     pub moves: Vec<(u64, String)>,
+    routers: Vec<Traffic>,
+    reported_bytes: usize,
     rng: SmallRng,
 }
 
@@ -58,14 +61,15 @@ impl Cluster {
         let planner = Planner::new(feed.graph.clone(), partitioning);
         Cluster {
             plan: planner.initial(workers),
+            routers: vec![Traffic::new(&feed.graph); ROUTERS],
             feed,
             planner,
             workers,
-            routers: 4,
             rate: 500_000,
             cells: vec![CellLoad::default(); workers],
             now_ms: 0,
             moves: Vec::new(),
+            reported_bytes: 0,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -100,16 +104,15 @@ impl Cluster {
 
     /// Lets one tick of traffic pass, and gives the planner each router's report on it.
     pub fn report(&mut self) {
-        let rows = self.rate * TICK_MS as usize / 1000 / self.routers;
-        let batches: Vec<Batch> = (0..self.routers).map(|_| self.draw(rows)).collect();
+        let rows = self.rate * TICK_MS as usize / 1000 / ROUTERS;
+        let batches: Vec<Batch> = (0..ROUTERS).map(|_| self.draw(rows)).collect();
         self.now_ms += TICK_MS;
-        // As in Corvane's feed, state grows until it is 200 bytes for each row of one second.
-        let state = (self.rate / self.workers) as u64 * self.now_ms.min(2000) / 10;
+        // As in Corvane's feed, state grows until it holds the rows of two seconds.
+        let state = (self.rate / self.workers) as u64 * self.now_ms.min(2000) / 1000;
         for cell in &mut self.cells {
-            cell.state_bytes = cell.state_bytes.max(state);
+            cell.stored_rows = cell.stored_rows.max(state);
         }
-        for batch in batches {
-            let mut traffic = Traffic::new(&self.feed.graph);
+        for (batch, traffic) in batches.iter().zip(&mut self.routers) {
             for (alias, columns) in batch.iter().enumerate() {
                 let bound = &self.feed.graph.aliases[alias];
                 let label = |row: usize, variable| {
@@ -117,8 +120,14 @@ impl Cluster {
                 };
                 traffic.observe(alias, columns[0].len(), columns, &label);
             }
-            let bytes = postcard::to_stdvec(&traffic).expect("encodes");
-            assert!(bytes.len() < 80_000, "a report of {} bytes", bytes.len());
+            let bytes = postcard::to_stdvec(&traffic.take(&self.feed.graph)).expect("encodes");
+            self.reported_bytes += bytes.len();
+            let allowed = ROUTERS * (800_000 + 80_000 * (self.now_ms / TICK_MS) as usize);
+            assert!(
+                self.reported_bytes < allowed,
+                "a report of {} bytes",
+                bytes.len()
+            );
             let report = postcard::from_bytes(&bytes).expect("decodes");
             self.planner.observe(self.now_ms, &report);
         }
