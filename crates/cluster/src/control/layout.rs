@@ -3,7 +3,7 @@
 //! A layout says for each cell which versions it is fed and which it answers for. So one layout
 //! serves for every version that is still in flight or held, and a node needs only the newest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -132,6 +132,12 @@ impl Source {
 }
 
 impl Layout {
+    /// How many routers read an input partition.
+    pub fn routers(&self) -> usize {
+        let routers: BTreeSet<_> = self.lanes.iter().flatten().collect();
+        routers.len()
+    }
+
     pub fn member(&self, node: &Node) -> Option<(WorkerId, &Member)> {
         let mut members = self.workers.iter();
         members

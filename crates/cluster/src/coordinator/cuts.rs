@@ -20,8 +20,7 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A version costs a frame on every link from a router to a worker, so large clusters cut less
 /// often. Routers beyond the first few bring their own cores, and do not count.
 pub fn default_interval(layout: &Layout) -> Duration {
-    let routers: BTreeSet<_> = layout.lanes.iter().flatten().collect();
-    let links = (routers.len().min(4) * layout.workers.len()) as u32;
+    let links = (layout.routers().min(4) * layout.workers.len()) as u32;
     (Duration::from_micros(35) * links).clamp(Duration::from_millis(20), IDLE_INTERVAL)
 }
 

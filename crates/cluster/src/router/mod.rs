@@ -96,9 +96,10 @@ impl Router {
         let mut traffic = interval(TRAFFIC_INTERVAL);
         traffic.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let read_ahead = self
-                .window
-                .has_room(self.intake.lanes.values().map(Lane::uncut_records).sum());
+            let uncut = self.intake.lanes.values().map(Lane::uncut_records).sum();
+            let read_ahead =
+                self.window
+                    .has_room(uncut, self.state.layout.routers(), Instant::now());
             let report_at = self.report_at.unwrap_or_else(Instant::now);
             tokio::select! {
                 biased;
@@ -247,7 +248,7 @@ impl Router {
         }
         let batches = lanes.iter().flat_map(|(_, batches)| batches);
         let records = batches.map(|(_, batch)| batch.num_rows()).sum();
-        self.window.send(cut.version, records, sent);
+        self.window.send(cut.version, records, sent, Instant::now());
     }
 
     fn handle(&mut self, incoming: Incoming) {

@@ -1,9 +1,12 @@
 //! How much a router lets be on its way to the workers, and the frames that are.
 //!
 //! Whatever has been cut must be applied before anything can help, a new plan included. So the window
-//! is what the workers applied in the last second: when one falls behind, records wait in the log,
-//! versions stay small and keep coming, and a migration is never far back in the queue. When they
-//! keep up, the window doubles with each round trip.
+//! is the most that the workers have lately applied in a second: when one falls behind, records wait in
+//! the log, versions stay small and keep coming, and a migration is never far back in the queue. When
+//! they keep up, the window doubles with each round trip.
+//!
+//! A version is as slow as its busiest worker, so it counts for the bytes of its largest frame. The
+//! window thus closes as soon as a value turns hot, before a second of it is poured on one worker.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,57 +19,98 @@ use crate::control::WorkerId;
 
 /// Well above the time from a cut until the floor passes it, or a healthy cluster would be slowed.
 const HORIZON: Duration = Duration::from_secs(1);
-/// The window after a pause.
-const LEAST_RECORDS: usize = 64 << 10;
+/// A good second is remembered this long, so that one worker's hiccup does not idle all the others.
+const MEMORY: Duration = Duration::from_secs(2);
+/// What the routers together may send a worker beyond what it has shown it can do: some 10,000 rows.
+const ALLOWANCE_BYTES: usize = 256 << 10;
+/// A row may cost a thousand times the usual. So a late version halves the allowance this often,
+/// and it doubles again at each interval.
+const HALVINGS_WHEN_LATE: u128 = 8;
+const DOUBLING_INTERVAL: Duration = Duration::from_secs(2);
+/// One version may take this part of what was applied. If it took all, workers would stand idle
+/// until the router heard that they had finished it.
+const VERSIONS_IN_A_WINDOW: usize = 3;
+/// What a record is taken to add to the largest frame, until a version has shown it.
+const GUESSED_RECORD_BYTES: f64 = 16.0;
 const MOST_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub struct Window {
     /// Versions above the floor, oldest first.
     sent: VecDeque<Sent>,
-    /// When the floor passed each recent version, and its records.
+    /// When the floor passed each recent version, and its largest frame.
     applied: VecDeque<(Instant, usize)>,
+    /// The sum of `applied`, each time that it grew.
+    seconds: VecDeque<(Instant, usize)>,
+    /// What a record added to the largest frame, in the last version that had any.
+    record_bytes: Option<f64>,
+    /// When a version was last seen to have been on its way for longer than the horizon.
+    late_at: Option<Instant>,
 }
 
 struct Sent {
     version: Version,
-    records: usize,
+    at: Instant,
+    largest: usize,
     bytes: usize,
     frames: BTreeMap<WorkerId, Bytes>,
 }
 
 impl Window {
-    pub fn send(&mut self, version: Version, records: usize, frames: BTreeMap<WorkerId, Bytes>) {
-        let bytes = frames.values().map(Bytes::len).sum();
-        let at = self.sent.partition_point(|sent| sent.version <= version);
-        self.sent.insert(
-            at,
-            Sent {
-                version,
-                records,
-                bytes,
-                frames,
-            },
-        );
+    pub fn send(
+        &mut self,
+        version: Version,
+        records: usize,
+        frames: BTreeMap<WorkerId, Bytes>,
+        now: Instant,
+    ) {
+        let largest = frames.values().map(Bytes::len).max().unwrap_or(0);
+        if records > 0 {
+            self.record_bytes = Some(largest as f64 / records as f64);
+        }
+        let sent = Sent {
+            version,
+            at: now,
+            largest,
+            bytes: frames.values().map(Bytes::len).sum(),
+            frames,
+        };
+        let place = self.sent.partition_point(|sent| sent.version <= version);
+        self.sent.insert(place, sent);
     }
 
     /// Notes that every worker has applied `floor`.
     pub fn advance(&mut self, floor: Version, now: Instant) {
-        while let Some(sent) = self.sent.pop_front_if(|sent| sent.version <= floor) {
-            self.applied.push_back((now, sent.records));
+        if self
+            .sent
+            .front()
+            .is_some_and(|sent| sent.at + HORIZON < now)
+        {
+            self.late_at = Some(now);
         }
-        while self
-            .applied
-            .pop_front_if(|(at, _)| *at + HORIZON < now)
-            .is_some()
-        {}
+        forget(&mut self.applied, HORIZON, now);
+        forget(&mut self.seconds, MEMORY, now);
+        let before = self.applied.len();
+        while let Some(sent) = self.sent.pop_front_if(|sent| sent.version <= floor) {
+            self.applied.push_back((now, sent.largest));
+        }
+        if self.applied.len() > before {
+            let sum = self.applied.iter().map(|(_, largest)| largest).sum();
+            self.seconds.push_back((now, sum));
+        }
     }
 
     /// Whether more may be read, when `uncut` records have been read and are in no version yet.
-    pub fn has_room(&self, uncut: usize) -> bool {
-        let in_flight = uncut + self.sent.iter().map(|sent| sent.records).sum::<usize>();
-        let applied: usize = self.applied.iter().map(|(_, records)| records).sum();
-        in_flight < LEAST_RECORDS + applied
+    pub fn has_room(&self, uncut: usize, routers: usize, now: Instant) -> bool {
+        let recovered = |at: Instant| (now - at).as_millis() / DOUBLING_INTERVAL.as_millis();
+        let halvings =
+            (self.late_at).map_or(0, |at| HALVINGS_WHEN_LATE.saturating_sub(recovered(at)));
+        let allowance = ((ALLOWANCE_BYTES / routers.max(1)) >> halvings).max(1);
+        let next = (uncut as f64 * self.record_bytes.unwrap_or(GUESSED_RECORD_BYTES)) as usize;
+        let sent: usize = self.sent.iter().map(|sent| sent.largest).sum();
+        let applied = self.seconds.iter().map(|(_, sum)| *sum).fold(0, usize::max);
+        next + sent < allowance + applied
+            && next < allowance + applied / VERSIONS_IN_A_WINDOW
             && self.sent.iter().map(|sent| sent.bytes).sum::<usize>() < MOST_BYTES
     }
 
@@ -77,22 +121,63 @@ impl Window {
     }
 }
 
+fn forget(notes: &mut VecDeque<(Instant, usize)>, age: Duration, now: Instant) {
+    while notes.pop_front_if(|(at, _)| *at + age < now).is_some() {}
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const FULL: usize = ALLOWANCE_BYTES;
+
+    fn frames(sizes: [usize; 4]) -> BTreeMap<WorkerId, Bytes> {
+        (0..).zip(sizes.map(|size| vec![0; size].into())).collect()
+    }
+
+    /// How many records may be read.
+    fn room(window: &Window, now: Instant) -> usize {
+        (0..)
+            .take_while(|&uncut| window.has_room(uncut, 1, now))
+            .count()
+    }
+
     #[test]
-    fn the_window_follows_what_was_applied_lately() {
+    fn the_window_follows_what_was_applied_lately_and_no_version_takes_all_of_it() {
         let (mut window, start) = (Window::default(), Instant::now());
-        window.send(1, LEAST_RECORDS, BTreeMap::new());
-        assert!(!window.has_room(0));
+        window.send(1, 3072, frames([3 * FULL; 4]), start);
+        assert_eq!(room(&window, start), 0);
 
         window.advance(1, start);
-        assert!(window.has_room(2 * LEAST_RECORDS - 1));
-        assert!(!window.has_room(2 * LEAST_RECORDS));
+        assert_eq!(room(&window, start), 2048);
+        window.send(2, 2048, frames([2 * FULL; 4]), start);
+        assert_eq!(room(&window, start), 2048);
 
-        window.advance(1, start + 2 * HORIZON);
-        assert!(window.has_room(LEAST_RECORDS - 1));
-        assert!(!window.has_room(LEAST_RECORDS));
+        window.advance(2, start);
+        window.advance(2, start + MEMORY);
+        assert!(room(&window, start + MEMORY) > 2048);
+        window.advance(2, start + 2 * MEMORY);
+        assert_eq!(room(&window, start + 2 * MEMORY), 1024);
+    }
+
+    #[test]
+    fn the_window_closes_when_one_worker_gets_all_the_records() {
+        let room_after = |sizes| {
+            let mut window = Window::default();
+            window.send(1, 1024, frames(sizes), Instant::now());
+            room(&window, Instant::now())
+        };
+        assert_eq!(room_after([FULL / 4; 4]), 3072);
+        assert_eq!(room_after([FULL, 0, 0, 0]), 0);
+    }
+
+    #[test]
+    fn a_few_slow_records_shrink_the_window_for_a_while() {
+        let (mut window, start) = (Window::default(), Instant::now());
+        window.send(1, 64, frames([1024; 4]), start);
+        let late = start + 2 * HORIZON;
+        window.advance(1, late);
+        assert!(room(&window, late) < 100);
+        assert!(room(&window, late + 8 * DOUBLING_INTERVAL) > FULL / 16);
     }
 }
