@@ -9,12 +9,11 @@ from pathlib import Path
 from harness import ROOT
 
 from .rig import ISOLATE
-from .scenarios import SCENARIOS, TIMED
+from .scenarios import SCENARIOS
 
-scenarios = SCENARIOS | TIMED
-if len(sys.argv) != 3 or sys.argv[1] not in scenarios:
-    sys.exit("\n  ".join([__doc__, *scenarios]))
-scenario, directory = scenarios[sys.argv[1]], Path(sys.argv[2]).resolve()
+if len(sys.argv) != 3 or sys.argv[1] not in SCENARIOS:
+    sys.exit("\n  ".join([__doc__, *SCENARIOS]))
+scenario, directory = SCENARIOS[sys.argv[1]], Path(sys.argv[2]).resolve()
 
 if os.getppid() != 0:  # Not yet the first process of a namespace, and so still on the real network.
     subprocess.run([ROOT / "scripts/kafka", "fetch"], check=True, stdout=subprocess.DEVNULL)

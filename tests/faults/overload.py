@@ -5,7 +5,7 @@ import statistics
 import time
 from collections import Counter
 
-from history.recorder import SAMPLES_SHARE, wait_until
+from history.recorder import SAMPLES_SHARE
 
 from .trial import Trial
 
@@ -38,21 +38,7 @@ def _capacity(trial):
     return _rate_shown(trial, STEP) or shown
 
 
-def _fresh_in_time(clients):
-    time.sleep(30)
-    with clients.calm():
-        time.sleep(10)
-
-
-def _fresh_at_last(clients):
-    fell_at = clients.journal.now()
-    assert wait_until(lambda: clients.journal.now() > max(fell_at, clients.poster.refused_at) + 2 * STEP)
-    calm_from = max(fell_at, clients.poster.refused_at)
-    clients.journal.write("calm", began=calm_from, ended=calm_from + STEP)
-    print(f"the last refusal came {calm_from - fell_at:.1f} s after the load fell")
-
-
-def overload(directory, timed=False):
+def overload(directory):
     trial = Trial(directory, all_give_up=True)
     clients, nodes = trial.clients, trial.rig.nodes
     clients.fault("the workers share one core")
@@ -75,9 +61,11 @@ def overload(directory, timed=False):
 
     clients.fault("half of the capacity")
     clients.rate = statistics.median(shown) / 2
-    (_fresh_in_time if timed else _fresh_at_last)(clients)
+    time.sleep(30)
+    with clients.calm():
+        time.sleep(10)
     print(*Counter(reason for *_, reason in trial.migrations()).items(), sep="\n")
-    figures = trial.finish(fresh_within=2) if timed else trial.finish()
+    figures = trial.finish(fresh_within=2)
 
     assert figures["status 429"] > 100
     for node, mib in zip(nodes, zip(*memory)):

@@ -189,5 +189,3 @@ SCENARIOS = {
     "shortened-log-running": _with(shortened, witness="gateway", restart=False),
     "shortened-input": _with(shortened, witness=None, topic="input"),
 }
-# These assert a time, so they need an idle machine and are run by hand.
-TIMED = {"overload-timed": _with(overload, timed=True)}

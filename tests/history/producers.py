@@ -31,7 +31,7 @@ class Poster:
     def __init__(self, journal, urls):
         self.journal = journal
         self.weights = {urlsplit(url).netloc: 1.0 for url in urls}
-        self.acknowledged, self.refused_at = defaultdict(list), 0
+        self.acknowledged = defaultdict(list)
 
     def is_within(self, rows):
         """Whether these rows of skewproof.producers hold all that has been acknowledged."""
@@ -54,8 +54,6 @@ class Poster:
             connection.close()
         if status == 200:
             self.acknowledged[stream, producer].append((first, end))
-        elif status == 429:
-            self.refused_at = self.journal.now()
         self.weights[gateway] = 0.03 if status in (None, 503) else 1.0
         request = {"stream": stream, "producer": producer, "first": first, "end": end, "gateway": gateway}
         outcome = {"status": status, "retry_after": retry_after, "said": None if status == 200 else said}
