@@ -7,6 +7,7 @@
 
 What follows `--` goes to `bench`. The JSON gains `kills`, and `visible_rate`: the records a second
 that became visible after the first ten seconds, which is the highest rate if more was offered.
+With a quota it gains `quota_used`: the part of its quota that the mean worker used, and the busiest.
 A quota or a capped link needs root. A quota ends with the feed, so that a backlog does not delay the check.
 """
 
@@ -133,18 +134,23 @@ def measure(args, directory, nodes):
     follower.start()
     with contextlib.ExitStack() as quotas:
         time.sleep(max(0, start - time.time()))
-        for node in nodes:
-            if args.quota and node["role"] == "worker":
-                quotas.enter_context(rationed(node["pid"], args.quota))
+        workers = [node for node in nodes if args.quota and node["role"] == "worker"]
+        for node in workers:
+            quotas.enter_context(rationed(node["pid"], args.quota))
+        before = list(map(cpu_ticks, workers))
         for role, second in (text.split("@") for text in args.kill):
             time.sleep(max(0, start + int(second) - time.time()))
             kill(role, nodes, directory)
             kills.append({"role": role, "at_s": time.time() - start})
         time.sleep(max(0, start + seconds + 0.2 - time.time()))
+        allowed = (args.quota or 0) * seconds * os.sysconf("SC_CLK_TCK")
+        used = [(cpu_ticks(node) - ticks) / allowed for node, ticks in zip(workers, before)]
     follower.join()
     if bench.wait():
         sys.exit(bench.returncode)
     run = json.loads(args.json.read_text()) | {"kills": kills, "quota": args.quota}
+    if used:
+        run["quota_used"] = {"mean": sum(used) / len(used), "busiest": max(used)}
     if len(during := [point for point in visible if point[0] <= seconds]) > 1:
         run["visible_rate"] = (during[-1][1] - during[0][1]) / (during[-1][0] - during[0][0])
     args.json.write_text(json.dumps(run))
@@ -152,6 +158,9 @@ def measure(args, directory, nodes):
 
 def main():
     args = parse()
+    if args.quota:
+        # Clearing one huge page can take a VM several milliseconds, which a small quota makes a long stall.
+        os.environ.setdefault("MIMALLOC_ALLOW_THP", "0")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     if args.link_mbit:
         isolate()
