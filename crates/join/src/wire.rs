@@ -53,15 +53,12 @@ impl Inputs {
         for (column, ty) in column_types(&self.relation).enumerate() {
             let words = gathered.iter().map(|row| row[column]);
             let Some(ty) = ty else {
-                let bits = words.clone().fold(0, |bits, word| bits | word);
-                put_numbers(out, bits, words);
+                put_column(out, words, |count| count);
                 continue;
             };
-            let survey = |(bits, least), word| (bits | zigzag(word), word.min(least));
-            let (bits, least) = words.clone().fold((0, Word::MAX), survey);
-            if is_plain(least) {
-                put_numbers(out, bits, words.map(zigzag));
-            } else {
+            let start = out.len();
+            if !is_plain(put_column(out, words.clone(), zigzag)) {
+                out.truncate(start);
                 out.push(VALUES);
                 words.for_each(|word| put(out, &self.boxes.value(word, ty)));
             }
@@ -157,20 +154,32 @@ fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
         .chain(extremes)
 }
 
-/// `bits` has every bit that any of the numbers has.
-#[inline]
-fn put_numbers(out: &mut Vec<u8>, bits: u64, numbers: impl ExactSizeIterator<Item = u64>) {
-    let size = (bits | 1).ilog2() as usize / 8 + 1;
+/// Writes each word's number in as many bytes as the greatest needs, and returns the least word.
+#[inline(always)]
+fn put_column(
+    out: &mut Vec<u8>,
+    words: impl ExactSizeIterator<Item = Word> + Clone,
+    number: impl Fn(Word) -> u64,
+) -> Word {
+    let mut bits = 1;
+    for word in words.clone() {
+        bits |= number(word);
+        if bits >> 56 != 0 {
+            break;
+        }
+    }
+    let size = bits.ilog2() as usize / 8 + 1;
     out.push(size as u8);
-    let (mut at, end) = (out.len(), out.len() + numbers.len() * size);
+    let (mut at, end) = (out.len(), out.len() + words.len() * size);
     // Each number is written whole, and the next one overwrites what was not needed.
     out.resize(end + 8, 0);
-    let bytes = &mut out[..];
-    for number in numbers {
-        bytes[at..at + 8].copy_from_slice(&number.to_le_bytes());
-        at += size;
+    let (bytes, mut least) = (&mut out[..], Word::MAX);
+    for word in words {
+        bytes[at..at + 8].copy_from_slice(&number(word).to_le_bytes());
+        (at, least) = (at + size, least.min(word));
     }
     out.truncate(end);
+    least
 }
 
 fn take_column(

@@ -117,6 +117,7 @@ impl<'a> Reading<'a> {
         let wants_all = interest.is_total || interest.rankings.iter().any(is_held);
         let is_scaled = self.is_scaled(interest);
         let lookup = self.cell.program.factors[side].lookup;
+        let (mut keys, mut tops) = (Vec::new(), Vec::new());
         for number in self.factor(side).changed(old.mark(side), self.mark(side)) {
             let Some(new) = self.row(side, number) else {
                 continue;
@@ -125,16 +126,8 @@ impl<'a> Reading<'a> {
             let (before, after) = (old.row(side, number).map_or(0.0, top), top(new));
             let has_failed = layout.failures(new.after(place).words).next().is_some();
             if wants_all || has_failed || before == 0.0 || (is_scaled && before != after) {
-                let first = rows.len();
-                let under = self.factor(0).table.walk(lookup, &new.words[..place.words]);
-                rows.extend(under.filter(|&row| row < self.ids()));
-                if before != after {
-                    for &row in &rows[first..] {
-                        if let Some(scale) = interest.scales.get_mut(row as usize) {
-                            *scale = round_up(f64::from(*scale) * after / before);
-                        }
-                    }
-                }
+                keys.extend_from_slice(&new.words[..place.words]);
+                tops.push((before, after));
             }
             let under = (side as u32, number, 0)..=(side as u32, number, u32::MAX);
             let reminded = interest.reminders.extract_if(under, |_| true);
@@ -144,6 +137,18 @@ impl<'a> Reading<'a> {
                     .filter(|&row| row < self.ids()),
             );
         }
+        let (lookup, ids) = (self.factor(0).table.lookup(lookup), self.ids());
+        lookup.walk_all(&keys, tops.len(), |key, row| {
+            if row < ids {
+                rows.push(row);
+                let (before, after) = tops[key];
+                if let Some(scale) = interest.scales.get_mut(row as usize)
+                    && before != after
+                {
+                    *scale = round_up(f64::from(*scale) * after / before);
+                }
+            }
+        });
     }
 
     /// Goes a stride at a time, so that what the observer sees can make it want less.

@@ -320,6 +320,21 @@ impl Table {
         parent.chains.rows(chain)
     }
 
+    /// Shows `visit` the child's rows under each of the `len` keys in `words`, with the key's
+    /// position. The chains are walked side by side.
+    pub fn walk_all(&self, words: &[Word], len: usize, mut visit: impl FnMut(usize, u32)) {
+        let mut chains = Vec::new();
+        for first in (0..len).step_by(STRIDE) {
+            let found = &mut [NO_ROW; STRIDE][..STRIDE.min(len - first)];
+            self.find_all(&words[first * self.keys..], found);
+            let labelled = (0..).zip(found.iter().map(|&row| self.chain(row)));
+            chains.extend(labelled.filter(|(_, chain)| chain.len > 0));
+            while !chains.is_empty() {
+                (self.chains).advance(&mut chains, |key, row| visit(first + key as usize, row));
+            }
+        }
+    }
+
     pub fn bytes(&self) -> usize {
         let lookups = self.lookups.iter().map(|lookup| lookup.parent.bytes());
         self.rows.bytes() + self.index.bytes() + self.chains.bytes() + lookups.sum::<usize>()
