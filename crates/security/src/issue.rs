@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
 use time::{Duration, OffsetDateTime};
 
@@ -17,6 +17,8 @@ use crate::tls::NODE_NAME;
 use crate::users::{NODE_USER, Table, read_table};
 use crate::{Credentials, Rights, Token, User};
 
+/// The library's default, P-384, makes a handshake many times as costly.
+const KEY_KIND: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_LIFETIME: Duration = Duration::days(3650);
 /// Some systems refuse a server's certificate that lasts over 825 days.
 const NODE_LIFETIME: Duration = Duration::days(820);
@@ -28,7 +30,7 @@ impl Credentials {
     pub fn create_authority(&self) -> Result<()> {
         let dir = self.0.display();
         ensure!(!self.authority().exists(), "{dir} already has credentials");
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_KIND)?;
         self.write(CA_KEY, key.serialize_pem())?;
         self.write(USERS, "{}\n")?;
         self.write(CA_CERTIFICATE, authority()?.self_signed(&key)?.pem())
@@ -46,7 +48,7 @@ impl Credentials {
             ExtendedKeyUsagePurpose::ServerAuth,
             ExtendedKeyUsagePurpose::ClientAuth,
         ];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_KIND)?;
         let certificate = params.signed_by(&key, &Issuer::new(authority()?, signer))?;
         for shared in [CA_CERTIFICATE, USERS] {
             node.write(shared, self.read(shared)?)?;

@@ -134,5 +134,10 @@ pub(crate) fn read_roots(path: &Path) -> Result<RootCertStore> {
     reason = "ring has no post-quantum key exchange, but it is small and quick to build"
 )]
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    Arc::new(CryptoProvider {
+        // The library would start with P-384, which is by far the slowest.
+        kx_groups: vec![X25519, SECP256R1, SECP384R1],
+        ..ring::default_provider()
+    })
 }
