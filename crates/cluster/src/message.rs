@@ -86,16 +86,15 @@ pub enum Call {
     Load(Load),
     /// Worker to router: append this to a checkpoint partition.
     Store { partition: u32, bytes: Bytes },
-    /// Gateway to router: which records of this partition `version` holds.
-    Producers { version: Version, partition: u32 },
-    /// Gateway to the leading coordinator.
-    Status,
-    /// Like [`Call::Producers`], but the answer may leave out those that stand as they did at `since`.
-    ProducersSince {
+    /// Gateway to router: which records of this partition `version` holds. The answer may leave out
+    /// the producers that stand as they did at `since`.
+    Producers {
         version: Version,
         partition: u32,
-        since: Version,
+        since: Option<Version>,
     },
+    /// Gateway to the leading coordinator.
+    Status,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,7 +16,7 @@ pub enum Unreadable {
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT])
+    postcard::to_stdvec(&(FORMAT, value))
         .expect("our types have lengths known in advance, and a Vec takes every write")
         .into()
 }

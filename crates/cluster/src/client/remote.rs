@@ -54,14 +54,10 @@ impl<'a> Remote<'a> {
         let router = router_in(&self.control.state());
         let gone = || Unavailable(format!("input partition {partition} has lost its router"));
         let address = &router.as_ref().ok_or_else(gone)?.address;
-        let version = self.pin.version();
-        let call = match since {
-            None => Call::Producers { version, partition },
-            Some(since) => Call::ProducersSince {
-                version,
-                partition,
-                since,
-            },
+        let call = Call::Producers {
+            version: self.pin.version(),
+            partition,
+            since,
         };
         tokio::select! {
             biased;

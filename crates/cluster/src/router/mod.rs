@@ -268,27 +268,22 @@ impl Router {
             Incoming::Call(caller, Call::Store { partition, bytes }) => {
                 self.errands.store(caller, partition, bytes);
             }
-            Incoming::Call(caller, Call::Producers { version, partition }) => {
-                self.park(caller, version, partition, None);
-            }
             Incoming::Call(
                 caller,
-                Call::ProducersSince {
+                Call::Producers {
                     version,
                     partition,
                     since,
                 },
-            ) => self.park(caller, version, partition, Some(since)),
+            ) => {
+                if self.parked.len() == MOST_PARKED_CALLS {
+                    self.parked.pop_front();
+                }
+                self.parked.push_back((caller, version, partition, since));
+                self.answer_parked();
+            }
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
-    }
-
-    fn park(&mut self, caller: Caller, version: Version, partition: u32, since: Option<Version>) {
-        if self.parked.len() == MOST_PARKED_CALLS {
-            self.parked.pop_front();
-        }
-        self.parked.push_back((caller, version, partition, since));
-        self.answer_parked();
     }
 
     fn answer_parked(&mut self) {
