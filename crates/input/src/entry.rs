@@ -15,6 +15,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::Schema;
 use bytes::Bytes;
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Allowance, Block};
@@ -87,8 +88,10 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
         columns.push(encode_columns(&requests)?);
     }
     let manifest = Block::new(&postcard::to_stdvec(&manifest).map_err(Malformed::new)?);
-    let entry = postcard::to_stdvec(&(FORMAT_VERSION, manifest, columns));
-    Ok(entry.map_err(Malformed::new)?.into())
+    let entry = (FORMAT_VERSION, manifest, columns);
+    let mut bytes = vec![0; serialized_size(&entry).map_err(Malformed::new)?];
+    postcard::to_slice(&entry, &mut bytes).map_err(Malformed::new)?;
+    Ok(bytes.into())
 }
 
 /// The requests that an entry was packed from, duplicates and all.
