@@ -41,7 +41,7 @@ pub use protocol::{Request, Response};
 pub use responder::Responder;
 pub use select::select;
 pub use standing::Standing;
-pub use subscription::{Feed, Subscription, Update};
+pub use subscription::{Feed, SharedUpdate, Subscription, Update};
 
 use skewproof_query::SqlError;
 

@@ -3,14 +3,19 @@
 //! Each reader has an inbox that holds at most one update. A version that finds the last one
 //! unread is merged into it, and changes that cancel are dropped. So an inbox never holds more
 //! rows than the result last read and the current result together.
+//!
+//! Readers that keep up all get the very same update, so it is sorted and written out only once.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hashbrown::hash_map::Entry;
 use skewproof_query::{Row, SqlError};
 use tokio::sync::Notify;
 
 use crate::Map;
+
+/// A larger update is left for each reader to sort, so that other selections need not wait.
+const MOST_SHARED_CHANGES: usize = 4096;
 
 /// The step from the version last read (or from no rows, the first time) to `version`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +24,26 @@ pub struct Update {
     pub version: u64,
     /// Rows with the copies of each to add. Removals are negative, and come first.
     pub changes: Vec<(Row, i64)>,
+}
+
+/// An update that other readers may have been given too.
+#[derive(Clone, Debug)]
+pub struct SharedUpdate {
+    /// The update itself.
+    pub update: Update,
+    /// Its lines of COPY text, once the first of its readers has made them.
+    pub text: OnceLock<Vec<u8>>,
+}
+
+impl SharedUpdate {
+    fn new(version: u64, changes: Changes) -> Arc<Self> {
+        let mut changes: Vec<_> = changes.0.into_iter().collect();
+        changes.sort_unstable_by(|a, b| (a.1 > 0, &a.0).cmp(&(b.1 > 0, &b.0)));
+        Arc::new(Self {
+            update: Update { version, changes },
+            text: OnceLock::new(),
+        })
+    }
 }
 
 /// Net changes to a bag of rows.
@@ -68,9 +93,25 @@ impl FromIterator<(Row, i64)> for Changes {
 
 #[derive(Debug, Default)]
 struct Unread {
+    /// While there is one, `version` and `changes` are empty.
+    shared: Option<Arc<SharedUpdate>>,
     version: Option<u64>,
     changes: Changes,
     end: Option<SqlError>,
+}
+
+impl Unread {
+    fn is_empty(&self) -> bool {
+        self.shared.is_none() && self.version.is_none() && self.changes.0.is_empty()
+    }
+
+    fn merge(&mut self, changes: &Changes) {
+        if let Some(shared) = self.shared.take() {
+            self.version = Some(shared.update.version);
+            self.changes = shared.update.changes.iter().cloned().collect();
+        }
+        self.changes.apply(changes);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -92,22 +133,30 @@ pub struct Subscription(Arc<Inbox>);
 impl Subscription {
     /// Waits for a later version than the last one returned. An error is final. Cancel-safe.
     pub async fn next(&mut self) -> Result<Update, SqlError> {
+        Ok(Arc::unwrap_or_clone(self.next_shared().await?).update)
+    }
+
+    /// The same, without making a copy.
+    pub async fn next_shared(&mut self) -> Result<Arc<SharedUpdate>, SqlError> {
         loop {
-            if let Some((version, changes)) = self.take()? {
-                let mut changes: Vec<_> = changes.0.into_iter().collect();
-                changes.sort_unstable_by(|a, b| (a.1 > 0, &a.0).cmp(&(b.1 > 0, &b.0)));
-                return Ok(Update { version, changes });
+            if let Some(update) = self.take()? {
+                return Ok(update);
             }
             self.0.filled.notified().await;
         }
     }
 
-    fn take(&self) -> Result<Option<(u64, Changes)>, SqlError> {
+    fn take(&self) -> Result<Option<Arc<SharedUpdate>>, SqlError> {
         let mut unread = self.0.unread();
-        match unread.version.take() {
-            Some(version) => Ok(Some((version, std::mem::take(&mut unread.changes)))),
-            None => unread.end.clone().map_or(Ok(None), Err),
+        if let Some(shared) = unread.shared.take() {
+            return Ok(Some(shared));
         }
+        let Some(version) = unread.version.take() else {
+            return unread.end.clone().map_or(Ok(None), Err);
+        };
+        let changes = std::mem::take(&mut unread.changes);
+        drop(unread);
+        Ok(Some(SharedUpdate::new(version, changes)))
     }
 }
 
@@ -163,17 +212,22 @@ impl Audience {
 
     fn deliver(&mut self, version: u64, changes: &Changes) {
         self.forget_leavers();
+        let mut shared = None;
         for reader in &mut self.readers {
             let is_due = version >= reader.next_version;
             let mut unread = reader.inbox.unread();
-            if reader.has_snapshot {
-                unread.changes.apply(changes);
+            let keeps_up = is_due && reader.has_snapshot && unread.is_empty();
+            if keeps_up && changes.0.len() <= MOST_SHARED_CHANGES {
+                let new = || SharedUpdate::new(version, changes.clone());
+                unread.shared = Some(shared.get_or_insert_with(new).clone());
+            } else if reader.has_snapshot {
+                unread.merge(changes);
             } else if is_due {
                 unread.changes = self.rows.clone();
                 reader.has_snapshot = true;
             }
             if is_due {
-                unread.version = Some(version);
+                unread.version = unread.shared.is_none().then_some(version);
                 reader.next_version = version.saturating_add(1);
                 drop(unread);
                 reader.inbox.filled.notify_one();

@@ -1,5 +1,7 @@
 //! What a subscriber sees: when it starts, when it is slow, and when something fails.
 
+use std::sync::Arc;
+
 use futures::FutureExt;
 use skewproof_query::{SqlError, Value};
 use skewproof_serve::{Feed, ReadError, Subscription, Update};
@@ -109,4 +111,24 @@ fn a_bag_too_large_to_list_is_refused_but_can_be_limited() {
         world.select("SELECT * FROM v LIMIT 2 OFFSET 99999999"),
         Ok(vec![vec![Value::Int(1)]])
     );
+}
+
+#[test]
+fn readers_that_keep_up_share_an_update_and_one_that_falls_behind_loses_nothing() {
+    let row = |value| vec![Value::Int(value)];
+    let mut feed = Feed::default();
+    let [mut first, mut second, mut slow] = [(); 3].map(|()| feed.subscribe(0));
+    feed.publish(1, vec![(row(1), 1)]);
+    for reader in [&mut first, &mut second, &mut slow] {
+        assert!(next(reader).is_some());
+    }
+    for version in [2, 3] {
+        let rows = vec![(row(version - 1), -1), (row(version), 1)];
+        feed.publish(version as u64, rows);
+        let [first, second] =
+            [&mut first, &mut second].map(|reader| reader.next_shared().now_or_never());
+        assert!(matches!((first, second), (Some(Ok(a)), Some(Ok(b))) if Arc::ptr_eq(&a, &b)));
+    }
+    let (version, changes) = (3, vec![(row(1), -1), (row(3), 1)]);
+    assert_eq!(next(&mut slow), Some(Ok(Update { version, changes })));
 }

@@ -4,13 +4,16 @@ use std::fmt::Write;
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
-use skewproof_query::Value;
-use skewproof_serve::Subscription;
+use skewproof_query::{Row, Value};
+use skewproof_serve::{Subscription, Update};
 
 use super::Failure;
-use super::socket::Socket;
+use super::socket::{Socket, put_message};
 use crate::Table;
 use crate::command::CopyFormat;
+
+/// A longer update is written out by each of its readers, a little at a time.
+const MOST_SHARED_LINES: usize = 1024;
 
 pub(super) async fn table(
     socket: &mut Socket,
@@ -42,24 +45,37 @@ pub(super) async fn changes(
     mut subscription: Subscription,
 ) -> Result<(), Failure> {
     begin(socket, width + 2);
-    let format = CopyFormat::default();
-    let blank = vec![Value::Null; width];
+    let blank = (vec![Value::Null; width], 0);
     loop {
         socket.flush().await?;
-        let update = subscription.next().await?;
-        let version = Value::Int(update.version.cast_signed());
-        let send = |socket: &mut Socket, diff, row: &[Value]| {
-            let head = [version.clone(), Value::Int(diff)];
-            socket.send_with(b'd', |out| write_line(head.iter().chain(row), &format, out));
+        let shared = subscription.next_shared().await?;
+        let Update { version, changes } = &shared.update;
+        let lines = || {
+            let copies = changes
+                .iter()
+                .flat_map(|change| std::iter::repeat_n(change, change.1.unsigned_abs() as usize));
+            copies.chain([&blank])
         };
-        for (row, diff) in update.changes.iter() {
-            for _ in 0..diff.unsigned_abs() {
-                send(socket, diff.signum(), row);
-                socket.flush_if_full().await?;
-            }
+        if lines().nth(MOST_SHARED_LINES).is_none() {
+            socket.send_messages(shared.text.get_or_init(|| {
+                let mut text = BytesMut::new();
+                for change in lines() {
+                    put_message(b'd', &mut text, |out| write_change(*version, change, out));
+                }
+                text.into()
+            }));
+            continue;
         }
-        send(socket, 0, &blank);
+        for change in lines() {
+            socket.send_with(b'd', |out| write_change(*version, change, out));
+            socket.flush_if_full().await?;
+        }
     }
+}
+
+fn write_change(version: u64, (row, diff): &(Row, i64), out: &mut BytesMut) {
+    let head = [version.cast_signed(), diff.signum()].map(Value::Int);
+    write_line(head.iter().chain(row), &CopyFormat::default(), out);
 }
 
 fn begin(socket: &mut Socket, width: usize) {

@@ -90,12 +90,12 @@ impl Socket {
 
     /// Sends a message whose body is written in place, which saves an allocation for each row.
     pub fn send_with(&mut self, tag: u8, write_body: impl FnOnce(&mut BytesMut)) {
-        self.output.put_u8(tag);
-        let start = self.output.len();
-        self.output.put_u32(0);
-        write_body(&mut self.output);
-        let length = (self.output.len() - start) as u32;
-        self.output[start..start + 4].copy_from_slice(&length.to_be_bytes());
+        put_message(tag, &mut self.output, write_body);
+    }
+
+    /// Sends whole messages that [`put_message`] made.
+    pub fn send_messages(&mut self, messages: &[u8]) {
+        self.output.put_slice(messages);
     }
 
     /// Sends the one-byte answer to a request for encryption.
@@ -141,4 +141,13 @@ impl Socket {
         }
         Ok(())
     }
+}
+
+pub(super) fn put_message(tag: u8, out: &mut BytesMut, write_body: impl FnOnce(&mut BytesMut)) {
+    out.put_u8(tag);
+    let start = out.len();
+    out.put_u32(0);
+    write_body(out);
+    let length = (out.len() - start) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
 }
