@@ -10,7 +10,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `word`, `payload` | how values and partial aggregates are packed |
+//! | `word`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `graph`, `project`, `inputs`, `wire` | the router's side |
@@ -24,6 +24,7 @@ mod inputs;
 mod page;
 mod payload;
 mod plan;
+mod product;
 mod project;
 mod read;
 mod storage;

@@ -4,8 +4,8 @@
 //! A tuple's words are the node's slots, a row number for each source, and a row of the change.
 
 use super::{Buffers, Meetings, Output, meeting};
-use crate::payload::Product;
 use crate::plan::{Choice, Node, Program, Relation, Step};
+use crate::product::Product;
 use crate::storage::{Batch, Chain, NO_ROW, STRIDE, Table, Width};
 use crate::word::{Dictionary, Word};
 

@@ -2,8 +2,8 @@
 //! no key is hashed or compared again, except the first time that a row of the hub needs a link.
 
 use super::{Buffers, Output};
-use crate::payload::Product;
 use crate::plan::{Node, Program, Star};
+use crate::product::Product;
 use crate::storage::{Batch, NO_ROW, Rows, STRIDE, Table, Width};
 use crate::word::Boxes;
 

@@ -81,7 +81,6 @@ impl<'a> Reading<'a> {
             .shape
             .lookups
             .iter()
-            .map(|lookup| &lookup.columns)
             .filter(|columns| !columns.is_empty());
         lookups
             .chain([&spine.columns])
@@ -138,7 +137,7 @@ impl<'a> Reading<'a> {
             return Some(table.find(&key).into_iter().collect());
         }
         let lookups = spine.shape.lookups.iter().enumerate();
-        let usable = lookups.filter_map(|(number, lookup)| Some((number, key(&lookup.columns)?)));
+        let usable = lookups.filter_map(|(number, lookup)| Some((number, key(lookup)?)));
         let (lookup, key) = usable
             .filter(|(_, key)| !key.is_empty())
             .max_by_key(|(_, key)| key.len())?;

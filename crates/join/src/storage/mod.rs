@@ -18,7 +18,7 @@ pub(crate) use table::{Table, TableShape};
 
 pub(crate) const NO_ROW: u32 = u32::MAX;
 
-/// Rows handled together: enough to hide memory's delay, few enough to stay in the first cache.
+/// Rows handled together: enough to hide memory's delay, few enough to stay in cache.
 pub(crate) const STRIDE: usize = 256;
 
 /// In a pass over known rows, how far ahead to prefetch.

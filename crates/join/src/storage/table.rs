@@ -26,12 +26,8 @@ pub(crate) struct TableShape {
     /// How many words of a row are its key.
     pub keys: usize,
     pub width: Width,
-    pub lookups: Vec<LookupShape>,
-}
-
-#[derive(Clone)]
-pub(crate) struct LookupShape {
-    pub columns: Vec<usize>,
+    /// The columns of each.
+    pub lookups: Vec<Vec<usize>>,
 }
 
 impl TableShape {
@@ -46,12 +42,9 @@ impl TableShape {
 
     /// The number of the lookup on these columns, which is added if it is new.
     pub fn lookup(&mut self, columns: Vec<usize>) -> usize {
-        let known = self
-            .lookups
-            .iter()
-            .position(|known| known.columns == columns);
+        let known = self.lookups.iter().position(|known| *known == columns);
         known.unwrap_or_else(|| {
-            self.lookups.push(LookupShape { columns });
+            self.lookups.push(columns);
             self.lookups.len() - 1
         })
     }
@@ -94,7 +87,7 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(shape: &TableShape) -> Self {
-        let lookup = |LookupShape { columns }: &LookupShape| Lookup {
+        let lookup = |columns: &Vec<usize>| Lookup {
             columns: columns.clone(),
             parent: Self::new(&TableShape {
                 keys: columns.len(),

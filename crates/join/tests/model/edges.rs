@@ -135,3 +135,42 @@ fn triangles_at_hubs_agree_with_a_matrix() {
         }
     }
 }
+
+/// Enough keys to split indexes and fill many pages, with one long chain, in frames that cross
+/// pages. A snapshot that is held meanwhile must not change.
+#[test]
+fn a_large_star_has_the_counts_that_arithmetic_gives() {
+    const KEYS: i64 = 100_000;
+    let select = "SELECT x.a, COUNT(*) FROM s0 x, s1 y WHERE x.t = y.t GROUP BY 1";
+    let label = |a: i64| (if a % 2 == 0 { 0 } else { a % 1000 }).to_string();
+    let mut cell = cell(select);
+    insert(&mut cell, 1, (0..500).map(|a| (0, a.to_string())));
+    insert(&mut cell, 0, (0..KEYS).map(|a| (a, label(a))));
+    cell.seal(1);
+    let snapshot = cell.snapshot();
+    insert(&mut cell, 1, (0..1000).map(|a| (0, a.to_string())));
+    insert(&mut cell, 0, (0..KEYS).step_by(3).map(|a| (a, label(a))));
+    cell.seal(2);
+
+    let mut copy = Cell::new(cell.program().clone());
+    for alias in 0..2 {
+        let mut frames = Vec::new();
+        for page in snapshot.iter().filter(|page| page.alias() == alias) {
+            let inputs = page.inputs();
+            for rows in Vec::from_iter(0..inputs.len() as u32).chunks(1500) {
+                inputs.encode(rows, frames.push_mut(Vec::new()));
+            }
+        }
+        copy.insert(&cell.program().decode_all(alias, &frames).unwrap());
+    }
+    copy.seal(1);
+
+    for a in 0..KEYS {
+        let (key, early) = ([Value::Int(a)], u128::from(a % 2 == 0 || a % 1000 < 500));
+        assert_eq!([count(&cell, 1, &key), count(&copy, 1, &key)], [early; 2]);
+        assert_eq!(
+            count(&cell, 2, &key),
+            (early + 1) * (1 + u128::from(a % 3 == 0))
+        );
+    }
+}
