@@ -124,13 +124,24 @@ impl Table {
 
     /// The same for the keys that are in some `columns` of some of another table's `rows`.
     pub fn locate_parents(&mut self, child: &Rows, columns: &[usize], rows: &mut [u32]) {
-        let mut words = Vec::with_capacity(rows.len() * columns.len());
-        for &row in rows.iter() {
-            let row = child.words(row);
-            words.extend(columns.iter().map(|&column| row[column]));
+        let step = columns.len();
+        let mut words = vec![0; rows.len() * step];
+        // Rows with one parent often come together, and then it is sought once.
+        let (mut distinct, mut last) = (0, None);
+        for slot in rows.iter_mut() {
+            let row = child.words(*slot);
+            let mut differs = Word::from(last.is_none());
+            for (word, &column) in words[distinct * step..].iter_mut().zip(columns) {
+                *word = row[column];
+                differs |= row[column] ^ last.unwrap_or(row)[column];
+            }
+            (distinct, last) = (distinct + usize::from(differs != 0), Some(row));
+            *slot = distinct as u32 - 1;
         }
-        let (words, step) = (&words[..], columns.len());
-        self.locate_keys(Keys { words, step }, rows);
+        let (words, found) = (&words[..], &mut [0; STRIDE][..distinct]);
+        self.locate_keys(Keys { words, step }, found);
+        rows.iter_mut()
+            .for_each(|slot| *slot = found[*slot as usize]);
     }
 
     fn locate_keys(&mut self, keys: Keys<'_>, found: &mut [u32]) {
