@@ -26,7 +26,7 @@ pub struct ExactSum(Form);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Form {
     Narrow {
-        digits: i128,
+        digits: Digits,
         exponent: i16,
     },
     Wide {
@@ -37,6 +37,11 @@ enum Form {
     NotFinite(f64),
 }
 
+/// Aligned as a word is, which makes a sum 24 bytes and not 32.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[repr(C, packed(8))]
+struct Digits(i128);
+
 impl Default for ExactSum {
     fn default() -> Self {
         Self::narrow(0, 0)
@@ -45,6 +50,7 @@ impl Default for ExactSum {
 
 impl ExactSum {
     fn narrow(digits: i128, exponent: i16) -> Self {
+        let digits = Digits(digits);
         Self(Form::Narrow { digits, exponent })
     }
 
@@ -61,7 +67,7 @@ impl ExactSum {
     /// The digits and the exponent, or else the sum that is not finite.
     fn parts(&self) -> Result<(BigInt, i16), f64> {
         match &self.0 {
-            Form::Narrow { digits, exponent } => Ok((BigInt::from(*digits), *exponent)),
+            Form::Narrow { digits, exponent } => Ok((BigInt::from(digits.0), *exponent)),
             Form::Wide { digits, exponent } => Ok((BigInt::clone(digits), *exponent)),
             Form::NotFinite(value) => Err(*value),
         }
@@ -100,7 +106,7 @@ impl ExactSum {
                 exponent: y,
             },
         ) = (&self.0, &other.0)
-            && let Some(sum) = add_narrow((a, x), (b, y))
+            && let Some(sum) = add_narrow((a.0, x), (b.0, y))
         {
             *self = sum;
         } else {
@@ -130,7 +136,7 @@ impl ExactSum {
         if let Form::Narrow { digits, exponent } = self.0
             && let Some(digits) = i128::try_from(copies)
                 .ok()
-                .and_then(|n| n.checked_mul(digits))
+                .and_then(|n| n.checked_mul(digits.0))
         {
             return Self::narrow(digits, exponent);
         }
@@ -148,7 +154,7 @@ impl ExactSum {
     /// The nearest double, ties to even. It is infinite if the sum is too large.
     pub fn to_double(&self) -> f64 {
         match &self.0 {
-            Form::Narrow { digits, exponent } => scale(*digits as f64, i32::from(*exponent)),
+            Form::Narrow { digits, exponent } => scale(digits.0 as f64, i32::from(*exponent)),
             Form::Wide { digits, exponent } => round(digits, i32::from(*exponent)),
             Form::NotFinite(value) => *value,
         }
@@ -165,7 +171,7 @@ impl ExactSum {
             1,
         ) = (&self.0, places, divisor)
         {
-            return Some(*digits);
+            return Some(digits.0);
         }
         let (above, below, _) = align(self.parts().ok()?, (BigInt::from(divisor), 0));
         let power = BigInt::from(10).pow(places.unsigned_abs());
@@ -193,7 +199,7 @@ impl PartialEq for ExactSum {
         ) = (&self.0, &other.0)
             && x == y
         {
-            return a == b;
+            return { a.0 } == { b.0 };
         }
         match (self.parts(), other.parts()) {
             (Ok(a), Ok(b)) => {

@@ -6,9 +6,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, RecordBatch, new_null_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Datum, Decimal128Array, RecordBatch, new_null_array,
+};
 use arrow::compute::kernels::{boolean, cmp, numeric, zip::zip};
-use arrow::compute::{cast, like, try_binary};
+use arrow::compute::{binary, cast, like, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use arrow::error::ArrowError;
 
@@ -189,6 +191,9 @@ fn arithmetic(
 ) -> Option<ArrayRef> {
     // Below the cap a decimal's precision has room for any result, which is then exact.
     let is_roomy = matches!(ty, Type::Decimal { precision, .. } if precision < MAX_PRECISION);
+    if is_roomy && let Some(result) = short_decimals(operator, left, right, ty) {
+        return Some(result);
+    }
     if ty.is_integer() || is_roomy {
         let kernel = match operator {
             Arithmetic::Add => numeric::add,
@@ -229,6 +234,45 @@ fn arithmetic(
             .map_err(failed)
     });
     Some(Arc::new(result.ok()?.with_data_type(ty.arrow())))
+}
+
+/// A sum, difference or product of decimals whose digits all fit 64 bits, and so cannot overflow
+/// 128. That spares Arrow's check of each row, which costs several times the arithmetic.
+fn short_decimals(
+    operator: Arithmetic,
+    left: &Operand,
+    right: &Operand,
+    ty: Type,
+) -> Option<ArrayRef> {
+    let [a, b] = [left, right].map(|operand| {
+        let digits = operand.array.as_primitive_opt::<Decimal128Type>()?;
+        let is_short = |all, &digits: &i128| all & (digits == i128::from(digits as i64));
+        let is_usable = !operand.is_constant || digits.is_valid(0);
+        (is_usable && digits.values().iter().fold(true, is_short)).then_some(digits)
+    });
+    let unit =
+        |operand: &Operand| 10_i64.checked_pow(ty.scale().checked_sub(operand.ty.scale())?.into());
+    let (of_a, of_b, is_product) = match operator {
+        Arithmetic::Add => (unit(left)?, unit(right)?, false),
+        Arithmetic::Subtract => (unit(left)?, -unit(right)?, false),
+        Arithmetic::Multiply if ty.scale() == left.ty.scale() + right.ty.scale() => (0, 0, true),
+        _ => return None,
+    };
+    let times = |digits: i128, by: i64| i128::from(digits as i64) * i128::from(by);
+    let apply = |a: i128, b: i128| {
+        if is_product {
+            times(a, b as i64)
+        } else {
+            times(a, of_a) + times(b, of_b)
+        }
+    };
+    let (a, b) = (a?, b?);
+    let result: Decimal128Array = match (left.is_constant, right.is_constant) {
+        (true, false) => b.unary(|b| apply(a.values()[0], b)),
+        (false, true) => a.unary(|a| apply(a, b.values()[0])),
+        _ => binary(a, b, apply).ok()?,
+    };
+    Some(Arc::new(result.with_data_type(ty.arrow())))
 }
 
 /// Applies just this operator a row at a time, to operands already computed.
