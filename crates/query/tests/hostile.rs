@@ -230,3 +230,12 @@ fn long_flat_statements_are_accepted() {
     ))
     .unwrap();
 }
+
+proptest! {
+    #[test]
+    fn batches_of_decimals_of_unequal_scales_agree_with_rows(picks in any::<[Index; 30]>()) {
+        let keys = "n + n * n, n * n - n, 1.5 - n, n - 0.00001, n * -2.5, n * n * n * n, \
+                    n + b::numeric(19), n - NULL::numeric(3,1)";
+        exercise(&compile(&format!("SELECT COUNT(*) FROM one GROUP BY {keys}")).unwrap(), &picks);
+    }
+}
