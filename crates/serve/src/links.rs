@@ -148,12 +148,14 @@ impl Links {
     pub async fn round(
         &mut self,
         cells: &impl Cells,
-    ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
-        let mut reports = Vec::new();
+        mut hear: impl FnMut(CellIndex, WatchId, Report) + Send,
+    ) -> Result<(), Broken> {
         loop {
-            self.round_trip(cells, &mut reports).await?;
+            for (cell, watch, report) in self.round_trip(cells).await? {
+                hear(cell, watch, report);
+            }
             if self.links.iter().all(|link| link.rest.is_none()) {
-                return Ok(reports);
+                return Ok(());
             }
         }
     }
@@ -161,8 +163,7 @@ impl Links {
     async fn round_trip(
         &mut self,
         cells: &impl Cells,
-        reports: &mut Vec<(CellIndex, WatchId, Report)>,
-    ) -> Result<(), Broken> {
+    ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
         let asked: Vec<_> = (0..self.links.len())
             .filter(|&cell| self.links[cell].is_urgent)
             .collect();
@@ -179,7 +180,7 @@ impl Links {
         if responses.len() != asked.len() {
             return Err(unavailable("some cells did not answer"));
         }
-        let mut errors = Vec::new();
+        let (mut reports, mut errors) = (Vec::new(), Vec::new());
         for (cell, response) in asked.into_iter().zip(responses) {
             match response.0 {
                 Ok(Answer {
@@ -212,7 +213,7 @@ impl Links {
         errors
             .into_iter()
             .min()
-            .map_or(Ok(()), |error| Err(Broken::Spoiled(error)))
+            .map_or(Ok(reports), |error| Err(Broken::Spoiled(error)))
     }
 
     fn request(&mut self, cell: CellIndex, version: u64, items: u32) -> Request {

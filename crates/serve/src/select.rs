@@ -18,14 +18,12 @@ pub async fn select(selection: &Selection, cells: &impl Cells) -> Result<Vec<Row
     tracker.open(&mut links);
     links.start_version();
     loop {
-        let reports = links.round(cells).await.map_err(|broken| match broken {
+        let round = links.round(cells, |cell, _, report| tracker.hear(cell, report));
+        round.await.map_err(|broken| match broken {
             Broken::Spoiled(error) => ReadError::Sql(error),
             Broken::Unavailable(unavailable) => unavailable.into(),
             Broken::LostThread => Unavailable("a cell answered another request".to_owned()).into(),
         })?;
-        for (cell, _, report) in reports {
-            tracker.hear(cell, report);
-        }
         if tracker.step(cells.version(), &mut links)? == Progress::Settled {
             break;
         }

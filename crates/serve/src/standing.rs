@@ -194,12 +194,13 @@ impl Standing {
         links.start_version();
         let mut waiting: Vec<WatchId> = self.selections.keys().copied().collect();
         while !waiting.is_empty() {
-            for (cell, id, report) in links.round(cells).await? {
+            let hear = |cell, id, report| {
                 if let Some(shared) = self.selections.get_mut(&id) {
                     shared.tracker.hear(cell, report);
                     shared.has_news = true;
                 }
-            }
+            };
+            links.round(cells, hear).await?;
             waiting.retain(|id| {
                 let Some(shared) = self.selections.get_mut(id) else {
                     return false;

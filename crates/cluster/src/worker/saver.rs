@@ -130,6 +130,7 @@ impl Saver {
     async fn store(&self, content: &impl Serialize) -> Blob {
         let partition = checkpoint::cell_partition(self.index, self.round.partitions);
         let (bytes, checksum) = checkpoint::pack(content);
+        tracing::debug!(self.version, self.index, bytes = bytes.len(), "a blob");
         for router in self.routers.iter().cycle().skip(self.index) {
             let call = Call::Store {
                 partition,

@@ -85,7 +85,9 @@ impl<'a> Reading<'a> {
             interest.scales = Vec::new();
             return self.observe_ids(0..self.ids(), interest, observer);
         };
-        if !self.is_scaled(interest) {
+        if self.is_scaled(interest) {
+            interest.scales.resize(self.ids() as usize, f32::INFINITY);
+        } else {
             interest.scales = Vec::new();
         }
         let mut rows = self.factor(0).touched(old.mark(0), self.mark(0));
@@ -197,8 +199,9 @@ impl<'a> Reading<'a> {
     fn show(&self, ids: &[u32], interest: &mut Interest, observer: &mut impl Observer) {
         let rows = &self.matching(ids, &[]).collect::<Vec<_>>();
         self.warm_sides(rows);
-        if self.is_scaled(interest) && interest.scales.len() < self.ids() as usize {
-            interest.scales.resize(self.ids() as usize, f32::INFINITY);
+        for &id in ids {
+            // Stays so if the row lacks a side, until that side's first count makes it infinite.
+            (interest.scales.get_mut(id as usize).into_iter()).for_each(|scale| *scale = 1.0);
         }
         self.visit(rows.iter().copied(), |entry| {
             if let Some(scale) = interest.scales.get_mut(entry.id() as usize) {
