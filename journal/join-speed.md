@@ -1,14 +1,15 @@
 # Making the join faster, and racing it
 
 [benchmarks/README.md](../benchmarks/README.md) has the results. This is how they came about. The
-host was a virtual machine with 32 Xeon cores, **shared, with a load average of 75 to 285**.
+host was a virtual machine with 32 Xeon cores, **shared, at first with a load average of 75 to 285**.
 
 ## First, a way to measure
 
 Thread CPU time was not enough. Three copies of one binary, run twice at the same moment, took from
 173 to 290 ns for an insert. Pinning all the variants to **one** core, so that they take turns on
 it, brought them within a few percent: a step that none of them changed then costs about the same
-in each. The pairs of figures below are two such cores, running `examples/one_core`, in nanoseconds
+in each. Later the load was 10 to 95, and four copies of one binary on one core mostly agreed within 3%.
+The pairs of figures below are two such cores, running `examples/one_core`, in nanoseconds
 an event. Compare them only within one table or sentence.
 
 ## The race was unfair three times
@@ -84,13 +85,89 @@ linking rows into chains is the largest part, at 20%.
 A test compares triangles at hubs with a matrix product. It caught both bugs that were planted: a
 value new to two lists counted twice, and a list resumed one row late.
 
-## Q5 is still slower than differential-dataflow
+## Searching less: stars
 
-Its cycle is one node, which stores all six million line items at about 109 bytes each and links
-them by order and by supplier, although few of them ever join. Clearing fresh pages is a quarter
-of the profile and linking is 17%. The peer sorts the items by order alone, in which they arrive,
-because a person chose its join order. Listing only the chains that are walked, and a sum
-narrower than 32 bytes, are the next things to try. Neither has been built.
+The profile was flat because each event made the same searches as the last one for its task. In
+`task_peaks` a reading found its task, then the task's placements through a second index, then the
+group through a third. None of those answers ever changes, since rows keep their numbers.
+
+Most nodes of an acyclic query are *stars*: one table has all the variables. Its rows now hold the
+numbers of the rows that they join and of the row that they add to (cdb4629, `delta/star.rs`). The
+other tables hold the heads of the chains that lead back, so an index goes away. An event that is
+not its task's first makes one search. The price is a word a row.
+
+The old code (7b2c86c) and the new (6dca5b6) took turns on one core, at a load average of 80. These
+are million events per CPU-second, with every change in the rest of this entry:
+
+| view | old | new | MB, old and new |
+|---|---|---|---|
+| `peaks` | 3.86, 5.28, 5.34 | 4.73, 6.55, 6.84 | 277, 307 |
+| `task_peaks` | 2.11, 2.71, 3.69 | 3.35, 3.19, 4.82 | 351, 368 |
+| `q3` | 9.03, 9.29, 8.89 | 10.95, 11.85, 10.63 | 120, 128 |
+| `q5` | 1.94, 1.82, 2.18 | 2.97, 2.68, 2.73 | 657, 554 |
+| `triangles` | 0.34, 0.34, 0.36 | 0.43, 0.41, 0.40 | 405, 448 |
+
+I had expected twice the speed, and got a quarter to a third more. What is left is memory. Each
+row or bucket that an event touches stalls its prefetch for 10 to 15 ns, and there are three or four. A
+loop in C that does nothing but touch random lines of 512 MB takes 12 to 16 ns for each. The kernel's
+clearing of fresh pages cost from 0.15 to 1.1 ns a byte from one try to the next, which is probably
+much of why rounds differ so.
+
+| tried against that | before | after | kept |
+|---|---|---|---|
+| a rolling prefetch again, now with no branch and fused with the additions (eef30a6); `peaks`, M/s | 4.69, 3.51, 4.87 | 4.61, 3.48, 4.83 | no |
+| the same on `task_peaks` | 5.45, 4.23, 4.55 | 5.54, 3.95, 4.45 | no |
+| prefetch into the first cache, not the second; insert, ns | 182, 202 | 189, 203 | no |
+| that, with strides of 128 and not 256 | 189, 203 | 189, 207 | no |
+| fewer branches and checks in the loops of an insert (6e9b545) | 188, 201 | 182, 202 | yes |
+| the allocator gives back only whole huge pages; `peaks`, M/s | 4.35, 4.91, 6.52 | 4.41, 4.94, 6.59 | no |
+
+In the C loop a rolling prefetch hid nearly all of the wait, and in the join none of it. I still do
+not know why. I suspected that the host forbids loads to pass stores, and a test showed that it does not.
+
+The projection is not bound by memory, and did gain: copying runs of new keys at once took it from 50
+and 44 ns to 39 and 36.
+
+## Inside workers
+
+A worker got a small frame from each partition for each alias, and inserted them one at a time. Ten
+rows cannot overlap their misses, and pay every fixed cost. It now decodes an alias's frames into
+one batch (d8f95a8). Decoding kept its state in a closure's captured variables; as a plain loop, with
+the frames prefetched, it went from 54 to 30 ns an event on 200 cells (d2834b8).
+
+A profile of 16 real workers at 10M events a second corrected a guess. Inserting was only about a
+quarter of their time, and reads nearly all the rest. One part of reading was the join's: it walked
+the chain under each changed job or machine alone, one miss after another. Side by side (8a65b39), the
+cells' work for 400 dashboards fell from 28.2 to 23.7 ms a version on 16 cells, and from 34.2 to 30.7 on 200.
+
+Another guess was that copying shared pages cost much. But versions use undo records, and only a
+checkpoint or a move shares pages. Each page is then copied once. On 200 cells the slowest version of any
+cell took 21 ms with a snapshot every five seconds and 5 ms without, and the 99th percentile was 0.30
+and 0.25 ms. On 16 cells the slowest took 11 ms either way. So pages were left as they are. **One large
+cell does stall**: with 2M tasks, the slowest version took 350 to 430 ms with snapshots, and 23 to 41 without.
+
+An index used to grow all at once. Past 25,000 keys it is now in 32 shards of unequal sizes, which
+grow one by one. The stall that this removes was not timed alone.
+
+## Q5 is level with differential-dataflow, and no more
+
+Its cycle is one node, which stores all six million line items and links them by order and by
+supplier, although few of them ever join. The peer sorts the items by order alone, in which they
+arrive, and stores the small results of a join order that a person chose. The flaws that were general:
+
+- **Work for walks that never came.** Every long chain of a cycle was also kept as a list, and every
+  row had a chain's length beside it. A length is now in its chain's head, and a list is made when
+  a chain first meets another (2c91766). With the misses of full buckets overlapped, and expressions
+  evaluated in slices, Q5 went from 2.11, 2.94, 2.91 to 2.42, 3.64, 3.45M/s.
+- **Vectors that grew by a quarter**, and so touched five times their size in fresh pages. Links are now in chunks.
+- **A search for each of an order's items.** One for each run of equal keys (bd2c709) gained 5% here,
+  and lost 1% on `task_peaks`.
+- **Checked 128-bit arithmetic** on decimals that fit 64. Without the checks (6dca5b6) Q5 gained 4% and Q3 11%.
+  Sums of 24 bytes, not 32, saved 48 MB in the same commit, and no time.
+
+The largest part left, about a quarter, is the index on all of an item's key, which finds nothing
+but keeps state in proportion to keys. Leaving a row out of its other chains until it has a partner
+would save about a fifth. It was not built: in a cycle, three rows could each wait for the next.
 
 ## Flink
 

@@ -44,7 +44,7 @@ At 04e1b79, with a load average of about 45. Times are nanoseconds an event.
 
 That was the best run of `peaks`. With a load near 100, nearly the same code gave 2.9 to 3.7M/s.
 Bytes are all of a cell's state over the rows of its largest alias, which for the first three are
-tasks. Q3 and Q5 use made-up tables of TPC-H's sizes, not its generator.
+tasks. Q3 and Q5 used made-up tables of TPC-H's sizes; they are now run only by `benchmarks/peers`.
 
 With warm caches, a call on 1 row and on 15 took 150 and 570 ns to encode, 300 and 810 ns to decode,
 and 260 and 1,040 ns to insert. A seal with its `retain` took 110 ns.
