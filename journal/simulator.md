@@ -67,8 +67,8 @@ Reading the code, and two experiments on a release build with two workers, found
 
 A second reader of `redefinition` and `expiry` found these too lenient. Made stricter, they found no bug.
 
-- In `redefinition` the deaf gateway's last marker was always a second old, so the 275 ms that `CREATE STREAM` waits
-  was never needed. Nor was the first record's fate checked, without which there is no older input to avoid.
+- In `redefinition` the deaf gateway's last marker was a second old, so the 275 ms that `CREATE STREAM` waits was
+  seldom needed. Without it only 3 of 300 seeds failed, none of them CI's; now seeds 1, 2, 4 and 6 do. Nor was the first record's fate checked, without which there is no older input to avoid.
 - In `expiry`, one lost view excused *every* view from converging and being fresh, if any checkpoint had been harmed, even with
   all the input kept. Now only that view is excused, and only if input has been trimmed too.
 
