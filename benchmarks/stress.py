@@ -28,8 +28,6 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 BINARY = os.environ.get("SKEWPROOF_BIN", str(ROOT / "target/release/skewproof"))
 PERIOD_US = 100_000
-# Time for `bench` to create the views and open its dashboards.
-LEAD_S = 5
 LINK_QUEUE_S = 0.25
 CLONE_NEWNET = 0x40000000
 
@@ -42,6 +40,7 @@ def parse():
     parser.add_argument("--link-mbit", type=float, help="the most Mbit/s that can reach each worker")
     parser.add_argument("--kafka", action="store_true", help="keep the log on three brokers")
     parser.add_argument("--kill", action="append", default=[], metavar="ROLE@SECOND", help="`broker` too")
+    parser.add_argument("--lead", type=int, default=5, help="seconds for `bench` to preload and open its dashboards")
     parser.add_argument("bench", nargs="+")
     return parser.parse_args()
 
@@ -119,7 +118,7 @@ def cpu_ticks(node):
 
 
 def measure(args, directory, nodes):
-    seconds, start = int(args.bench[args.bench.index("--seconds") + 1]), int(time.time()) + LEAD_S
+    seconds, start = int(args.bench[args.bench.index("--seconds") + 1]), int(time.time()) + args.lead
     flags = ["--cluster", directory / "cluster.json", "--json", args.json, "--start-at", str(start)]
     bench = subprocess.Popen([BINARY, "bench", *flags, *args.bench], stderr=subprocess.PIPE, text=True)
     visible, kills = [], []
