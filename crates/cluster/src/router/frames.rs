@@ -165,7 +165,8 @@ impl CompiledView {
                             alias: split.alias(),
                             rows,
                         };
-                        send(cell.worker, section);
+                        cell.workers()
+                            .for_each(|worker| send(worker, section.clone()));
                     }
                 }
             };

@@ -120,7 +120,11 @@ impl Cells {
             });
             let mut own: BTreeMap<_, Vec<&Grid>> = BTreeMap::new();
             for grid in deployment.all_grids() {
-                for cell in grid.cells.iter().filter(|cell| Some(cell.worker) == worker) {
+                for cell in grid
+                    .cells
+                    .iter()
+                    .filter(|cell| cell.workers().any(|id| Some(id) == worker))
+                {
                     own.entry(cell.id).or_default().push(grid);
                 }
             }
