@@ -40,7 +40,7 @@ pub struct Courier {
 struct Parcel {
     cell: CellId,
     amendment: Option<GridId>,
-    addresses: Vec<Address>,
+    address: Address,
     next_number: u64,
     pieces: Vec<(usize, Bytes)>,
     bytes: usize,
@@ -58,14 +58,15 @@ impl Courier {
         let parcels = grid.cells.iter().map(|cell| {
             let is_amended = !build.is_new(cell) && grid.plan_id == grid.id;
             // A build is given up in the same change that evicts one of its workers.
-            (build.is_new(cell) || is_amended).then_some(())?;
-            let addresses = cell
-                .workers()
-                .map(|id| Some(layout.workers.get(&id)?.node.address.clone()));
+            let member = layout
+                .workers
+                .get(&cell.worker)
+                .filter(|_| build.is_new(cell) || is_amended)?;
+            let address = member.node.address.clone();
             Some(Parcel {
                 cell: cell.id,
                 amendment: is_amended.then_some(grid.plan_id),
-                addresses: addresses.collect::<Option<_>>()?,
+                address,
                 next_number: 0,
                 pieces: Vec::new(),
                 bytes: 0,
@@ -133,28 +134,24 @@ impl Parcel {
             number: self.next_number,
             pieces,
         };
-        let load = &load;
-        join_all(self.addresses.iter().map(|address| async move {
-            let mut patience = FIRST_PATIENCE;
-            loop {
-                let sent = Instant::now();
-                match endpoint
-                    .call(address, Call::Load(load.clone()), patience)
-                    .await
-                {
-                    Reply::Loaded => break,
-                    _ if sent.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
-                    _ => patience = MOST_PATIENCE.min(patience * 2),
-                }
+        let mut patience = FIRST_PATIENCE;
+        loop {
+            let sent = Instant::now();
+            match endpoint
+                .call(&self.address, Call::Load(load.clone()), patience)
+                .await
+            {
+                Reply::Loaded => break,
+                _ if sent.elapsed() < patience => tokio::time::sleep(RETRY_PAUSE).await,
+                _ => patience = MOST_PATIENCE.min(patience * 2),
             }
-        }))
-        .await;
+        }
         self.next_number += 1;
         let bytes = std::mem::take(&mut self.bytes);
-        let afar = self
-            .addresses
-            .iter()
-            .filter(|to| **to != endpoint.node().address);
-        (bytes * afar.count()) as u64
+        if self.address == endpoint.node().address {
+            0
+        } else {
+            bytes as u64
+        }
     }
 }

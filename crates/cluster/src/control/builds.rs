@@ -38,18 +38,10 @@ impl ControlState {
             Some(plan) => (id, plan),
             None => (serving?.plan_id, serving?.plan.clone()),
         };
-        // Neighbours in this order often share a machine, so a standby is half of the way round.
-        let members = layout.workers.iter().filter(|(_, member)| !member.draining);
-        let members: Vec<_> = members.map(|(id, _)| *id).collect();
-        let standby_for = |worker| {
-            let opposite = members.binary_search(&worker).ok()? + members.len() / 2;
-            Some(members[opposite % members.len()]).filter(|other| *other != worker)
-        };
         let mut place = |(index, worker): (usize, &Option<WorkerId>)| match *worker {
             Some(worker) => Some(Placement {
                 id: self.next_id(),
                 worker,
-                standby: standby_for(worker),
             }),
             None => serving?.cells.get(index).copied(),
         };

@@ -75,16 +75,6 @@ pub struct Grid {
 pub struct Placement {
     pub id: CellId,
     pub worker: WorkerId,
-    /// Another worker that gets all the same rows, and takes the cell over if the first is lost.
-    /// A cell that has lost it gets no other until it is next built.
-    pub standby: Option<WorkerId>,
-}
-
-impl Placement {
-    /// The workers that hold a copy.
-    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
-        std::iter::once(self.worker).chain(self.standby)
-    }
 }
 
 /// A grid whose new cells are waiting for their history.

@@ -310,7 +310,7 @@ impl ControlState {
             });
             exporting
                 .chain(&build.grid.cells)
-                .any(|cell| cell.workers().any(|holder| holder == worker))
+                .any(|cell| cell.worker == worker)
         };
         let layout = self.layout.clone();
         for (view, _) in layout
@@ -319,16 +319,6 @@ impl ControlState {
             .filter(|(_, deployment)| involves(deployment))
         {
             self.abort_build(*view, &format!("{} was lost", member.node.name));
-        }
-        let views = self.edit_layout().views.values_mut();
-        let grids = views.flat_map(|deployment| &mut deployment.grids);
-        for cell in grids.flat_map(|grid| &mut grid.cells) {
-            if cell.workers().any(|holder| holder == worker)
-                && let Some(standby) = cell.standby.take()
-                && standby != worker
-            {
-                cell.worker = standby;
-            }
         }
     }
 

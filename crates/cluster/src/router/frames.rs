@@ -165,8 +165,7 @@ impl CompiledView {
                             alias: split.alias(),
                             rows,
                         };
-                        cell.workers()
-                            .for_each(|worker| send(worker, section.clone()));
+                        send(cell.worker, section);
                     }
                 }
             };

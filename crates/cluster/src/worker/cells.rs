@@ -120,11 +120,7 @@ impl Cells {
             });
             let mut own: BTreeMap<_, Vec<&Grid>> = BTreeMap::new();
             for grid in deployment.all_grids() {
-                for cell in grid
-                    .cells
-                    .iter()
-                    .filter(|cell| cell.workers().any(|id| Some(id) == worker))
-                {
+                for cell in grid.cells.iter().filter(|cell| Some(cell.worker) == worker) {
                     own.entry(cell.id).or_default().push(grid);
                 }
             }

@@ -276,10 +276,7 @@ impl Worker {
             for (source, kind) in build.sources.iter().enumerate() {
                 let (grid, job) = (build.grid.id, Job::Export(build.grid.id, source));
                 let Source::Cell(index) = *kind else { continue };
-                let cell = old
-                    .cells
-                    .get(index)
-                    .filter(|cell| Some(cell.worker) == self.member && !self.jobs.has(&job));
+                let cell = old.cells.get(index).filter(|_| !self.jobs.has(&job));
                 let Some((program, pages)) = cell.and_then(|cell| self.cells.snapshot(cell.id))
                 else {
                     continue;
@@ -323,11 +320,7 @@ impl Worker {
             .values()
             .filter_map(|view| view.grid_at(version))
         {
-            for (index, cell) in grid.cells.iter().enumerate() {
-                if Some(cell.worker) != self.member {
-                    continue;
-                }
-                let cell = cell.id;
+            for (index, cell) in grid.cells.iter().map(|cell| cell.id).enumerate() {
                 let Some((program, pages)) = self.cells.snapshot(cell) else {
                     continue;
                 };
