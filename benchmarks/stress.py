@@ -40,6 +40,7 @@ def parse():
     parser.add_argument("--link-mbit", type=float, help="the most Mbit/s that can reach each worker")
     parser.add_argument("--kafka", action="store_true", help="keep the log on three brokers")
     parser.add_argument("--kill", action="append", default=[], metavar="ROLE@SECOND", help="`broker` too")
+    parser.add_argument("--silently", action="store_true", help="close no connections, like a lost machine")
     parser.add_argument("--lead", type=int, default=5, help="seconds for `bench` to preload and open its dashboards")
     parser.add_argument("bench", nargs="+")
     return parser.parse_args()
@@ -102,15 +103,13 @@ def cap_links(nodes, mbit):
     subprocess.run(["tc", "-batch", "-"], input="\n".join(rules), text=True, check=True)
 
 
-def kill(role, nodes, directory):
-    """Kills the coordinator that leads, the broker that is the controller, or a role's last node."""
+def victim(role, nodes, directory):
+    """The process id of the leading coordinator, the active controller, or a role's last node."""
     if role == "broker":
         status = json.loads(kafka("status", directory, "--json"))
-        pid = next(broker["pid"] for broker in status["brokers"] if broker["id"] == status["controller"])
-    else:
-        candidates = [node for node in nodes if node["role"] == role]
-        pid = (max(candidates, key=cpu_ticks) if role == "coordinator" else candidates[-1])["pid"]
-    os.kill(pid, signal.SIGKILL)
+        return next(broker["pid"] for broker in status["brokers"] if broker["id"] == status["controller"])
+    candidates = [node for node in nodes if node["role"] == role]
+    return (max(candidates, key=cpu_ticks) if role == "coordinator" else candidates[-1])["pid"]
 
 
 def cpu_ticks(node):
@@ -139,7 +138,11 @@ def measure(args, directory, nodes):
         before = list(map(cpu_ticks, workers))
         for role, second in (text.split("@") for text in args.kill):
             time.sleep(max(0, start + int(second) - time.time()))
-            kill(role, nodes, directory)
+            pid = victim(role, nodes, directory)
+            nodes = [node for node in nodes if node["pid"] != pid]
+            os.kill(pid, signal.SIGSTOP if args.silently else signal.SIGKILL)
+            if args.silently:
+                quotas.callback(os.kill, pid, signal.SIGKILL)
             kills.append({"role": role, "at_s": time.time() - start})
         time.sleep(max(0, start + seconds + 0.2 - time.time()))
         allowed = (args.quota or 0) * seconds * os.sysconf("SC_CLK_TCK")

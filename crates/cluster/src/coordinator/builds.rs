@@ -9,6 +9,7 @@ use skewproof_hypercube::{Plan, Proposal};
 
 use super::placement::Loads;
 use super::roster::Roster;
+use super::suspects::{self, Suspects};
 use crate::Node;
 use crate::control::{
     Build, Change, ControlState, Deployment, Grid, GridId, Source, Start, ViewId, WorkerId,
@@ -19,6 +20,7 @@ use crate::message::Outcome;
 pub fn conclude(
     state: &ControlState,
     roster: &Roster,
+    suspects: &Suspects,
     deployment: &Deployment,
     build: &Build,
 ) -> Vec<Change> {
@@ -29,6 +31,10 @@ pub fn conclude(
     };
     if build.delivered.is_some() {
         return Vec::new();
+    }
+    let doubted = suspects::doubted(&state.layout, deployment, build);
+    if doubted.is_some_and(|grid| !suspects.hold_part_of(grid)) {
+        return vec![abort("their workers have been heard again")];
     }
     let mut total = Some(0);
     for (index, source) in build.sources.iter().enumerate() {
@@ -48,11 +54,11 @@ pub fn conclude(
             Some(Outcome::Damaged { checkpoint, why }) => {
                 return vec![Change::DiscardCheckpoint(*checkpoint), abort(why)];
             }
-            Some(Outcome::Impossible(why)) => {
+            Some(Outcome::Impossible(why)) if doubted.is_none() => {
                 let why = why.clone();
                 return vec![Change::LoseView { view, why }];
             }
-            Some(Outcome::Failed(why)) => return vec![abort(why)],
+            Some(Outcome::Failed(why) | Outcome::Impossible(why)) => return vec![abort(why)],
             None => match source.router().filter(|router| !roster.is_fit(router)) {
                 Some(router) => return vec![abort(&format!("{} was lost", router.name))],
                 None => total = None,
@@ -89,14 +95,17 @@ pub fn backfill(
     })
 }
 
-/// New cells for those of `grid` whose workers are gone. No other cell is touched.
+/// New cells for those of `grid` whose workers are gone or suspected. No other cell is touched.
 pub fn recover(
     state: &ControlState,
     loads: &mut Loads,
+    suspects: &Suspects,
     view: ViewId,
     grid: &Grid,
 ) -> Option<Change> {
-    let survivor = |worker: WorkerId| state.layout.workers.contains_key(&worker).then_some(worker);
+    let survivor = |worker: WorkerId| {
+        (state.layout.workers.contains_key(&worker) && !suspects.include(worker)).then_some(worker)
+    };
     let survivors: Vec<_> = grid
         .cells
         .iter()

@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::roster::Roster;
+use super::suspects::Suspects;
 use crate::control::{Change, Layout};
 use crate::{Node, Role};
 
 /// The changes that bring `layout` in line with who is alive.
 pub fn changes(layout: &Layout, roster: &Roster, partitions: usize) -> Vec<Change> {
+    let replaced = Suspects::new(layout, roster).replaced(layout);
     let unfit = layout
         .workers
         .iter()
-        .filter(|(_, member)| !roster.is_fit(&member.node));
+        .filter(|(id, member)| !roster.is_fit(&member.node) || replaced.contains(id));
     let mut changes: Vec<Change> = unfit.map(|(id, _)| Change::Evict(*id)).collect();
     // Frames go to an address, so a newcomer waits until its predecessor there has been evicted.
     let mut taken: BTreeSet<_> = layout

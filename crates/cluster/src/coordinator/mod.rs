@@ -13,6 +13,7 @@ mod overview;
 mod placement;
 mod roster;
 mod rounds;
+mod suspects;
 mod views;
 mod witnesses;
 

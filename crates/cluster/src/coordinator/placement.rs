@@ -2,14 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::suspects::Suspects;
 use crate::control::{Grid, Layout, WorkerId};
 
 /// The workers that may be given cells, and how many each is serving or building.
 pub struct Loads(BTreeMap<WorkerId, usize>);
 
 impl Loads {
-    pub fn new(layout: &Layout) -> Self {
-        let eligible = layout.workers.iter().filter(|(_, member)| !member.draining);
+    pub fn new(layout: &Layout, suspects: &Suspects) -> Self {
+        let eligible = layout
+            .workers
+            .iter()
+            .filter(|(id, member)| !member.draining && !suspects.include(**id));
         let mut loads: BTreeMap<_, _> = eligible.map(|(id, _)| (*id, 0)).collect();
         for view in layout.views.values() {
             let grid = view

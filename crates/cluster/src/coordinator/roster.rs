@@ -11,6 +11,7 @@ use crate::message::{Heartbeat, Report};
 use crate::{Node, Role, Usage, Version};
 
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
+const SUSPECT_AFTER: Duration = Duration::from_millis(600);
 /// When most workers fall silent at once, the fault is more likely here than there.
 const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
 /// A node is dead this soon if it has hung up, or another process has been heard at its address.
@@ -151,6 +152,11 @@ impl Roster {
         self.heard
             .get(node)
             .is_some_and(|heard| self.now < heard.exiled_until)
+    }
+
+    /// Whether `node` has missed several heartbeats that its peers have not.
+    pub fn is_suspect(&self, node: &Node) -> bool {
+        !self.most_are_silent && self.silence(node) > SUSPECT_AFTER
     }
 
     pub fn is_dead(&self, node: &Node) -> bool {

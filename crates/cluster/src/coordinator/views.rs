@@ -9,6 +9,7 @@ use super::builds::Extent;
 use super::gauges::Gauges;
 use super::placement::Loads;
 use super::roster::Roster;
+use super::suspects::Suspects;
 use super::{Policy, builds};
 use crate::control::{Build, Change, ControlState, Deployment, Grid, Layout, ViewId};
 use crate::{PlanStatus, join_graph};
@@ -78,7 +79,8 @@ impl Views {
         policy: &Policy,
         calm: Duration,
     ) -> Vec<Change> {
-        let mut loads = Loads::new(&state.layout);
+        let suspects = Suspects::new(&state.layout, roster);
+        let mut loads = Loads::new(&state.layout, &suspects);
         let may_build = calm >= CALM_BEFORE_BUILDING && loads.workers() > 0;
         let mut changes = Vec::new();
         for (steward, deployment) in self.0.values_mut().zip(state.layout.views.values()) {
@@ -87,7 +89,7 @@ impl Views {
                     changes.push(steward.defer(state, build));
                     continue;
                 }
-                let ending = builds::conclude(state, roster, deployment, build);
+                let ending = builds::conclude(state, roster, &suspects, deployment, build);
                 match ending.last() {
                     Some(Change::FinishBuild { .. }) => {
                         steward.build_took = roster.now - steward.idle_at
@@ -99,12 +101,14 @@ impl Views {
             } else if may_build && roster.now >= steward.next_build && deployment.lost.is_none() {
                 steward.idle_at = roster.now;
                 changes.extend(match deployment.serving() {
+                    Some(grid) if !state.layout.is_whole(grid) || suspects.hold_part_of(grid) => {
+                        builds::recover(state, &mut loads, &suspects, steward.view, grid)
+                    }
+                    // It will soon be known how many workers there are to plan for.
+                    _ if !suspects.is_empty() => None,
                     None => {
                         let plan = steward.planner.initial(loads.workers());
                         builds::backfill(state, &mut loads, steward.view, plan)
-                    }
-                    Some(grid) if !state.layout.is_whole(grid) => {
-                        builds::recover(state, &mut loads, steward.view, grid)
                     }
                     Some(grid) if grid.from <= state.head() => {
                         steward.improve(state, roster, policy, calm, &mut loads, grid)
