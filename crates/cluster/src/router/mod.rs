@@ -51,6 +51,7 @@ pub async fn run(
     let (control, follower) = Control::new(log.clone(), endpoint.clone());
     let router = Router {
         state: control.state(),
+        adopted_at: Instant::now(),
         errands: Errands::new(endpoint.clone(), log.clone(), control.clone()),
         endpoint,
         log,
@@ -75,6 +76,7 @@ struct Router {
     log: Arc<dyn Log>,
     control: Control,
     state: Arc<ControlState>,
+    adopted_at: Instant,
     intake: Intake,
     framer: Framer,
     errands: Errands,
@@ -130,7 +132,10 @@ impl Router {
     fn adopt(&mut self, state: Arc<ControlState>) {
         let previous = std::mem::replace(&mut self.state, state.clone());
         self.endpoint.report().version = state.head();
-        self.window.advance(state.floor(), Instant::now());
+        let now = Instant::now();
+        let quiet_since = std::mem::replace(&mut self.adopted_at, now);
+        self.window.skip_outage(quiet_since, now);
+        self.window.advance(state.floor(), now);
         if previous.layout.epoch != state.layout.epoch {
             self.framer.adopt(&state.layout);
             self.intake

@@ -100,6 +100,19 @@ impl Window {
         }
     }
 
+    /// Takes no account of the time since `quiet_since`, if the control log has shown nothing for
+    /// that long. It says nothing of the workers, and a backlog now needs the window as it was.
+    pub fn skip_outage(&mut self, quiet_since: Instant, now: Instant) {
+        let outage = now - quiet_since;
+        if outage > HORIZON {
+            let notes = self.applied.iter_mut().chain(&mut self.seconds);
+            let sent = self.sent.iter_mut().map(|sent| &mut sent.at);
+            for at in notes.map(|(at, _)| at).chain(sent) {
+                *at = now.min(*at + outage);
+            }
+        }
+    }
+
     /// Whether more may be read, when `uncut` records have been read and are in no version yet.
     pub fn has_room(&self, uncut: usize, routers: usize, now: Instant) -> bool {
         let recovered = |at: Instant| (now - at).as_millis() / DOUBLING_INTERVAL.as_millis();
@@ -169,6 +182,18 @@ mod tests {
         };
         assert_eq!(room_after([FULL / 4; 4]), 3072);
         assert_eq!(room_after([FULL, 0, 0, 0]), 0);
+    }
+
+    #[test]
+    fn an_outage_of_the_log_leaves_the_window_as_it_was() {
+        let (mut window, start) = (Window::default(), Instant::now());
+        window.send(1, 3072, frames([3 * FULL; 4]), start);
+        window.advance(1, start);
+        window.send(2, 1024, frames([FULL; 4]), start);
+        let (before, later) = (room(&window, start), start + 2 * MEMORY);
+        window.skip_outage(start, later);
+        window.advance(1, later);
+        assert_eq!(room(&window, later), before);
     }
 
     #[test]
