@@ -55,7 +55,7 @@ With only the top 50 by `matches` subscribed (`--only matches`; these were edits
 
 We guessed that loose bounds would make too many suspects, and began at 1.25. They do not: `matches` has a very
 heavy tail. Flat data does, so a search with over 512 spare suspects reopens with tighter bounds, and at worst
-streams its parts. That is exact but slow, and it tries the cheap way again after 2,048 versions.
+streams its parts. That is exact but slow, and it tries the cheap way again after 128 versions, then 512, and so on.
 
 The floor is far too careful here: 723,508 spanning groups had only 743,799 parts. But no cell can know that
 its part is the only one, short of the hop.
@@ -81,7 +81,7 @@ Its worst version for `peaks` was worse, 134 ms against 39. We kept it because i
 number of watches. Skipping a lookup of the ceiling before probing the sides gave 57 ms against 83 in one
 comparison and 90 against 98 in another. The gateway's time, which it cannot affect, fell as much, so it was dropped.
 
-## Where it stands
+## What the first design cost
 
 | | round trips | kB out | kB back | gateway ms | all cells ms | slowest cell ms |
 |---|---|---|---|---|---|---|
@@ -103,8 +103,83 @@ comparison and 90 against 98 in another. The gateway's time, which it cannot aff
 Still slow: a group with COUNT(DISTINCT) is regathered at each change, and a spanning one ships its whole set. A read
 of the whole view takes the gateway several microseconds a row.
 
+## A spike every 40 seconds
+
+On 200 workers `task_peaks` had a spike in staleness about every 40 s. We first suspected full checkpoints and growing
+tables. Then we were sure of the retry above, which was after 2,048 versions of 20 ms, or 41 s. **All three were wrong.**
+The plot had the answer: the spikes came every 20 s until second 160, every 40 s until 320, and every 80 s after that.
+Those are the moments at which a count of 0.8 a second leaves its *band* (64, 80, 96, 112, 128, 160, ...). Every job gets
+events at the same rate, so all 20,000 left their bands within 1.25 s, and the whole view was looked at again.
+
+Now each row of a side has its own band edges, and looking again is cheaper (next section). Around second 60, where
+the jobs' counts reach 48, the dearest version cost all cells together:
+
+| | 7b2c86c | cheaper looks, common edges | and own edges (d14964c) |
+|---|---|---|---|
+| CPU ms | 1,435 | 291 | 179 |
+
+The first is from `--loaded 58 --versions 120` and is the most of any version. The others are from `--loaded 56
+--versions 240`, side by side, leaving out the versions just after connecting. A usual version costs 28. What remains is
+the hot job itself, whose rows all come due at once: under 1 ms for each cell. **We have not repeated the ten-minute run
+as part of this work**; the host was too busy for any figure by the wall clock.
+
+The retry was worth changing anyway. A young view is flat, so the top 50 by `matches` refined its bounds in its first
+seconds and paid for that until the retry: 540 kB a version against 254 (`--only matches --loaded 1 --version-ms 200`).
+Allowing 4,096 spare suspects also avoids it, but sent up to 4.5 MB a version to follow them.
+
+## Ruling rows out before making their values
+
+Reads were 38% of a busy worker, and about half once the join had been made faster. Each gateway passes over every
+changed row, and for each it made the keys' values, hashed them three or four times, and often probed both sides.
+
+| CPU ms in all cells, a version | `peaks`, 16 cells, 400,000 events | `task_peaks`, 200 cells, 50,000 events |
+|---|---|---|
+| 7b2c86c | 100 | 94 |
+| digests and noted scales, a row at a time (d9f15ce) | 74 (62 with scales fetched ahead) | 46 |
+| a stride and a column at a time (d28d847) | 46 | |
+| chains walked in batches, missing sides noted (d14964c) | **31** | **34** |
+
+The commands are `--view peaks --cells 16 --loaded 20 --versions 60 --version-ms 200` and `--loaded 58 --versions 120`.
+The shared 32-core host was at a load of 50 to 130. The first and last rows of `peaks` ran side by side, and so did 62 and
+46; the others did not. So a gateway now costs `peaks` about 77 ns an event, against 250.
+
+- **Digests.** Watches and followed groups are found by a hash of the keys' words. Values are made only for rows that pass.
+- **Noted scales.** A bound on `matches` used the greatest count of any machine, 100 times the usual one, so most rows
+  passed it. A pass now notes what a row's own sides multiply it by, in 4 bytes, and scales that when a side leaves its band.
+  The note itself was then 46% of the pass, as a cache miss, until it was fetched ahead.
+- **A lowest ceiling.** No ceiling is under `T/32` (`T/128` once refined), so the hot job's many small parts are announced less often. With
+  refined bounds that cut the answers from 828 to 541 kB a version. `T/8` saved 8% more than `T/32`, and doubled the suspects.
+- **Cuts go only to cells that put something forward.** We expected this to remove most of what a gateway sends. It removed
+  9%: the rest is following and unfollowing each new nominee in all 200 cells.
+- **One update for all readers.** Readers that keep up share one sorted update and its text.
+
+Not built: one pass shared by all gateways, which are seldom at the same version; and a gateway's index of the cells that
+hold each spanning group. The index would send the second round trip to a few cells and not to 200, but would not remove
+it, as most of a hot job's groups come to have several parts. So a version of `task_peaks` still takes two round
+trips and 800 messages for each gateway.
+
+## Large reads come in pages
+
+A worker used to answer a read in one piece, and applied no version meanwhile. Reading off the worker's thread would not
+have been enough: the answer was also one message, ahead of all subscriptions' answers on the link and in the gateway.
+
+Now a cell stops after 8,192 items or some milliseconds' worth of rows, and says where. The version is pinned, so later
+ones are applied between pages. A one-off read keeps nothing in the cell, and a page counts as one more cell would.
+
+| `SELECT *` of `peaks`, 1.8 million rows, 16 cells | round trips | CPU ms that a worker is held at once | CPU ms in cells | at the gateway |
+|---|---|---|---|---|
+| in one piece | 1 | 123 | 1,832 | 1,700 |
+| in pages | 52 | 5, the mean of each trip's slowest | 2,884 | 2,494 |
+
+So a large read costs about half as much again. On `task_peaks` each page also carries the plan: 37 MB sent for 140 MB read.
+A view with COUNT(DISTINCT) is still read in one piece, because each page would gather the same large groups again.
+A gateway's other subscriptions to the view still wait while a new one's pages come.
+
 ## How it is checked
 
 `tests/reads` draws views, selections, plans, lost caches, failed and late requests, and compares every version with
 a brute-force model. Three planted bugs each failed it: no reminders, a suspect's bar set too high, and dropping a
 group whose part still makes the cut.
+
+Its cells are too small for pages, which `costs.rs` tests. We once ran 1,500 seeds with pages of three rows, and they passed.
+Noted scales that do not grow with their sides fail the join's model test, but not this one.
