@@ -25,17 +25,9 @@ impl Routable {
 
     /// Divides the rows among the `cells` cells of a plan.
     pub fn split(&self, cells: usize, routes: &Routes) -> Split<'_> {
-        let mut rows = vec![Vec::new(); cells];
-        routes.route(
-            self.inputs.alias(),
-            self.inputs.len(),
-            &self.fingerprints,
-            &mut rows,
-        );
-        Split {
-            inputs: &self.inputs,
-            rows,
-        }
+        self.divide(cells, |alias, rows, prints, out| {
+            routes.route(alias, rows, prints, out)
+        })
     }
 
     /// Whether a plan gives any of these rows to more than one of its `cells` cells.
@@ -53,17 +45,19 @@ impl Routable {
 
     /// The rows that it falls to one old cell to give to each of the `cells` cells of a new plan.
     pub fn hand_over(&self, cells: usize, transfer: &Transfer) -> Split<'_> {
-        let mut rows = vec![Vec::new(); cells];
-        transfer.route(
-            self.inputs.alias(),
-            self.inputs.len(),
-            &self.fingerprints,
-            &mut rows,
-        );
-        Split {
-            inputs: &self.inputs,
-            rows,
-        }
+        self.divide(cells, |alias, rows, prints, out| {
+            transfer.route(alias, rows, prints, out)
+        })
+    }
+
+    fn divide(
+        &self,
+        cells: usize,
+        route: impl FnOnce(usize, usize, &[Vec<u64>], &mut [Vec<u32>]),
+    ) -> Split<'_> {
+        let (inputs, mut rows) = (&self.inputs, vec![Vec::new(); cells]);
+        route(inputs.alias(), inputs.len(), &self.fingerprints, &mut rows);
+        Split { inputs, rows }
     }
 }
 

@@ -16,7 +16,7 @@ mod users;
 
 pub use connection::{Blocking, Connection, Parked};
 pub use credentials::{Credentials, Gate};
-pub use listener::Listener;
+pub use listener::{Listener, bind};
 pub use rights::{Action, Forbidden, Rights};
 pub use scram::Scram;
 pub use secret::Token;

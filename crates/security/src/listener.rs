@@ -6,17 +6,35 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
+use anyhow::Context;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::{Acceptor, Connection};
 
+/// Connections that may wait to be accepted. Thousands of clients or workers can come at once.
+const BACKLOG: u32 = 4096;
 /// Further connections wait in the kernel's queue.
 const MOST_HANDSHAKES: usize = 4096;
 const ERROR_PAUSE: Duration = Duration::from_millis(50);
 /// A node with the wrong certificate retries many times a second.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Listens at `address`, even if a process that has just ended did.
+pub fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() {
+            TcpSocket::new_v4()
+        } else {
+            TcpSocket::new_v6()
+        }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().with_context(|| format!("cannot listen on {address}"))
+}
 
 /// A listening socket, with TLS or without.
 pub struct Listener {

@@ -11,8 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use skewproof_cluster::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
 use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
-use skewproof_security::{Listener, NodeTls};
-use tokio::net::{TcpListener, TcpSocket};
+use skewproof_security::{Listener, NodeTls, bind};
 
 use crate::credentials::Security;
 use crate::process;
@@ -20,8 +19,7 @@ use crate::tuning::Tuning;
 
 pub const SQL_PORT: u16 = 6875;
 pub const HTTP_PORT: u16 = 6876;
-/// Connections that may wait to be accepted. Thousands of clients can reconnect at once.
-const BACKLOG: u32 = 4096;
+
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -333,18 +331,4 @@ async fn play(args: &Args) -> Result<()> {
         }
     }
     bail!("the {} stopped by itself", args.role.name())
-}
-
-fn bind(address: SocketAddr) -> Result<TcpListener> {
-    let listen = || {
-        let socket = if address.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    listen().with_context(|| format!("listening on {address}"))
 }

@@ -159,8 +159,7 @@ impl Shell {
 
     /// Starts listening on the current runtime.
     fn open(&self) -> anyhow::Result<Endpoint> {
-        let address = self.config.listen;
-        let listener = tcp::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let listener = skewproof_security::bind(self.config.listen)?;
         let listener = Listener::new(listener, self.config.tls.clone().map(|tls| tls.acceptor));
         let tells_hangups = self.node.role == Role::Coordinator;
         tokio::spawn(tcp::listen(listener, self.inbox.clone(), tells_hangups));
