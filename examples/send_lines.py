@@ -46,7 +46,13 @@ class Producer:
         self.body, self.records = bytearray(), 0
 
     def send(self, record):
-        self.body += json.dumps(record).encode() + b"\n"
+        self.send_line(json.dumps(record).encode())
+
+    def send_line(self, line):
+        """Takes one line of JSON as it is. Parsing it here would round a long decimal to a float."""
+        if not line.strip():
+            raise ValueError("a blank line is no record, and would upset the numbers")
+        self.body += line.strip() + b"\n"
         self.records += 1
         if len(self.body) >= FULL_BATCH_BYTES or self.records >= FULL_BATCH_RECORDS:
             self.flush()
@@ -87,7 +93,7 @@ if __name__ == "__main__":
         sys.exit("usage: send_lines.py STREAM PRODUCER GATEWAY...")
     _, stream, name, *gateways = sys.argv
     producer = Producer(gateways, stream, name, token=os.environ.get("SKEWPROOF_TOKEN"))
-    for line in sys.stdin:
-        producer.send(json.loads(line))
+    for line in sys.stdin.buffer:
+        producer.send_line(line)
     producer.flush()
     print(f"saved {producer.saved} records")

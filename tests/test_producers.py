@@ -70,3 +70,11 @@ def test_a_bad_record_stops_the_producer_with_the_reason(cluster, send_lines):
     command = [*send_lines, "strict", "p", *cluster.http_urls]
     ended = subprocess.run(command, input=lines(["one"]), capture_output=True, timeout=PATIENCE, cwd=ROOT)
     assert ended.returncode != 0 and b"expected BIGINT" in ended.stderr
+
+
+def test_a_decimal_keeps_every_digit(cluster, send_lines):
+    cluster.sql("DROP STREAM IF EXISTS sums CASCADE; CREATE STREAM sums (d DECIMAL(22,2))")
+    cluster.sql("CREATE MATERIALIZED VIEW owed AS SELECT d::text FROM sums")
+    command = [*send_lines, "sums", "p", *cluster.http_urls]
+    subprocess.run(command, input=b'{"d": 12345678901234567890.12}\n', check=True, timeout=PATIENCE, cwd=ROOT)
+    cluster.await_rows("SELECT * FROM owed", [("12345678901234567890.12",)])
