@@ -46,6 +46,39 @@ Planning cannot be interrupted. A chain of 140 additions took 1 s to plan, and o
 to be slow to plan, or to grow one string without end, is still not bounded by the time and memory
 limits, and a gateway should not be open to hostile SQL.
 
+## A third path, for aggregates over one view
+
+We believed that with our own SUM, AVG and arithmetic, DataFusion gave PostgreSQL's answers. The random
+test agreed, because its ad hoc aggregates take bare columns. A review then ran some 230 hand-written
+statements here and in PostgreSQL 15, on the same rows. Every view that we accepted gave the same rows.
+Twenty-one ad hoc reads did not, and with no error:
+
+| in an ad hoc read | PostgreSQL | DataFusion |
+|---|---|---|
+| `1.75::int`, `round(2.5::float8)` | 2, 2 | 1, 3 |
+| a date plus `INTERVAL '1 hour'` | a timestamp | the same date |
+| `extract(second ...)`, `extract(month ...) / 2` | 7.25, 0.5 | 7, 0 |
+| a `DECIMAL(12,2)` column `= '1.501'` | false | true of 1.50 |
+| `EXCEPT ALL`, `INTERSECT ALL` | 57 and 3 rows | 36 and 24 rows |
+
+Replacing DataFusion's functions one at a time is what we had been doing, and it would not have mended
+its coercions. So an aggregate over one view is now bound by the view compiler. A plain read fetches its
+keys and arguments, with the whole `WHERE` applied by the workers, and the gateway groups them with the
+states that views use. Whatever the compiler does not know still goes to DataFusion, where casts to
+integers and text are now ours, and the two set operations are refused.
+
+It costs about the same, because fetching the rows dominates. Seconds over a view of a million groups on
+four workers, in a development build on a shared 32-core host, two runs each:
+
+| read | our grouping | DataFusion's |
+|---|---|---|
+| `count(*)` | 1.89, 2.01 | 1.92, 1.96 |
+| 1,000 groups | 4.97, 3.65 | 4.86, 3.19 |
+| a million groups | 5.17, 4.25 | 3.93, 4.78 |
+
+Five of the twenty-one still differ: three only in the sign of a zero, one in how an interval is written,
+and one in `round` beside a window function, which is DataFusion's.
+
 ## What BEGIN means
 
 psycopg sends BEGIN before its first statement unless told not to. There were three choices:

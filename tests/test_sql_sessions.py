@@ -86,10 +86,31 @@ def test_ad_hoc_results_have_postgresql_names_and_types(db):
 
 
 @pytest.mark.parametrize(
+    "sql, expected",
+    [
+        ("SELECT min(d::int), max(round(k / 2.0::float8)) FROM typed", [(-12346, 2)]),
+        ("SELECT max(day + INTERVAL '1 hour') FROM typed", [(datetime.datetime(1999, 12, 31, 1),)]),
+        ("SELECT max(extract(second FROM at)), max(upper(t)) FROM typed", [(Decimal("6.000789"), "IT'S\té\\")]),
+        ("SELECT count(*), sum(k) FROM typed WHERE d = '0.0011'", [(0, None)]),
+        ("SELECT k FROM typed WHERE abs(k - 3) > 0 AND 2 / (k - 3) < -1 GROUP BY k", [(2,)]),
+        ("SELECT day, count(DISTINCT big), count(b) FROM typed GROUP BY 1 ORDER BY 1 DESC", [(None, 0, 0), (DAY, 1, 2)]),
+        ("SELECT DISTINCT b FROM typed ORDER BY b NULLS FIRST OFFSET 1 FETCH FIRST ROW ONLY", [(False,)]),
+        ("SELECT k % 2 FROM typed GROUP BY 1 HAVING max(k) > 1 ORDER BY -count(*)", [(1,), (0,)]),
+        ("SELECT k FROM typed GROUP BY k HAVING every(b)", [(1,)]),
+        ("SELECT d::int, (f * 15)::int, at::text FROM typed, tally WHERE k = 1", [(-12346, -2, "2031-02-03 04:05:06.000789")]),
+    ],
+)
+def test_an_ad_hoc_query_gives_what_postgresql_does(db, sql, expected):
+    assert db.execute(sql).fetchall() == expected
+
+
+@pytest.mark.parametrize(
     "sql, error",
     [
         ("SELECT max(big) + 1 FROM typed", errors.NumericValueOutOfRange),
         ("SELECT max(f) / 0 FROM typed", errors.DivisionByZero),
+        ("SELECT k, count(*) FROM typed", errors.GroupingError),
+        ("SELECT * FROM (SELECT k FROM typed EXCEPT ALL SELECT 1) AS rest", errors.FeatureNotSupported),
         ("SELECT * FROM nothing", errors.UndefinedTable),
         ("SELECT nothing FROM typed", errors.UndefinedColumn),
         ("SELECT * FROM raw", errors.WrongObjectType),

@@ -12,7 +12,6 @@ use crate::{Catalog, Column, SqlError, Stream, Value, syntax, to_array};
 pub fn insert_rows(
     catalog: &Catalog,
     statement: &ast::Statement,
-    params: &[Value],
 ) -> Result<(Arc<Stream>, RecordBatch), SqlError> {
     let (insert, name) = parts(statement)?;
     let stream = catalog.require_stream(&name)?;
@@ -24,7 +23,7 @@ pub fn insert_rows(
     let targets = targets(stream, &insert.columns, width)?;
     let arrays = stream.columns.iter().enumerate().map(|(index, column)| {
         let position = targets.iter().position(|&target| target == index);
-        array(column, rows.iter().map(|row| row.get(position?)), params)
+        array(column, rows.iter().map(|row| row.get(position?)))
     });
     let batch = RecordBatch::try_new(stream.schema(), arrays.collect::<Result<_, _>>()?)
         .map_err(SqlError::internal)?;
@@ -113,11 +112,10 @@ fn targets(
 fn array<'a>(
     column: &Column,
     cells: impl Iterator<Item = Option<&'a ast::Expr>>,
-    params: &[Value],
 ) -> Result<ArrayRef, SqlError> {
     let place = format!("column \"{}\"", column.name);
     let values = cells.map(|cell| match cell.filter(|cell| !is_default(cell)) {
-        Some(cell) => Binder::constant(cell, column.ty, params, &place),
+        Some(cell) => Binder::constant(cell, column.ty, &place),
         None => Ok(Value::Null),
     });
     let values: Vec<_> = values.collect::<Result<_, _>>()?;

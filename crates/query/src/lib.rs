@@ -12,10 +12,12 @@ mod definition;
 mod dialect;
 mod error;
 mod expr;
+mod grouping;
 mod insert;
 mod range;
 mod selection;
 mod statement;
+mod summary;
 mod syntax;
 mod text;
 mod tokens;
@@ -28,14 +30,15 @@ pub use array::{fingerprints, to_array};
 pub use catalog::{Catalog, Defined};
 pub use error::SqlError;
 pub use expr::{
-    Arithmetic, Comparison, Evaluated, Expr, MathFunction, Operator, TextFunction, TimeFunction,
-    TimeUnit,
+    Arithmetic, Comparison, Evaluated, Expr, MAX_PRECISION, MathFunction, Operator, TextFunction,
+    TimeFunction, TimeUnit,
 };
 pub use insert::{insert_rows, inserted_stream};
 pub use range::RecentRange;
 pub use selection::{Selection, SortKey};
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
+pub use summary::{Measure, Summary};
 pub use syntax::{data_type, name as folded_name, output_name};
 pub use topic::Topic;
 pub use types::{Column, Stream, Type};

@@ -1,5 +1,6 @@
 //! A read of one view that the engine can answer without a general query processor.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,57 +62,24 @@ impl Selection {
         }
     }
 
-    /// Compiles `query`, or gives `None` if it is not a plain read of one view or uses something
-    /// that is not supported here. A parameter that is text takes the type its context needs.
-    pub fn bind(
-        catalog: &Catalog,
-        query: &ast::Query,
-        params: &[Value],
-    ) -> Result<Option<Self>, SqlError> {
-        match Self::require(catalog, query, params) {
-            // A name that is not in the catalog may be a system table's.
-            Err(error) if matches!(error.code.as_str(), "0A000" | "42P01") => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    /// As [`Selection::bind`], but gives the reason instead of `None`.
-    pub fn require(
-        catalog: &Catalog,
-        query: &ast::Query,
-        params: &[Value],
-    ) -> Result<Self, SqlError> {
+    /// Compiles `query`. It is `0A000` if that is not a plain read of one view.
+    pub fn require(catalog: &Catalog, query: &ast::Query) -> Result<Self, SqlError> {
         let select = syntax::select(query)?;
         syntax::refuse([
             (syntax::is_distinct(select), "DISTINCT"),
             (!syntax::group_by(select)?.is_empty(), "GROUP BY"),
             (select.having.is_some(), "HAVING"),
         ])?;
-        let (name, alias) = match &select.from[..] {
-            [from] if from.joins.is_empty() => syntax::table(&from.relation)?,
-            _ => return Err(SqlError::unsupported("reading anything but one view")),
-        };
-        let view = catalog
-            .view(&name)
-            .ok_or_else(|| match catalog.stream(&name) {
-                Some(_) => SqlError::unsupported(format_args!("reading the stream \"{name}\"")),
-                None => SqlError::no_relation(&name),
-            })?;
-        let scope = Scope::of(name, alias, Named::columns(&view.columns, 0))?;
-        let mut binder = Binder::new(&scope, params);
+        let (view, scope) = only_view(catalog, select)?;
+        let mut binder = Binder::new(&scope);
         let items = binder.select_list(&select.projection)?;
         let order = order_by(&mut binder, query, &items)?;
         syntax::refuse([(!binder.aggregates().is_empty(), "an aggregate")])?;
-        let filter = select
-            .selection
-            .as_ref()
-            .map(|filter| binder.predicate(filter, "WHERE"))
-            .transpose()?;
-        let (limit, offset) = limit_and_offset(query, params)?;
+        let filter = filter(&mut binder, select)?;
+        let (limit, offset) = limit_and_offset(query)?;
         Ok(Self {
-            view: view.clone(),
-            filter: filter
-                .and_then(|filter| Expr::connect(Operator::And, filter.flatten(Operator::And))),
+            view,
+            filter,
             order,
             limit,
             offset: offset.unwrap_or(0),
@@ -121,7 +89,45 @@ impl Selection {
     }
 }
 
-fn order_by(
+impl SortKey {
+    /// Which of two values of the term comes first.
+    pub fn compare(&self, left: &Value, right: &Value) -> Ordering {
+        let (order, is_reversed) = match left.is_null() || right.is_null() {
+            true => (left.is_null().cmp(&right.is_null()), self.nulls_first),
+            false => (left.cmp(right), self.descending),
+        };
+        if is_reversed { order.reverse() } else { order }
+    }
+}
+
+/// The view that is the whole FROM clause, and the names that it provides.
+pub(crate) fn only_view(
+    catalog: &Catalog,
+    select: &ast::Select,
+) -> Result<(Arc<View>, Scope), SqlError> {
+    let (name, alias) = match &select.from[..] {
+        [from] if from.joins.is_empty() => syntax::table(&from.relation)?,
+        _ => return Err(SqlError::unsupported("reading anything but one view")),
+    };
+    let view = catalog
+        .view(&name)
+        .ok_or_else(|| match catalog.stream(&name) {
+            Some(_) => SqlError::unsupported(format_args!("reading the stream \"{name}\"")),
+            None => SqlError::no_relation(&name),
+        })?;
+    let scope = Scope::of(name, alias, Named::columns(&view.columns, 0))?;
+    Ok((view.clone(), scope))
+}
+
+pub(crate) fn filter(binder: &mut Binder, select: &ast::Select) -> Result<Option<Expr>, SqlError> {
+    let Some(written) = &select.selection else {
+        return Ok(None);
+    };
+    let conjuncts = binder.predicate(written, "WHERE")?.flatten(Operator::And);
+    Ok(Expr::connect(Operator::And, conjuncts))
+}
+
+pub(crate) fn order_by(
     binder: &mut Binder,
     query: &ast::Query,
     items: &[Named],
@@ -153,15 +159,14 @@ fn order_by(
     Ok(keys)
 }
 
-fn limit_and_offset(
+pub(crate) fn limit_and_offset(
     query: &ast::Query,
-    params: &[Value],
 ) -> Result<(Option<usize>, Option<usize>), SqlError> {
     let count = |written: Option<&ast::Expr>, clause: &str, code: &str| {
         let Some(written) = written else {
             return Ok(None);
         };
-        match Binder::constant(written, Type::BigInt, params, clause)? {
+        match Binder::constant(written, Type::BigInt, clause)? {
             Value::Int(count) => usize::try_from(count)
                 .map(Some)
                 .map_err(|_| SqlError::new(code, format!("{clause} must not be negative"))),

@@ -34,7 +34,6 @@ pub(crate) fn relation_name(object: &ast::ObjectName) -> Result<String, SqlError
 }
 
 /// The type that a column or a cast names.
-/// The type that SQL names so.
 pub fn data_type(written: &DataType) -> Result<Type, SqlError> {
     Ok(match written {
         DataType::Bool | DataType::Boolean => Type::Boolean,

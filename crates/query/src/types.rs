@@ -85,7 +85,8 @@ impl Type {
         self.whole_digits().is_some()
     }
 
-    pub(crate) fn is_number(self) -> bool {
+    /// Whether arithmetic takes it.
+    pub fn is_number(self) -> bool {
         self.is_exact() || self == Self::Double
     }
 

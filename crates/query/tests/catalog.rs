@@ -16,18 +16,18 @@ fn only(sql: &str) -> Statement {
     parse(sql).expect("the statement parses").remove(0)
 }
 
-fn selection(sql: &str, params: &[Value]) -> Result<Option<Selection>, SqlError> {
+fn selection(sql: &str) -> Result<Selection, SqlError> {
     let Statement::Subscribe(query) = only(&format!("SUBSCRIBE {sql}")) else {
         panic!("not a subscription")
     };
-    Selection::bind(&catalog(), &query, params)
+    Selection::require(&catalog(), &query)
 }
 
 fn inserted(sql: &str) -> Result<Vec<String>, SqlError> {
     let Statement::Insert(insert) = only(sql) else {
         panic!("not an INSERT")
     };
-    let (_, batch) = insert_rows(&catalog(), &insert, &[Value::from("7")])?;
+    let (_, batch) = insert_rows(&catalog(), &insert)?;
     let row = |row| {
         batch
             .columns()
@@ -149,9 +149,9 @@ fn explain_finds_a_view_or_compiles_one() {
 
 #[test]
 fn a_selection_exposes_its_equalities_and_order() {
-    let sql = "SELECT job_id, max_cpu AS peak FROM peaks p WHERE (p.job_id = $1 AND 2.0 = machine_id) AND matches > 1
+    let sql = "SELECT job_id, max_cpu AS peak FROM peaks p WHERE (p.job_id = '7' AND 2.0 = machine_id) AND matches > 1
                ORDER BY peak DESC, 1, matches NULLS FIRST LIMIT CAST('5' AS INT) OFFSET 2";
-    let selection = selection(sql, &["7".into()]).unwrap().unwrap();
+    let selection = selection(sql).unwrap();
     let equalities: Vec<_> = selection
         .filter
         .as_ref()
@@ -193,7 +193,7 @@ fn other_queries_are_not_selections_but_mistakes_are_errors() {
         "SELECT * FROM peaks, peaks p",
         "SELECT * FROM skewproof.workers",
     ] {
-        assert_eq!(selection(sql, &[]), Ok(None), "{sql}");
+        assert_eq!(selection(sql).unwrap_err().code, "0A000", "{sql}");
     }
     for (sql, code) in [
         ("SELECT absent FROM peaks", "42703"),
@@ -201,14 +201,14 @@ fn other_queries_are_not_selections_but_mistakes_are_errors() {
         ("SELECT * FROM peaks LIMIT -1", "2201W"),
         ("SELECT * FROM peaks WHERE job_id = 'x'", "22P02"),
     ] {
-        assert_eq!(selection(sql, &[]).unwrap_err().code, code, "{sql}");
+        assert_eq!(selection(sql).unwrap_err().code, code, "{sql}");
     }
 }
 
 #[test]
 fn insert_converts_values_to_their_columns() {
     assert_eq!(
-        inserted("INSERT INTO jobs (due, job_id, budget) VALUES ('2024-02-29', $1, 1.005), (DEFAULT, 1 + 1, -3)").unwrap(),
+        inserted("INSERT INTO jobs (due, job_id, budget) VALUES ('2024-02-29', '7', 1.005), (DEFAULT, 1 + 1, -3)").unwrap(),
         ["7|NULL|NULL|1.01|2024-02-29", "2|NULL|NULL|-3.00|NULL"]
     );
     for (sql, code) in [

@@ -21,7 +21,7 @@ fn answer(query: &str, seed: u64) -> Result<String, SqlError> {
         let Statement::Insert(insert) = statement else {
             panic!("not an INSERT")
         };
-        let (stream, batch) = insert_rows(&catalog, &insert, &[])?;
+        let (stream, batch) = insert_rows(&catalog, &insert)?;
         grid.insert(&stream.name, &batch);
         grid.seal(1);
     }

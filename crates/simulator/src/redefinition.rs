@@ -84,7 +84,7 @@ async fn count(client: Client) -> Result<Vec<Row>, SqlError> {
     let Some(Statement::Subscribe(query)) = parse("SUBSCRIBE (SELECT * FROM total)")?.pop() else {
         unreachable!("the statement is a SUBSCRIBE");
     };
-    let selection = Selection::require(&client.catalog(), &query, &[])?;
+    let selection = Selection::require(&client.catalog(), &query)?;
     client.select(&selection).await
 }
 

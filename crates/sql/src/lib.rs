@@ -1,7 +1,7 @@
 //! PostgreSQL's wire protocol over a cluster [`Client`](skewproof_cluster::Client).
 //!
 //! `wire` turns bytes into statements and results into bytes, and `session` runs the statements.
-//! A plain read of one view goes straight to the workers; any other query is planned by DataFusion,
+//! A plain read of one view goes straight to the workers; any other query is run on the gateway,
 //! in `adhoc`. Each connection is one task that waits only for its own client and its own statement.
 
 mod adhoc;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_cluster::{Client, Snapshot};
-use skewproof_query::{Column, Selection, SqlError, ast};
+use skewproof_query::{Catalog, Column, Selection, SqlError, Summary, ast};
 use tokio::sync::OnceCell;
 
 use crate::Table;
@@ -70,8 +70,13 @@ impl Reading {
             };
         }
         rewrite::resolve_session_functions(&mut query, settings, moment)?;
-        let Some(selection) = self.bind(&query).await? else {
-            return engine.run(query, self, settings.statement_timeout()).await;
+        let time_limit = settings.statement_timeout();
+        let selection = match self.bind(&query).await? {
+            Path::Plain(selection) => selection,
+            Path::Summary(summary) => {
+                return engine.summarise(*summary, self.clone(), time_limit).await;
+            }
+            Path::General => return engine.run(query, self, time_limit).await,
         };
         if selection.filter.is_some() || selection.limit.is_some() {
             return self.fetch(selection).await;
@@ -83,7 +88,7 @@ impl Reading {
             .await
     }
 
-    async fn fetch(&self, selection: Selection) -> Result<Table, SqlError> {
+    pub async fn fetch(&self, selection: Selection) -> Result<Table, SqlError> {
         let rows = if self.is_fixed() {
             self.snapshot().await?.select(&selection).await?
         } else {
@@ -109,27 +114,49 @@ impl Reading {
     ) -> Result<Vec<Column>, SqlError> {
         rewrite::resolve_session_functions(&mut query, settings, Moment::default())?;
         match self.bind(&query).await? {
-            Some(selection) => Ok(selection.columns),
-            None => engine.describe(query, self).await,
+            Path::Plain(selection) => Ok(selection.columns),
+            Path::Summary(summary) => Ok(summary.columns),
+            Path::General => engine.describe(query, self).await,
         }
     }
 
-    /// The query as a plain read of one view, if it is one.
-    ///
-    /// DataFusion is also given a query with a function that the view compiler does not know.
-    async fn bind(&self, query: &ast::Query) -> Result<Option<Selection>, SqlError> {
-        let bind = |catalog: &_| match Selection::bind(catalog, query, &[]) {
-            Err(error) if error.code == "42883" => Ok(None),
-            bound => bound,
-        };
+    async fn bind(&self, query: &ast::Query) -> Result<Path, SqlError> {
         // This gateway's catalog is enough to tell that a query reads no view.
-        if bind(&self.client.catalog()) == Ok(None) {
-            return Ok(None);
+        if let Ok(Path::General) = Path::of(&self.client.catalog(), query) {
+            return Ok(Path::General);
         }
         if self.is_fixed() {
-            bind(&self.snapshot().await?.catalog())
+            Path::of(&self.snapshot().await?.catalog(), query)
         } else {
-            bind(&*self.client.fresh_catalog().await?)
+            Path::of(&*self.client.fresh_catalog().await?, query)
+        }
+    }
+}
+
+/// Who answers a query.
+enum Path {
+    /// The workers.
+    Plain(Selection),
+    /// The workers, and then this gateway's grouping.
+    Summary(Box<Summary>),
+    /// DataFusion.
+    General,
+}
+
+impl Path {
+    fn of(catalog: &Catalog, query: &ast::Query) -> Result<Self, SqlError> {
+        let bound = match Selection::require(catalog, query) {
+            Err(error) if error.code == "0A000" => {
+                Summary::require(catalog, query).map(|summary| Self::Summary(summary.into()))
+            }
+            plain => plain.map(Self::Plain),
+        };
+        match bound {
+            // DataFusion knows more constructs, the system tables and more functions.
+            Err(error) if matches!(error.code.as_str(), "0A000" | "42P01" | "42883") => {
+                Ok(Self::General)
+            }
+            bound => bound,
         }
     }
 }

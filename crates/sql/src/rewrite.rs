@@ -1,4 +1,4 @@
-//! Changes to a query's syntax tree that come before either planner sees it.
+//! Checks of a query's syntax tree, and changes to it, that come before a planner sees it.
 
 use std::ops::ControlFlow;
 
@@ -215,4 +215,36 @@ pub(crate) fn limit_nesting(query: &ast::Query, limit: usize) -> Result<(), SqlE
         return Err(SqlError::new("54001", message));
     }
     Ok(())
+}
+
+/// DataFusion accepts EXCEPT ALL and INTERSECT ALL, but does not count the copies of a row.
+pub(crate) fn refuse_bag_operations(query: &ast::Query) -> Result<(), SqlError> {
+    use ast::{SetExpr, SetOperator, SetQuantifier};
+    fn check(body: &SetExpr) -> ControlFlow<SqlError> {
+        match body {
+            SetExpr::SetOperation {
+                op,
+                set_quantifier: SetQuantifier::All,
+                ..
+            } if *op != SetOperator::Union => {
+                ControlFlow::Break(SqlError::unsupported(format_args!("{op} ALL")))
+            }
+            SetExpr::SetOperation { left, right, .. } => {
+                check(left)?;
+                check(right)
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+    struct EveryQuery;
+    impl ast::Visitor for EveryQuery {
+        type Break = SqlError;
+
+        fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<SqlError> {
+            check(&query.body)
+        }
+    }
+    ast::Visit::visit(query, &mut EveryQuery)
+        .break_value()
+        .map_or(Ok(()), Err)
 }

@@ -123,7 +123,7 @@ impl Session {
             Command::Insert(insert) => {
                 self.allow_write()?;
                 let catalog = self.client.fresh_catalog().await?;
-                let (stream, batch) = skewproof_query::insert_rows(&catalog, &insert, &[])?;
+                let (stream, batch) = skewproof_query::insert_rows(&catalog, &insert)?;
                 let tag = format!("INSERT 0 {}", batch.num_rows());
                 self.client.insert(stream.id, batch).await?;
                 self.wrote(tag)

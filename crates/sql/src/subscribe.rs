@@ -28,7 +28,7 @@ pub(crate) async fn to_query(
         ));
     }
     let catalog = client.fresh_catalog().await?;
-    let selection = Selection::require(&catalog, query, &[]).map_err(|mut error| {
+    let selection = Selection::require(&catalog, query).map_err(|mut error| {
         if error.code == "0A000" {
             error.message += " in SUBSCRIBE";
         }

@@ -118,13 +118,10 @@ impl<'a> ViewReport<'a> {
 
 fn part(view: &View, column: usize, ty: Type) -> Option<Part> {
     let source = view.outputs.get(column)?.as_column()?;
-    let is_number = matches!(
-        ty,
-        Type::Int | Type::BigInt | Type::Double | Type::Decimal { .. }
-    );
+
     match view.shape {
         Shape::Grouped if source < view.group_keys => Some(Part::Key),
-        Shape::Grouped if is_number => Some(Part::Measure),
+        Shape::Grouped if ty.is_number() => Some(Part::Measure),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use sqlparser::ast::{self, BinaryOperator, Expr as Written, UnaryOperator};
 
 use super::term::{Term, unify_results};
-use super::{Binder, operators};
+use super::{Binder, literals, operators};
 use crate::{Expr, Operator, SqlError, Type, Value, syntax};
 
 impl Binder<'_> {
@@ -17,8 +17,10 @@ impl Binder<'_> {
                 .scope
                 .column(Some(&syntax::name(relation)), &syntax::name(name))
                 .map(Term::from),
-            Written::Value(literal) => self.literal(&literal.value),
-            Written::TypedString(typed) => self.literal(&typed.value.value)?.cast(&typed.data_type),
+            Written::Value(literal) => literals::literal(&literal.value),
+            Written::TypedString(typed) => {
+                literals::literal(&typed.value.value)?.cast(&typed.data_type)
+            }
             Written::Interval(interval) => self.interval(interval),
             Written::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,

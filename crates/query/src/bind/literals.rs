@@ -1,4 +1,4 @@
-//! Literals and parameters.
+//! Literals. A client's parameters have been replaced by literals before they get here.
 
 use sqlparser::ast;
 
@@ -7,35 +7,26 @@ use super::interval::Interval;
 use super::term::Term;
 use crate::{SqlError, TimeUnit, Value};
 
-impl Binder<'_> {
-    pub(super) fn literal(&self, literal: &ast::Value) -> Result<Term, SqlError> {
-        match literal {
-            ast::Value::Null => Ok(Value::Null.into()),
-            ast::Value::Boolean(value) => Ok(Value::Boolean(*value).into()),
-            ast::Value::Number(digits, _) => Term::number(digits),
-            ast::Value::SingleQuotedString(text)
-            | ast::Value::EscapedStringLiteral(text)
-            | ast::Value::UnicodeStringLiteral(text)
-            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
-                Ok(Value::from(text.as_str()).into())
-            }
-            ast::Value::Placeholder(name) => {
-                let index = name
-                    .strip_prefix('$')
-                    .and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-                match index.and_then(|index| self.params.get(index)) {
-                    Some(decimal @ Value::Decimal { .. }) => Term::number(&format!("{decimal}e0")),
-                    Some(value) => Ok(value.clone().into()),
-                    None => Err(SqlError::new(
-                        "42P02",
-                        format!("there is no parameter {name}"),
-                    )),
-                }
-            }
-            other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
+pub(super) fn literal(literal: &ast::Value) -> Result<Term, SqlError> {
+    match literal {
+        ast::Value::Null => Ok(Value::Null.into()),
+        ast::Value::Boolean(value) => Ok(Value::Boolean(*value).into()),
+        ast::Value::Number(digits, _) => Term::number(digits),
+        ast::Value::SingleQuotedString(text)
+        | ast::Value::EscapedStringLiteral(text)
+        | ast::Value::UnicodeStringLiteral(text)
+        | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+            Ok(Value::from(text.as_str()).into())
         }
+        ast::Value::Placeholder(name) => Err(SqlError::new(
+            "42P02",
+            format!("there is no parameter {name}"),
+        )),
+        other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
     }
+}
 
+impl Binder<'_> {
     pub(super) fn interval(&mut self, written: &ast::Interval) -> Result<Term, SqlError> {
         let unit = written
             .leading_field

@@ -37,7 +37,6 @@ pub(crate) const NOW: usize = FIRST_AGGREGATE - 1;
 /// Binds the expressions of one query.
 pub(crate) struct Binder<'a> {
     scope: &'a Scope,
-    params: &'a [Value],
     aggregates: Vec<AggregateCall>,
     allows_now: bool,
     depth: usize,
@@ -45,10 +44,9 @@ pub(crate) struct Binder<'a> {
 }
 
 impl<'a> Binder<'a> {
-    pub fn new(scope: &'a Scope, params: &'a [Value]) -> Self {
+    pub fn new(scope: &'a Scope) -> Self {
         Self {
             scope,
-            params,
             aggregates: Vec::new(),
             allows_now: false,
             depth: 0,
@@ -60,24 +58,19 @@ impl<'a> Binder<'a> {
     pub fn with_now(scope: &'a Scope) -> Self {
         Self {
             allows_now: true,
-            ..Self::new(scope, &[])
+            ..Self::new(scope)
         }
     }
 
     /// The microseconds of a constant interval.
     pub fn duration(written: &ast::Expr, place: &str) -> Result<Value, SqlError> {
-        let term = Binder::new(&Scope::default(), &[]).term(written)?;
+        let term = Binder::new(&Scope::default()).term(written)?;
         without_aggregates(term.interval()?.length(), place)?.eval(&[])
     }
 
     /// The value of an expression without columns, converted for storing in `place`.
-    pub fn constant(
-        written: &ast::Expr,
-        ty: Type,
-        params: &[Value],
-        place: &str,
-    ) -> Result<Value, SqlError> {
-        let term = Binder::new(&Scope::default(), params).term(written)?;
+    pub fn constant(written: &ast::Expr, ty: Type, place: &str) -> Result<Value, SqlError> {
+        let term = Binder::new(&Scope::default()).term(written)?;
         without_aggregates(term.assign(ty, place)?, place)?.eval(&[])
     }
 
@@ -92,8 +85,15 @@ impl<'a> Binder<'a> {
         Ok(expr)
     }
 
+    pub fn having(&mut self, select: &ast::Select) -> Result<Option<Expr>, SqlError> {
+        let having = select.having.as_ref();
+        having
+            .map(|having| self.condition(having, "HAVING"))
+            .transpose()
+    }
+
     /// A boolean, which may use aggregates.
-    pub fn condition(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
+    fn condition(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
         let expr = self.term(written)?.condition(clause)?;
         expr.check_constants()?;
         Ok(expr)

@@ -56,6 +56,11 @@ impl Sources {
         (source, &source.stream.columns[index - source.first_column])
     }
 
+    pub fn column_name(&self, index: usize) -> String {
+        let (source, column) = self.column(index);
+        format!("{}.{}", source.name, column.name)
+    }
+
     fn owner(&self, column: usize) -> usize {
         self.0
             .partition_point(|source| source.first_column <= column)
@@ -186,7 +191,7 @@ impl<'a> Join<'a> {
     fn subquery(&mut self, query: &ast::Query) -> Result<Vec<Named>, SqlError> {
         let select = syntax::select(query)?;
         let scope = self.add(select)?;
-        let mut binder = Binder::new(&scope, &[]);
+        let mut binder = Binder::new(&scope);
         let outputs = binder.select_list(&select.projection)?;
         syntax::refuse([
             (

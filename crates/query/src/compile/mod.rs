@@ -1,8 +1,8 @@
 //! Compiles a SELECT into a [`View`].
 //!
 //! `from` lists the streams and predicates, `predicates` finds the join among them, and `variables`
-//! decides what each record must carry. `ranges` takes the conditions on `now()`. This module does
-//! the grouping.
+//! decides what each record must carry. `ranges` takes the conditions on `now()`. This module puts
+//! the view together.
 
 mod from;
 mod predicates;
@@ -11,11 +11,9 @@ mod variables;
 
 use sqlparser::ast;
 
-use crate::bind::{
-    AggregateCall, Binder, FIRST_AGGREGATE, Named, Scope, output_named, output_numbered,
-    without_aggregates,
-};
-use crate::{Aggregate, Argument, Catalog, Expr, Shape, SqlError, View, position_or_push, syntax};
+use crate::bind::{AggregateCall, Binder, Named};
+use crate::grouping::{Group, grouping};
+use crate::{Aggregate, Argument, Catalog, SqlError, View, position_or_push, syntax};
 use from::{Join, Reads, Sources};
 use predicates::Predicates;
 use variables::Variables;
@@ -33,13 +31,9 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
     let scope = join.add(select)?;
     let sources = &join.sources;
 
-    let mut binder = Binder::new(&scope, &[]);
+    let mut binder = Binder::new(&scope);
     let items = binder.select_list(&select.projection)?;
-    let having = select
-        .having
-        .as_ref()
-        .map(|having| binder.condition(having, "HAVING"))
-        .transpose()?;
+    let having = binder.having(select)?;
     let (shape, grouped_by) = grouping(select, &scope, &mut binder, &items)?;
 
     let (timed, predicates): (Vec<_>, _) = join.predicates.into_iter().partition(ranges::reads_now);
@@ -55,7 +49,7 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         .map(|expr| (position_or_push(&mut keys, variables.key(&expr)), expr))
         .collect();
     let group = Group {
-        sources,
+        column_name: &|index| sources.column_name(index),
         grouped_by,
         keys: keys.len(),
     };
@@ -116,50 +110,6 @@ fn check_width(variables: usize) -> Result<(), SqlError> {
     Ok(())
 }
 
-/// The view's shape, and what it groups by, over the wide row.
-fn grouping(
-    select: &ast::Select,
-    scope: &Scope,
-    binder: &mut Binder,
-    items: &[Named],
-) -> Result<(Shape, Vec<Expr>), SqlError> {
-    let mut keys = Vec::new();
-    for term in syntax::group_by(select)? {
-        // Unlike in ORDER BY, an input column wins over an output of the same name.
-        let is_input =
-            matches!(term, ast::Expr::Identifier(name) if scope.has_column(&syntax::name(name)));
-        let named = if is_input {
-            None
-        } else {
-            output_named(term, items)?
-        };
-        let key = match output_numbered(term, items, "GROUP BY")?.or(named) {
-            Some(output) => output.clone(),
-            None => binder.scalar(term)?,
-        };
-        position_or_push(&mut keys, without_aggregates(key, "GROUP BY")?);
-    }
-    let outputs = || items.iter().map(|item| item.expr.clone());
-    let distinct = syntax::is_distinct(select);
-    if !keys.is_empty() {
-        let rows_differ = keys
-            .iter()
-            .all(|key| outputs().any(|output| output == *key));
-        syntax::refuse([(
-            distinct && !rows_differ,
-            "SELECT DISTINCT that omits a GROUP BY key",
-        )])?;
-        Ok((Shape::Grouped, keys))
-    } else if !binder.aggregates().is_empty() || select.having.is_some() {
-        Ok((Shape::Total, keys))
-    } else {
-        Ok((
-            if distinct { Shape::Grouped } else { Shape::Bag },
-            outputs().collect(),
-        ))
-    }
-}
-
 fn plain_argument(call: &AggregateCall, sources: &Sources, variables: &mut Variables) -> Argument {
     let Some(argument) = &call.argument else {
         return Argument::Star;
@@ -174,43 +124,6 @@ fn plain_argument(call: &AggregateCall, sources: &Sources, variables: &mut Varia
             expr: sources.0[alias].localize(argument),
         },
         Reads::Several => Argument::Across(variables.across(argument)),
-    }
-}
-
-/// The row that HAVING and the outputs see: the group's keys, then its aggregates.
-struct Group<'a> {
-    sources: &'a Sources,
-    /// Each GROUP BY expression, after the index of its key. Joined columns share a key.
-    grouped_by: Vec<(usize, Expr)>,
-    keys: usize,
-}
-
-impl Group<'_> {
-    fn rewrite(&self, expr: &Expr) -> Result<Expr, SqlError> {
-        if let Some((key, _)) = self.grouped_by.iter().find(|(_, grouped)| grouped == expr) {
-            return Ok(Expr::Column(*key, expr.ty()));
-        }
-        match *expr {
-            Expr::Literal(..) => Ok(expr.clone()),
-            Expr::Call(operator, ref args, ty) => Ok(Expr::Call(
-                operator,
-                args.iter()
-                    .map(|arg| self.rewrite(arg))
-                    .collect::<Result<_, _>>()?,
-                ty,
-            )),
-            Expr::Column(index @ FIRST_AGGREGATE.., ty) => {
-                Ok(Expr::Column(index - FIRST_AGGREGATE + self.keys, ty))
-            }
-            Expr::Column(index, _) => {
-                let (source, column) = self.sources.column(index);
-                let name = format!("{}.{}", source.name, column.name);
-                let message = format!(
-                    "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
-                );
-                Err(SqlError::new("42803", message))
-            }
-        }
     }
 }
 

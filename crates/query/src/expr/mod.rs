@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 pub use batch::Evaluated;
 pub use math::MathFunction;
-pub use number::Arithmetic;
-pub(crate) use number::{MAX_PRECISION, QUOTIENT_SCALE};
+pub(crate) use number::QUOTIENT_SCALE;
+pub use number::{Arithmetic, MAX_PRECISION};
 pub use operator::{Comparison, Operator};
 pub use string::TextFunction;
 pub(crate) use time::A_MONDAY;

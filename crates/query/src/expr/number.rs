@@ -10,7 +10,7 @@ use super::ill_typed;
 use crate::{SqlError, Type, Value};
 
 /// The most digits that a decimal holds.
-pub(crate) const MAX_PRECISION: u8 = 38;
+pub const MAX_PRECISION: u8 = 38;
 
 /// The least scale of a decimal quotient or average.
 pub(crate) const QUOTIENT_SCALE: u8 = 16;

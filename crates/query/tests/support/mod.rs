@@ -19,7 +19,7 @@ static TABLES: LazyLock<(Catalog, BTreeMap<u64, RecordBatch>)> = LazyLock::new(|
         let Statement::Insert(insert) = insert else {
             panic!("not an INSERT")
         };
-        let (stream, batch) = insert_rows(&catalog, insert, &[]).expect("the data is valid");
+        let (stream, batch) = insert_rows(&catalog, insert).expect("the data is valid");
         (stream.id, batch)
     });
     let batches = batches.collect();

@@ -17,9 +17,7 @@ pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
     let skewproof_query::ast::Statement::Query(query) = *statement else {
         panic!("not a query: {sql}");
     };
-    Selection::bind(catalog, &query, &[])
-        .expect(sql)
-        .expect(sql)
+    Selection::require(catalog, &query).expect(sql)
 }
 
 /// The CPU time of this thread, which a busy host disturbs less than the time of day.

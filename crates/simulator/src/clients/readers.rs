@@ -25,7 +25,7 @@ fn bind(catalog: &Catalog, subject: &Subject) -> Result<Option<Selection>, SqlEr
         return Err(SqlError::new("42P01", "the view is not there"));
     }
     match parse(&format!("SUBSCRIBE ({})", subject.sql()))?.pop() {
-        Some(Statement::Subscribe(query)) => Selection::require(catalog, &query, &[]).map(Some),
+        Some(Statement::Subscribe(query)) => Selection::require(catalog, &query).map(Some),
         _ => unreachable!("the statement is a SUBSCRIBE"),
     }
 }

@@ -1,19 +1,22 @@
-//! Arithmetic on numbers as views do it, so that one expression has one meaning everywhere.
+//! Arithmetic and casts as views do them, so that one expression has one meaning everywhere.
 //!
 //! DataFusion's own wraps integers around, divides floats by zero, and keeps only four more digits
-//! in a quotient of decimals.
+//! in a quotient of decimals. Its casts truncate where PostgreSQL's round, and write other text.
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::logical_expr::expr_rewriter::FunctionRewrite;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
 };
 use skewproof_query::ast::{self, BinaryOperator};
-use skewproof_query::{Arithmetic, Type, Value};
+use skewproof_query::{Arithmetic, Operator, Type, Value};
 
 use super::convert::{self, external};
 use crate::parameter::Parameter;
@@ -54,16 +57,41 @@ impl ExprPlanner for Planner {
         let Some(formula) = operator.of(column(0, left), column(1, right)) else {
             return Ok(PlannerResult::Original(raw));
         };
-        let signature = Signature::any(2, Volatility::Immutable);
-        let function = ScalarUDF::from(Formula {
-            name,
-            operands: [left, right],
-            formula,
-            signature,
-        });
-        Ok(PlannerResult::Planned(
-            function.call(vec![raw.left, raw.right]),
-        ))
+        let operands = vec![(raw.left, left), (raw.right, right)];
+        Ok(PlannerResult::Planned(Formula::call(
+            name, formula, operands,
+        )))
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Casts;
+
+impl FunctionRewrite for Casts {
+    fn name(&self) -> &str {
+        "casts"
+    }
+
+    fn rewrite(
+        &self,
+        expr: Expr,
+        schema: &DFSchema,
+        _: &ConfigOptions,
+    ) -> Result<Transformed<Expr>> {
+        use DataType::{Decimal128, Float64, Int32, Int64, Timestamp, Utf8};
+        if let Expr::Cast(cast) = &expr
+            && let Ok(from) = cast.expr.get_type(schema)
+            && let to = cast.field.data_type()
+            && let (Float64 | Decimal128(..), Int32 | Int64) | (Float64 | Timestamp(..), Utf8) =
+                (&from, to)
+        {
+            let [from, to] = [&from, to].map(convert::nearest_type);
+            let operand = skewproof_query::Expr::Column(0, from);
+            let formula = skewproof_query::Expr::Call(Operator::Cast, vec![operand], to);
+            let call = Formula::call("convert", formula, vec![(Expr::clone(&cast.expr), from)]);
+            return Ok(Transformed::yes(call));
+        }
+        Ok(Transformed::no(expr))
     }
 }
 
@@ -81,13 +109,31 @@ fn number(operand: &Expr, schema: &DFSchema) -> Option<Type> {
     }
 }
 
-/// One of our expressions over two columns, as a function that DataFusion can call.
+/// One of our expressions over its operands, as a function that DataFusion can call.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Formula {
     name: &'static str,
-    operands: [Type; 2],
+    operands: Vec<Type>,
     formula: skewproof_query::Expr,
     signature: Signature,
+}
+
+impl Formula {
+    fn call(
+        name: &'static str,
+        formula: skewproof_query::Expr,
+        operands: Vec<(Expr, Type)>,
+    ) -> Expr {
+        let signature = Signature::any(operands.len(), Volatility::Immutable);
+        let (arguments, operands) = operands.into_iter().unzip();
+        ScalarUDF::from(Self {
+            name,
+            operands,
+            formula,
+            signature,
+        })
+        .call(arguments)
+    }
 }
 
 impl ScalarUDFImpl for Formula {
@@ -105,7 +151,7 @@ impl ScalarUDFImpl for Formula {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let mut columns = Vec::new();
-        for (operand, ty) in call.args.iter().zip(self.operands) {
+        for (operand, &ty) in call.args.iter().zip(&self.operands) {
             columns.push((
                 "operand",
                 convert::cast(&operand.to_array(call.number_rows)?, ty)?,

@@ -10,11 +10,9 @@ use datafusion::common::{ScalarValue, SchemaError};
 use datafusion::error::DataFusionError;
 use datafusion::execution::SessionState;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use skewproof_query::{Column, Row, SqlError, Type, Value, to_array};
+use skewproof_query::{Column, MAX_PRECISION, Row, SqlError, Type, Value, to_array};
 
 use crate::Table;
-
-const MAX_DIGITS: u8 = 38;
 
 /// The type of ours in which clients get values of `ty`. What has no like is sent as text.
 pub(super) fn nearest_type(ty: &DataType) -> Type {
@@ -29,11 +27,11 @@ pub(super) fn nearest_type(ty: &DataType) -> Type {
         | Decimal128(precision, scale)
         | Decimal256(precision, scale) => match u8::try_from(scale) {
             Ok(scale) => Type::Decimal {
-                precision: precision.min(MAX_DIGITS),
-                scale: scale.min(MAX_DIGITS),
+                precision: precision.min(MAX_PRECISION),
+                scale: scale.min(MAX_PRECISION),
             },
             Err(_) => Type::Decimal {
-                precision: MAX_DIGITS,
+                precision: MAX_PRECISION,
                 scale: 0,
             },
         },

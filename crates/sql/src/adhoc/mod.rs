@@ -1,4 +1,5 @@
-//! Queries that are more than a plain read of one view, run by DataFusion on this gateway.
+//! Queries that are more than a plain read of one view, run on this gateway: an aggregate over one
+//! view by our own code, and anything else by DataFusion.
 //!
 //! They run on threads of their own, so a heavy one delays no subscription and no ingest. They
 //! share one pool of memory and never spill to disk. DataFusion is given no file system, and only
@@ -8,6 +9,7 @@ mod arithmetic;
 mod convert;
 mod pg_catalog;
 mod pushdown;
+mod summary;
 mod tables;
 mod totals;
 
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 use datafusion::catalog::SchemaProvider;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::object_store::ObjectStoreUrl;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
@@ -27,7 +30,7 @@ use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
 use futures::StreamExt;
 use skewproof_cluster::Client;
-use skewproof_query::{Column, SqlError, Type, ast};
+use skewproof_query::{Column, SqlError, Summary, Type, ast};
 use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
@@ -114,6 +117,25 @@ impl Engine {
                 tokio::task::yield_now().await;
             }
             Ok(result.finish())
+        })
+        .await
+    }
+
+    pub async fn summarise(
+        &self,
+        summary: Summary,
+        reading: Reading,
+        time_limit: Option<Duration>,
+    ) -> Result<Table, SqlError> {
+        let memory =
+            MemoryConsumer::new("groups").register(&self.0.template.runtime_env().memory_pool);
+        self.apart(time_limit.unwrap_or(TIME_LIMIT), async move {
+            let input = reading.fetch(summary.input.clone()).await?.rows;
+            let rows = summary::rows(&summary, input, memory).await?;
+            Ok(Table {
+                columns: summary.columns,
+                rows,
+            })
         })
         .await
     }
@@ -207,6 +229,7 @@ fn template() -> datafusion::error::Result<SessionState> {
         state.register_udaf(function)?;
     }
     state.register_expr_planner(Arc::new(arithmetic::Planner))?;
+    state.register_function_rewrite(Arc::new(arithmetic::Casts))?;
     Ok(state)
 }
 
@@ -215,6 +238,7 @@ async fn plan(
     mut query: Box<ast::Query>,
 ) -> Result<(LogicalPlan, Vec<Column>), SqlError> {
     rewrite::limit_nesting(&query, NESTING_LIMIT)?;
+    rewrite::refuse_bag_operations(&query)?;
     let renamed = name_outputs(&mut query);
     rewrite::unqualify(&mut query);
     let statement = Statement::Statement(Box::new(ast::Statement::Query(query)));

@@ -25,7 +25,7 @@ pub(super) fn selection(
         sql += if position == 0 { " WHERE " } else { " AND " };
         sql += &condition(filter).ok_or_else(unpushable)?;
     }
-    Selection::require(catalog, &*rewrite::query(&sql)?, &[])
+    Selection::require(catalog, &*rewrite::query(&sql)?)
 }
 
 /// `filter` as SQL, if the workers can apply it.

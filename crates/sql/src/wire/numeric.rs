@@ -5,10 +5,9 @@
 
 use arrow::datatypes::i256;
 use bytes::{Buf, BufMut, BytesMut};
-use skewproof_query::{SqlError, Type, Value};
+use skewproof_query::{MAX_PRECISION, SqlError, Type, Value};
 
 const NEGATIVE: u16 = 0x4000;
-const MAX_DIGITS: u8 = 38;
 
 pub(super) fn write(digits: i128, scale: u8, out: &mut BytesMut) {
     let fraction_groups = scale.div_ceil(4);
@@ -40,7 +39,7 @@ fn decode(mut bytes: &[u8]) -> Option<Value> {
     let (count, weight, sign, scale) = (field()?, field()?, field()? as u16, field()?);
     let scale = u8::try_from(scale)
         .ok()
-        .filter(|&scale| scale <= MAX_DIGITS)?;
+        .filter(|&scale| scale <= MAX_PRECISION)?;
     let mut digits = 0_i128;
     for place in 0..i32::from(count) {
         let group = i128::from(field()?);
@@ -72,7 +71,7 @@ pub(super) fn type_of(text: &str) -> Result<Type, SqlError> {
     let scale = (fraction.len() as i64 - exponent).max(0);
     let whole = (whole.trim_start_matches('0').len() as i64 + exponent).max(0);
     match u8::try_from((whole + scale).max(1)) {
-        Ok(precision @ ..=MAX_DIGITS) => Ok(Type::Decimal {
+        Ok(precision @ ..=MAX_PRECISION) => Ok(Type::Decimal {
             precision,
             scale: scale as u8,
         }),

@@ -1,3 +1,5 @@
+//! The reference gives the literal query's answer from every source, and tells a wrong one apart.
+
 use std::sync::Arc;
 
 use anyhow::Result;
