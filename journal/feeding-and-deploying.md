@@ -58,7 +58,12 @@ in flight, so that "saved" is one number and a rejection leaves no gap.
 `skewproof deploy` connects to nothing: operators have their own ways to copy files. Each node gets a
 whole unit, not a template and an environment file, so `systemctl cat` shows all there is. Settings are
 the flags of `skewproof node`, checked by that command's own parser, so there is no second list to keep.
-The units have passed `systemd-analyze verify`, and their commands have run on loopback addresses. They
-have not run under systemd itself.
+The units passed `systemd-analyze verify` long before they ran under systemd. Then they were tried once,
+by hand, with systemd 252 as the first process of its own namespaces: three brokers and five secured nodes
+on one host, installed as the documents say. The nodes' units worked as written, through a killed worker, a
+killed broker and a restart of the target. Kafka's never started: `create` had left its files to root, and
+once they were its own it asked Maven for a second copy of Kafka, with no home to keep it in. After five
+quick failures systemd gave up on it. It now uses the copy that `create` fetched, and is always restarted.
+A boot of a whole machine has not been tried.
 
 Listing the formats found one without a version: the embedded log's label. It has one now.

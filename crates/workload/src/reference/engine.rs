@@ -52,7 +52,8 @@ pub struct Engine(SessionContext);
 
 impl Engine {
     pub fn new() -> Self {
-        let mut config = SessionConfig::new();
+        let mut config =
+            SessionConfig::new().set_str("datafusion.sql_parser.dialect", "postgresql");
         config.options_mut().sql_parser.parse_float_as_decimal = true;
         Self(SessionContext::new_with_config(config))
     }

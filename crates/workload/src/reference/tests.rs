@@ -83,6 +83,14 @@ async fn aggregating_first_gives_the_answer_of_the_literal_query() -> Result<()>
 }
 
 #[tokio::test]
+async fn operators_are_read_as_postgresql_reads_them() -> Result<()> {
+    let sql = "SELECT 3 ^ 2 = 9, 'a' || 1 + 1 = 'a2', (4 | 1 & 2) = 0";
+    let answer = as_text(&Engine::new().query(sql).await?)?;
+    assert_eq!(answer.rows().next(), Some(["true"; 3]));
+    Ok(())
+}
+
+#[tokio::test]
 async fn files_of_every_format_give_back_the_records() -> Result<()> {
     let records = small_feed(Variant::Corvane).batch(2, 0, 0..500);
     let catalog = catalog(Variant::Corvane)?;
