@@ -93,6 +93,13 @@ samples at every heartbeat, with the same limits. It also failed once at a load 
 80 MiB of input. Input cannot be trimmed past a lost worker until its cells are back and saved, which is
 the likely cause; traced runs on one and two busy cores kept trimming.
 
+We later tried to make it fail. With the whole cluster and the test on one core, it passed (p99 0.83 s; 50, 50 and 49 MiB of
+input). With 65 ms added to each fsync for only 20 s, it failed. Each of its producers has one request in flight and must
+be answered within a tick of 100 ms, and an answer can wait for two fsyncs. So on a slow disk the test's own feed falls
+behind, and staleness counts from when a record was due. That fits the run in which saving took 1.4 s. A feed that then
+catches up puts more input inside the retention, which would explain the 80 MiB, but we did not reproduce that figure:
+our runs failed earlier, on too few rows in range. We found no fault in the engine, and left the test as it is.
+
 The simulator's `expiry` scenario passes 2,000 seeds (957,000 reads checked). Input was trimmed in 921;
 117 views were built from a trimmed log and 501 refused. In 60 runs, damaged checkpoints and trimmed
 input together left nothing to recover from, and the cluster said so. A planted bug that accepts any

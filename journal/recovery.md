@@ -21,18 +21,70 @@ log: routers store and replay for them, which spares a thousand Kafka clients.
 
 ## Rebuilding, or a warm standby?
 
-We did not build standby cells, so this compares a measurement with a bound. At 2M events/s on 200 workers,
-in one run on a 32-core host ([performance](../docs/performance.md)):
+We built the standby (9730798). Each cell has a twin on another worker that gets the same frames and history, and the
+eviction itself hands over to it. It passed 240 simulator seeds. It flatters the idea a little, since a cell that has used its
+twin gets no other. Each row is one run of `task_peaks` at 1M events/s, with one worker killed, on a 32-core host that was
+shared, at a load average of 35 to 85. Rebuilding is d54e2cd, and the standby was measured on top of that.
 
-| | worst staleness after a worker is killed | cost while healthy |
+    benchmarks/stress.py --json out.json --kill worker@22 --up '--workers 64 --routers 4' -- \
+        --view task_peaks --rate 1000000 --seconds 32 --seed 12 --check-rows 20000 --dashboards 100
+    benchmarks/stress.py --json out.json --lead 35 --kill worker@17 --up '--workers 32 --routers 4' -- --feed deep \
+        --view task_peaks --rate 1000000 --seconds 32 --send-every-ms 100 --seed 43 --check-rows 5000 --dashboards 40
+
+| feed | | state | bytes to workers, a record | cores: workers, routers | p99 in each second from the kill, ms |
+|---|---|---|---|---|---|
+| `corvane` | rebuild | 596 MB | 26 | 2.8, 0.74 | 999, 947, 75 |
+| | standby | 1,184 MB | 50 | 3.5, 0.78 | 489, 431, 98 |
+| `deep` | rebuild | 8,692 MB | 27 | 6.1, 0.61 | 3,855, 3,743, 2,735, 1,735, 991, 207 |
+| | standby | 16,799 MB | 48 | 6.4, 0.55 | 1,319, 1,719, 1,055, 245 |
+
+The standby saves half a second at small state and two seconds at `deep`, for twice the memory and nearly twice the bytes,
+all the time. We had guessed twice the CPU as well; it was 27% and 6% more. Memory is what sizes a cluster, checkpoints are
+needed for a full outage anyway, and rebuilding is within the 5 s allowed. **We rebuild.**
+
+The margin is thin at `deep`. A cell of 270 MB took 2.3 s to load, all on one survivor, so cells of twice that size
+would miss. That run also passed 2 s again 6 and 11 s after the kill (2.1 and 3.6 s), which the standby's did not. We did not find why.
+
+## Noticing sooner
+
+Half of the 3 s that a kill used to cost was the 1.5 s of silence that we wait before evicting. A shorter wait would evict
+workers that are merely slow, and an eviction stops their views until their cells are back. Two changes avoid that choice.
+
+- **A dead process hangs up.** Its kernel closes its connections. A node that does so and opens no other by 0.3 s after
+  its last heartbeat is dead. This serves for routers and for the leading coordinator too.
+- **A lost machine says nothing, but rebuilding can start on suspicion**, after 0.6 s, since it stops nothing. If the
+  worker speaks, the build is given up. If the build ends first, the worker is evicted then.
+
+With the first command above, `--silently` stops the worker with SIGSTOP. One 28 s run each, with the log in memory
+and the host at a load of 90 to 130, where p99 was 0.4 to 1.7 s with no fault at all:
+
+| | longest pause between versions | worst second's p99 |
 |---|---|---|
-| Rebuild from the checkpoint and the log | 3.0 s | Checkpoints, which a full outage needs anyway |
-| A standby copy of each cell | At least 1.5 s, the time to suspect the worker | Twice the frames, the inserts and the state |
+| waiting for the eviction | 2,296 ms | 2,367 ms |
+| rebuilding on suspicion | 1,318 ms | 1,655 ms |
 
-With 1,000 workers and no data, replacing five cells took 0.55 s, so much of the other 1.5 s is fixed cost too. A
-standby could save at most half of a pause that is already within the 5 s allowed, and would double the bytes on each
-worker's link. We rebuild. That may change with very large cells: a lost cell goes whole to one survivor, and
-**recovery has not been timed with gigabytes of state**.
+Neither has been timed at 1,000 workers.
+
+What is left is the replay. Routers read up to 13 s of input again to find one cell's share of it. That took 0.33 s in the first run
+above, but 2.7 to 4.0 s at 2M events/s on 200 workers, with the host at a load of 78 and too busy to keep that feed fresh even before the kill.
+More routers or a shorter `--checkpoint-interval-ms` should shorten it. Routers could also keep their frames since the last
+checkpoint, some 800 MB in all at the full feed, and send one cell's again. We did not build that.
+
+## Losing a broker
+
+    benchmarks/stress.py --json out.json --kafka --kill broker@15 --up '--workers 200 --gateways 2' -- --seconds 32 --seed 12
+
+This kills the active controller at 2M events/s. All three runs were exact, but the host was shared, and only one was fresh before the kill.
+
+| brokers' files | host's load | p99 before the kill | longest pause between versions | under 2 s again (target 10 s) |
+|---|---|---|---|---|
+| on the shared disk (36 s) | 33 to 71 | 2.9 to 6.8 s | 2.4 s | never |
+| in memory | 49 to 75 | 0.6 to 0.9 s in the last six seconds | 3.7 s | **after 8 s**; the worst second was 8.5 s |
+| in memory, after the change below | 125 | 5 to 13 s | 2.7 s | never |
+
+In the second run records waited 5 s longer than versions did. Some of that is 429s and their `Retry-After`. By reading, some is the
+routers' window, which took the outage for slow workers and closed just when there was a backlog. It now skips any spell of over a second in which
+the control log shows nothing. We have no run that shows what that gains. **This needs a quiet host and real disks.**
 
 ## Afterwards
 

@@ -112,6 +112,8 @@ seed shown is the first to finish failing.
 | read-without-marker | 37 | Forward |
 | shared-pages-not-restored | 14 | Exact |
 
+There are now 18, and all were caught again just before 6c22570, the slowest by seed 45.
+
 Missing fencing is the hardest to find: on an earlier commit it took until seed 879. A stale decision
 that carries a cut is refused by the consistency check even so, which leaves only those without one.
 
