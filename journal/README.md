@@ -27,6 +27,7 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
 - [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
+- [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
 - [Kafka](kafka.md): the client, and the guard that holds back a broker with a bad disk.
 - [The embedded log](embedded-log.md): torn tails, shortened logs and full disks.
 

@@ -46,8 +46,28 @@ gateway went from 1.3–1.5 cores to 1.6–1.9. The bad p99 comes from the first
 pool opens a connection for each request that finds none idle, handshakes slow the answers, and so more
 requests find none. A further run of 20 s (p99 3,967 ms) reached 3,260 open files in the load generator
 within five seconds, and then stayed there. With fewer requests in flight the storm is over in a second.
-A gateway's restart should cause the same, though that was not measured. The cure would be a pool that
-grows slowly; for now, a producer should bound its requests in flight.
+
+### The storm is gone, and the steady cost is not
+
+The producer library now opens at most four connections to a gateway at a time. And a profile showed that each
+handshake used P-384, which was the libraries' default for both certificates and key exchange. New certificates
+use P-256, and keys are agreed with X25519. That is 128 bits of strength instead of 192, as on most of the web.
+Folders made earlier keep their P-384 keys.
+
+These pairs ran side by side, in release builds on the same shared host. All were exact.
+
+| run | security | events per CPU-second | p99 staleness, ms |
+|---|---|---|---|
+| the command above, load about 30 | off | 101,554 · 94,441 | 57 · 64 |
+| | on | 87,404 · 81,916 | 106 · 162 |
+| 2M events/s in large requests, 4 workers, load about 125 | off | 1,063,918 · 1,139,333 | overloaded |
+| | on | 924,797 · 979,486 | overloaded |
+
+After the first second, most seconds had the same p99 with security as without. But **it costs 13 to 14% of CPU
+efficiency, against a target of 5%**. With small requests most of that is the gateway's, about 6 µs a request. With
+large ones it is spread over every hop, and the log's share nearly doubles because it cannot use `sendfile`.
+A buffer under rustls, so that it reads the socket less often, is untried, and so is TLS in the kernel.
+One pair on 200 workers was spoiled by a load of 80 to 105 (p99 of 1.4 s off, and 27 s on), so that size is unmeasured.
 
 ## What went wrong
 
