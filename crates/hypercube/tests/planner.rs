@@ -171,7 +171,7 @@ fn more_state_takes_a_longer_lasting_gain_to_move() {
 
 #[test]
 fn a_slow_rebuild_is_not_started_for_hot_values_that_take_turns() {
-    let moves = |row_seconds, turn_ms: u64| {
+    let moves = |row_seconds, rate, turn_ms: u64| {
         let mut feed = feeds::many_to_many(0.5);
         let usual = feed.draw;
         feed.draw = Box::new(move |rng, now_ms| {
@@ -179,16 +179,18 @@ fn a_slow_rebuild_is_not_started_for_hot_values_that_take_turns() {
             (alias, [if key == 7 { now_ms / turn_ms } else { key }, x, y])
         });
         let mut cluster = start(feed, 16);
-        cluster.rate = 8000;
+        cluster.rate = rate;
         for cell in &mut cluster.cells {
             (cell.stored_rows, cell.row_seconds) = (75_000, row_seconds);
         }
         cluster.run_until(120_000);
         cluster.moves.len()
     };
-    assert!(moves(1e-6, 10_000) >= 10);
-    assert_eq!(moves(200e-6, 10_000), 0);
-    assert_eq!(moves(200e-6, 120_000), 1);
+    assert!(moves(1e-6, 8000, 10_000) >= 10);
+    assert_eq!(moves(200e-6, 8000, 10_000), 0);
+    // Rates that no cell could keep up with are a backlog being routed, and promise no more gain.
+    assert_eq!(moves(200e-6, 100_000, 10_000), 0);
+    assert_eq!(moves(200e-6, 8000, 120_000), 1);
 }
 
 #[test]

@@ -45,8 +45,6 @@ const MIN_RESHAPE_GAIN: f64 = 1.1;
 const MIN_YOUNG_RESHAPE_GAIN: f64 = 1.03;
 /// A gain of fewer rows a second than this is worth nothing.
 const MIN_GAIN_ROWS_PER_SECOND: f64 = 100.0;
-/// A view is young while its cells store less than this many seconds of their input.
-const YOUNG_SECONDS: f64 = 1.5;
 
 /// What a worker reports about one cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -251,8 +249,7 @@ impl Planner {
         if (self.strain).reweigh(&self.graph, &self.plan, &present, &mut sample) {
             present = Forecast::new(&self.graph, &self.plan, &sample);
         }
-        let stored: f64 = cells.iter().map(|cell| cell.stored_rows as f64).sum();
-        let young = stored < present.mean * YOUNG_SECONDS * cells.len() as f64;
+        let young = price::is_young(cells, present.mean);
         let earlier = self.prospect.take();
         let (plan, better) = self.improvement(&present, &sample, young)?;
         // Time counts only for as long as one plan would have helped: hot values that take turns
