@@ -30,12 +30,19 @@ struct Slice {
     started: Cell<Option<Instant>>,
     steps: Cell<u32>,
     earned: Cell<Duration>,
+    live: Cell<Duration>,
 }
 
 impl Pace {
     /// Notes that live work has just run for `time`.
     pub fn earn(&self, time: Duration) {
         self.0.earned.set(time / 2);
+        self.0.live.set(self.0.live.get() + time);
+    }
+
+    /// The time that live work has taken so far.
+    pub fn live_time(&self) -> Duration {
+        self.0.live.get()
     }
 
     /// Called by a job between steps. Gives up the thread if the slice is spent.

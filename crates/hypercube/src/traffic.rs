@@ -91,6 +91,12 @@ impl Traffic {
         MAX_FINGERPRINTS + MAX_SAVED.saturating_sub(self.sampler.spent) / 2
     }
 
+    /// Whether this is a detailed report on a feed that has just begun, and has so many rows that a
+    /// plan should not wait for more.
+    pub fn is_urgent(&self) -> bool {
+        self.size() > MAX_SAVED / 3
+    }
+
     /// Whether no row has been seen.
     pub fn is_empty(&self) -> bool {
         self.aliases.iter().all(|alias| alias.seen == 0)

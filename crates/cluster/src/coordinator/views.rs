@@ -68,6 +68,9 @@ impl Views {
     pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
         if let Some(steward) = self.0.get_mut(&view) {
             steward.planner.observe(now.as_millis() as u64, traffic);
+            if traffic.is_urgent() {
+                steward.next_planning = now;
+            }
         }
     }
 

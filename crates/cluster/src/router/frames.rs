@@ -98,6 +98,11 @@ impl Framer {
         frames
     }
 
+    /// Whether some view's traffic should be reported before its time.
+    pub fn has_urgent_traffic(&self) -> bool {
+        self.views.values().any(|view| view.traffic.is_urgent())
+    }
+
     /// The traffic since the last call.
     pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
         let reports =

@@ -111,7 +111,7 @@ impl Router {
                 _ = traffic.tick() => {
                     self.probe_workers();
                     self.endpoint.tell_coordinators(self.positions());
-                    self.endpoint.tell_coordinators(Notice::Traffic(self.framer.take_traffic()));
+                    self.report_traffic();
                 }
                 incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
                 (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
@@ -254,6 +254,14 @@ impl Router {
         let batches = lanes.iter().flat_map(|(_, batches)| batches);
         let records = batches.map(|(_, batch)| batch.num_rows()).sum();
         self.window.send(cut.version, records, sent, Instant::now());
+        if self.framer.has_urgent_traffic() {
+            self.report_traffic();
+        }
+    }
+
+    fn report_traffic(&mut self) {
+        let traffic = Notice::Traffic(self.framer.take_traffic());
+        self.endpoint.tell_coordinators(traffic);
     }
 
     fn handle(&mut self, incoming: Incoming) {

@@ -47,9 +47,12 @@ pub async fn export(
 ) -> Outcome {
     let all_pages = u32::try_from(pages.len() * sources).unwrap_or(u32::MAX);
     let turn = LONGEST_SPREAD.min(PAGE_SPACING * all_pages) / pages.len().max(1) as u32;
-    let mut due = Instant::now();
+    let (started, live_before) = (Instant::now(), pace.live_time());
+    let mut due = started;
     for page in pages {
-        if Instant::now() < due {
+        // A hard-pressed cell is what the move is for, and every version waits for it meanwhile.
+        let is_pressed = (pace.live_time() - live_before) * 3 > started.elapsed();
+        if Instant::now() < due && !is_pressed {
             sleep_until(due).await;
         }
         due += turn;

@@ -220,7 +220,9 @@ impl Planner {
     }
 
     fn study_is_due(&mut self, now_ms: u64) -> bool {
-        if matches!(self.partitioning, Partitioning::Hash(_)) || self.window.is_filling(now_ms) {
+        if matches!(self.partitioning, Partitioning::Hash(_))
+            || self.window.is_filling(now_ms, self.plan.cells())
+        {
             return false;
         }
         let Some(study) = self.studied else {

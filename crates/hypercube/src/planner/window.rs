@@ -3,7 +3,7 @@
 //! This is how counts age: a row counts in full for [`WINDOW_MS`], and then not at all. When the
 //! traffic has just changed, older rows would only dilute the news, so samples leave them out.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use crate::{JoinGraph, Traffic, shares};
 
@@ -12,8 +12,10 @@ pub(super) const REPORT_INTERVAL_MS: u64 = 250;
 const WINDOW_MS: u64 = 4000;
 /// A change that has just been noticed is taken to be this old.
 const CHANGE_MS: u64 = 2 * REPORT_INTERVAL_MS;
-/// A plan made from fewer fingerprints misses the tail, and soon needs a second move.
-const ENOUGH_FINGERPRINTS: usize = 50_000;
+/// A plan made from fewer fingerprints than this for each cell misses the tail, and soon needs a
+/// second move.
+const ENOUGH_FOR_A_CELL: usize = 400;
+const ENOUGH_FINGERPRINTS: RangeInclusive<usize> = 40_000..=80_000;
 /// The window is thinned to this many fingerprints, however many routers report.
 const MAX_FINGERPRINTS: usize = 200_000;
 /// More reports than this are merged with their neighbours.
@@ -100,10 +102,12 @@ impl Window {
     }
 
     /// Whether traffic has only just begun, and the next reports are worth waiting for.
-    pub fn is_filling(&self, now_ms: u64) -> bool {
+    pub fn is_filling(&self, now_ms: u64, cells: usize) -> bool {
+        let (least, most) = ENOUGH_FINGERPRINTS.into_inner();
+        let enough = (cells * ENOUGH_FOR_A_CELL).clamp(least, most);
         let just_begun = |&(at_ms, _): &(u64, Traffic)| now_ms < at_ms + CHANGE_MS;
         self.reports.front().is_some_and(just_begun)
-            && self.reports().map(Traffic::size).sum::<usize>() < ENOUGH_FINGERPRINTS
+            && self.reports().map(Traffic::size).sum::<usize>() < enough
     }
 
     fn reports(&self) -> impl DoubleEndedIterator<Item = &Traffic> + Clone {
