@@ -24,7 +24,7 @@ SCHEMES = [("uniform", "skew-aware"), *(("corvane", s) for s in ("skew-aware", "
 AWKWARD = ["narrow", "one-task", "roaming", "many"]
 FRESH_MS = 2000
 # The search for the highest fresh rate starts from what gets through, and stops within this factor.
-PRECISION = 1.08
+PRECISION = 1.1
 LOAD = 0.7
 
 
@@ -41,10 +41,10 @@ def parse():
     parser.add_argument("--quota", type=float, default=0.02, help="the share of a core that each worker gets")
     parser.add_argument("--too-much", type=int, default=3_500_000, help="a rate that no case can hold")
     parser.add_argument("--too-many-pairs", type=int, default=12_000, help="the same for many-to-many")
-    parser.add_argument("--seconds", type=int, default=40, help="of each run, in which the hot key moves three times")
+    parser.add_argument("--seconds", type=int, default=32, help="of each run, in which the hot key moves three times")
+    parser.add_argument("--views", nargs="+", default=["peaks", "task_peaks"])
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--side-by-side", type=int, default=4, help="clusters at once; each needs about six cores")
-    parser.add_argument("--no-search", action="store_true", help="measure only what gets through")
     return parser.parse_args()
 
 
@@ -76,9 +76,9 @@ def is_fresh(result):
 
 
 def highest_fresh(args, case, ceiling):
-    """Steps down from `ceiling` until a rate holds, then bisects. Zero if an eighth of it does not."""
+    """Steps down from `ceiling` until a rate holds, then bisects. Zero if a third of it does not."""
     held, failed = 0, ceiling
-    while failed > held * PRECISION and failed > ceiling / 8:
+    while failed > held * PRECISION and failed > ceiling / 3:
         rate = int(float(f"{(held * failed) ** 0.5 if held else failed * 0.75:.3g}"))
         held, failed = (rate, failed) if is_fresh(run(args, case, rate)) else (held, rate)
     return held
@@ -87,12 +87,12 @@ def highest_fresh(args, case, ceiling):
 def rates(args, pool):
     def measure(case):
         full = saturate(args, case)
-        return full, highest_fresh(args, case, full["visible_rate"]) if full and not args.no_search else 0
+        return full, highest_fresh(args, case, full["visible_rate"]) if full else 0
 
     def beside(rate, yardstick):
         return f"{rate / 1000:,.0f} ({rate / yardstick:.0%})" if yardstick else "-"
 
-    cases = [Case(view, *scheme) for scheme in SCHEMES for view in ("peaks", "task_peaks")]
+    cases = [Case(view, *scheme) for scheme in SCHEMES for view in args.views]
     results = dict(zip(cases, pool.map(measure, cases)))
     yield "view", "feed", "partitioning", "gets through", "quota used: mean, busiest", "migrations", "holds p99 < 2 s"
     for case, (full, fresh) in sorted(results.items(), key=lambda item: item[0].view):
@@ -119,7 +119,7 @@ def balance(args, pool):
         rate = round(full["visible_rate"] * LOAD)
         return *names, f"{rate:,}", *describe(run(args, case, rate)), *describe(run(args, case, rate, rationed=False))
 
-    cases = [Case(view, feed) for view in ("peaks", "task_peaks") for feed in AWKWARD]
+    cases = [Case(view, feed) for view in args.views for feed in AWKWARD]
     figures = "busiest over mean", "p99, ms", "migrations"
     yield "feed", "view", "events/s", *figures, *(f"no quota: {name}" for name in figures)
     yield from pool.map(measure, [Case("crossings", "many-to-many"), *cases])

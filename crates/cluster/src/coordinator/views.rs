@@ -35,6 +35,8 @@ struct Steward {
     graph: JoinGraph,
     planner: Planner,
     next_planning: Duration,
+    /// A feed that has just begun gets its plan without waiting for calm, while moving is cheap.
+    eager_until: Duration,
     next_build: Duration,
     /// A plan that proved too much for an amendment, and is to get whole new cells.
     deferred: Option<Proposal>,
@@ -55,6 +57,7 @@ impl Views {
                     planner: Planner::new(graph.clone(), policy.partitioning.clone()),
                     graph,
                     next_planning: Duration::ZERO,
+                    eager_until: Duration::ZERO,
                     next_build: Duration::ZERO,
                     deferred: None,
                     idle_at: Duration::ZERO,
@@ -70,6 +73,7 @@ impl Views {
             steward.planner.observe(now.as_millis() as u64, traffic);
             if traffic.is_urgent() {
                 steward.next_planning = now;
+                steward.eager_until = now + CALM_BEFORE_PLANNING;
             }
         }
     }
@@ -170,7 +174,9 @@ impl Steward {
                 Some(proposal),
                 or_step(Extent::Whole),
             );
-        } else if calm < CALM_BEFORE_PLANNING || roster.now < self.next_planning {
+        } else if (calm < CALM_BEFORE_PLANNING && roster.now >= self.eager_until)
+            || roster.now < self.next_planning
+        {
             return steps.then(|| builds::rebuild(loads, self.view, grid, None, Extent::Step))?;
         }
         self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
