@@ -198,6 +198,11 @@ fn one_early_move_covers_any_busy_job_that_later_turns_hot() {
     for view in VIEWS {
         let mut cluster = start(feeds::corvane(view, Skew::Corvane), 64);
         cluster.rate = 2_000_000;
+        // Each busy job happens to have one event of its own in the first sample.
+        let mut events = Traffic::new(&cluster.feed.graph);
+        let jobs = (0..50).map(feeds::job).collect();
+        events.observe(1, 50, &[jobs], &|_, _| String::new());
+        cluster.planner.observe(250, &events);
         cluster.run_until(SHIFT_MS);
         assert!(
             matches!(cluster.moves[..], [(..=250, _)]),
@@ -206,7 +211,7 @@ fn one_early_move_covers_any_busy_job_that_later_turns_hot() {
         );
         for rank in 0..50 {
             let span = cluster.plan.span(&[(JOB, feeds::job(rank))]);
-            assert!(span >= 16, "job {rank} has {span} cells");
+            assert!(span >= 60, "job {rank} has {span} cells");
         }
     }
 }

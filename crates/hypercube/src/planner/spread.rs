@@ -59,7 +59,8 @@ impl Spread {
         held: Option<&Loan>,
     ) -> Spread {
         let graph = setting.graph;
-        let present = || rows.iter().enumerate().filter(|(_, rows)| !rows.is_empty());
+        // One row says nothing of an alias's rate, and would make copying it look dear.
+        let present = || rows.iter().enumerate().filter(|(_, rows)| rows.len() > 1);
         let mut options = Vec::new();
         for (alias, _) in present() {
             let mut others = graph.aliases[alias].clone();
