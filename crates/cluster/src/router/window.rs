@@ -27,6 +27,9 @@ const ALLOWANCE_BYTES: usize = 256 << 10;
 /// and it doubles again at each interval.
 const HALVINGS_WHEN_LATE: u128 = 8;
 const DOUBLING_INTERVAL: Duration = Duration::from_secs(2);
+/// A stalled machine makes versions late too. So the allowance stays above half of the best second
+/// that was applied on time within this long.
+const PROOF_LIFETIME: Duration = Duration::from_secs(30);
 /// One version may take this part of what was applied. If it took all, workers would stand idle
 /// until the router heard that they had finished it.
 const VERSIONS_IN_A_WINDOW: usize = 3;
@@ -46,6 +49,8 @@ pub struct Window {
     record_bytes: Option<f64>,
     /// When a version was last seen to have been on its way for longer than the horizon.
     late_at: Option<Instant>,
+    /// The best recent second in which no version was late.
+    proof: Option<(Instant, usize)>,
 }
 
 struct Sent {
@@ -97,7 +102,15 @@ impl Window {
         if self.applied.len() > before {
             let sum = self.applied.iter().map(|(_, largest)| largest).sum();
             self.seconds.push_back((now, sum));
+            if self.late_at.is_none_or(|at| at + HORIZON < now) && sum >= self.proven(now) {
+                self.proof = Some((now, sum));
+            }
         }
+    }
+
+    fn proven(&self, now: Instant) -> usize {
+        let proof = self.proof.filter(|(at, _)| now < *at + PROOF_LIFETIME);
+        proof.map_or(0, |(_, bytes)| bytes)
     }
 
     /// Takes no account of the time since `quiet_since`, if the control log has shown nothing for
@@ -118,7 +131,10 @@ impl Window {
         let recovered = |at: Instant| (now - at).as_millis() / DOUBLING_INTERVAL.as_millis();
         let halvings =
             (self.late_at).map_or(0, |at| HALVINGS_WHEN_LATE.saturating_sub(recovered(at)));
-        let allowance = ((ALLOWANCE_BYTES / routers.max(1)) >> halvings).max(1);
+        let full = ALLOWANCE_BYTES / routers.max(1);
+        let allowance = (full >> halvings)
+            .max(full.min(self.proven(now) / 2))
+            .max(1);
         let next = (uncut as f64 * self.record_bytes.unwrap_or(GUESSED_RECORD_BYTES)) as usize;
         let sent: usize = self.sent.iter().map(|sent| sent.largest).sum();
         let applied = self.seconds.iter().map(|(_, sum)| *sum).fold(0, usize::max);
@@ -194,6 +210,17 @@ mod tests {
         window.skip_outage(start, later);
         window.advance(1, later);
         assert_eq!(room(&window, later), before);
+    }
+
+    #[test]
+    fn a_stall_does_not_shrink_the_window_of_workers_that_have_been_fast() {
+        let (mut window, start) = (Window::default(), Instant::now());
+        window.send(1, 2048, frames([2 * FULL; 4]), start);
+        window.advance(1, start);
+        window.send(2, 0, frames([0; 4]), start);
+        let late = start + 10 * HORIZON;
+        window.advance(2, late);
+        assert_eq!(room(&window, late), 1024);
     }
 
     #[test]
