@@ -40,7 +40,7 @@ def parse():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--quota", type=float, default=0.02, help="the share of a core that each worker gets")
     parser.add_argument("--too-much", type=int, default=3_500_000, help="a rate that no case can hold")
-    parser.add_argument("--too-many-pairs", type=int, default=12_000, help="the same for many-to-many")
+    parser.add_argument("--too-many-pairs", type=int, default=4000, help="the same for many-to-many")
     parser.add_argument("--seconds", type=int, default=32, help="of each run, in which the hot key moves three times")
     parser.add_argument("--views", nargs="+", default=["peaks", "task_peaks"])
     parser.add_argument("--seed", type=int, default=11)

@@ -8,6 +8,7 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 - [Spreading a hot value](spreading.md): why a hot value lends its axis, and the schemes that lost.
 - [Detecting hot values](detecting-hot-values.md): a sample of whole rows, instead of a sketch for each variable.
 - [When to change the plan](when-to-replan.md): quick for a hot job, and still for noise or a flapping key.
+- [When the workers are the bottleneck](saturation.md): pricing a move by its work, needing fewer moves, and keeping workers fed.
 - [Migration](migration.md): moving state to a new plan while input flows.
 - [Amendments](amendments.md): changing a plan without rebuilding every cell.
 

@@ -56,10 +56,10 @@ On an idle 8-core VM, with four workers on one core and a view that tries each r
 | on the shared 32-core host | 1,500 to 4,300 | 12,800 | refusals between 30 and 40 s |
 | there again | 2,200 to 8,800 | 26,400 | last refusal at 14 s, then p99 3.0 s until 29 s; not measured later |
 
-So the long stalls are gone, but **the aim of 30 s was met in only one of the three runs that measured it**. The hot key moves, the planner
-follows it, and each move of this view repeats all its joining, on the one core. We think that is the cause; the
-planner should price a move by the work it repeats. `overload-timed` holds the cluster to the 30 s. CI's `overload`
-requires only that refusals end.
+So the long stalls were gone, but **the aim of 30 s was met in only one of the three runs that measured it**. The hot key
+moves, the planner followed it, and each move of this view repeats all its joining, on the one core. For a while CI
+required only that refusals end, which was wrong. The planner now [prices a move by its work](saturation.md), and
+`overload` holds the cluster to the 30 s again.
 
 No acknowledged record was lost, and no node grew by more than 14 MiB from the first half to the second.
 Staleness *during* overload is not bounded by the 3 s at which gateways refuse: they have by then taken 3 s of

@@ -80,6 +80,7 @@ Now a router keeps no more records in flight than the workers applied in the las
 
 A horizon of half a second would halve that pause. But the window is also a bound on throughput: if a
 version takes longer than the horizon to come back, the window shrinks to its minimum. We kept the second.
+The window was later [measured at the busiest worker](saturation.md#the-routers-window).
 The cost is a slow start: from idle, the window needs a few round trips to open.
 
 ## A router that has lost only the workers

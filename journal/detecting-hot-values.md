@@ -43,6 +43,6 @@ so some cell always looks busy by chance.
 ## Output skew
 
 A key with few rows on both sides of a many-to-many join shows in no count. Workers report busy
-time; a cell that is far busier than its rows explain has the excess charged to its most frequent
+time and [CPU time](saturation.md); a cell that is far busier than its rows explain has the excess charged to its most frequent
 join value. This is tested with made-up busy times only. It cannot help a value that is sampled
 fewer than eight times in the window.

@@ -44,7 +44,7 @@ exports are now spread over up to 1.2 s (d874c81). The rows before and after it 
 not isolate that change. For `task_peaks` each cell also copies all 150,000 machines, and subscriptions
 must rescan the new cells at the switch ([serving.md](serving.md)); we have not separated the two.
 
-Rebuilding also repeats the joining. On a many-to-many view that can take longer than the plan lasts, and the
-planner, which prices a move by its bytes, does not know ([checking.md](checking.md)).
+Rebuilding also repeats the joining. On a many-to-many view that can take longer than the plan lasts, so the
+planner prices a move by that work ([saturation.md](saturation.md)).
 
 That led to [amendments](amendments.md): most cells only *gain* rows when a value turns hot, and now carry on in place.

@@ -3,6 +3,8 @@
 **The problem.** Every change of plan rebuilds cells. A hot job must be spread within a second or
 two, while noise in the sample, or a key that flaps every 2 s, must cause almost no moves.
 
+The price of a move, and what a move changes, were later [reworked under saturation](saturation.md).
+
 ## The rules compared
 
 Changes of plan in two minutes on 200 workers, at 500,000 synthetic rows/s. In the first two columns
@@ -27,7 +29,7 @@ with a lower bar for loans, which gave 12, 13, 2 and 2 (16e1111).
   spans its period, and a loan costs nothing while its value is cold. The needless moves came from
   the tail, where some value is always just crossing the bar.
 - **Cooling never causes a move.** A cold value leaves `skewproof.heavy_hitters` within about ten
-  seconds. Its loan is dropped by a later move, after a minute at least, and not while its stored
+  seconds. Its loan is dropped by a later move that rebuilds most cells, after a minute at least, and not while its stored
   rows exceed one cell's fair part.
 
 ## The grid's shape
