@@ -247,7 +247,10 @@ impl Planner {
             next_ms: now_ms + wait_ms.min(STUDY_INTERVAL_MS),
             imbalance,
         };
-        self.studied = Some(again_in(STUDY_INTERVAL_MS));
+        self.studied = Some(again_in(match self.window.has_just_changed(now_ms) {
+            true => REPORT_INTERVAL_MS,
+            false => STUDY_INTERVAL_MS,
+        }));
         if (self.strain).reweigh(&self.graph, &self.plan, &present, &mut sample) {
             present = Forecast::new(&self.graph, &self.plan, &sample);
         }

@@ -101,6 +101,11 @@ impl Window {
         self.changed_ms = now_ms.saturating_sub(CHANGE_MS - 1);
     }
 
+    /// Whether the sample since the last change is still short, and worth another look soon.
+    pub fn has_just_changed(&self, now_ms: u64) -> bool {
+        self.changed_ms > 0 && now_ms < self.changed_ms + 3 * CHANGE_MS
+    }
+
     /// Whether traffic has only just begun, and the next reports are worth waiting for.
     pub fn is_filling(&self, now_ms: u64, cells: usize) -> bool {
         let (least, most) = ENOUGH_FINGERPRINTS.into_inner();
