@@ -38,7 +38,7 @@ old and new cells both take the input. The clock starts again when the plan in v
 | again | 5.8, 6.9, 6.8, 8.7, 8.8, 7.0, 5.2 | 0.40 s |
 | with the window below (18f09e0) | 6.0, **2.5, 3.6**, 6.5, 8.3, 9.4, 8.5, 9.5, 9.3 | 0.48 s |
 | gain capped; load average 120 to 150 | 5.0, 5.4, 5.4, 5.7, 6.5, 7.8, 5.9, 6.9, 7.9 | **1.81 s** |
-OVERLOAD_ROWS
+
 The dip in the fourth row came with a reshape. A backlog is routed in bursts, so sampled rates can be many times what a
 cell can take, and so can the gain. A slow move's gain is now capped at a second of work in each second. The thin
 margin in the fifth row came before the window's last fix, below.
