@@ -35,10 +35,11 @@ pub async fn next_entry(
                 continue;
             };
             if held.end < expected {
-                let reason = format!("the log has been shortened: it once reached {expected}");
+                let reason = format!("the log has been shortened: it ends at {}", held.end);
+                // Not the entry at that end: if the answer is stale, it may since have been trimmed.
                 return LogError::Missing {
                     partition,
-                    offset: held.end,
+                    offset: expected - 1,
                     reason,
                 };
             }
@@ -148,5 +149,32 @@ impl InputReader {
         self.last_entry = Some(crc32fast::hash(&entry.bytes));
         self.reader = Some(reader);
         Ok(Some(entry.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_log::{MemoryLog, Partitions};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_deposed_leader_that_has_only_trimmed_entries_proves_no_loss() {
+        let partition = Partition::input(0);
+        let counts = Partitions {
+            input: 1,
+            checkpoints: 1,
+        };
+        let (deposed, leader) = (MemoryLog::new(counts), MemoryLog::new(counts));
+        for _ in 0..3 {
+            let appended = leader.append(partition, "an entry".into()).await;
+            appended.expect("the log is healthy");
+        }
+        leader.trim(partition, 2).await.expect("the log is healthy");
+
+        let mut reader = deposed.read(partition, 0).await.expect("it starts there");
+        let waited = next_entry(&deposed, partition, &mut *reader, || 3).await;
+        let verdict = verify(&leader, waited.expect_err("it ends too soon"), 3).await;
+        assert!(matches!(verdict, LogError::Unavailable(_)), "{verdict}");
     }
 }

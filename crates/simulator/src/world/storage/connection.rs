@@ -89,11 +89,9 @@ impl Log for Connection {
     async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
         let held = self.reach().await?.bounds(partition).await?;
         let is_short = partition != Partition::CONTROL && self.is_misled();
-        Ok(held.start..if is_short {
-            held.start.midpoint(held.end)
-        } else {
-            held.end
-        })
+        // What it has may all have been trimmed by its successor.
+        let end = if is_short { held.end / 2 } else { held.end };
+        Ok(held.start.min(end)..end)
     }
 
     async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
