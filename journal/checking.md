@@ -65,7 +65,73 @@ No acknowledged record was lost, and no node grew by more than 14 MiB from the f
 Staleness *during* overload is not bounded by the 3 s at which gateways refuse: they have by then taken 3 s of
 the offered load, which may be many more of work.
 
-## Thirty minutes on 14 machines
+## Thirty minutes of random faults
+
+At 2cbb34c, a release build, on 14 AMD EPYC VMs joined by tunnels: three 4-core brokers, two gateways and four workers
+of 2 cores, two routers and two coordinators of one, and a 6-core client. A process that exited was started again after
+1 s, as the shipped units do. The recorded clients offered 110,000 records a second, with a hot key that moved every 6 s.
+`generate` sent 10,000 more for Corvane's views, until a minute before the faults ended. Plans were shuffled every 20 s.
+
+There were 105 faults in 1,847 s. A seeded script drew the order, victims, lengths and gaps of 104, with the rare kinds
+shuffled in among the rest, and some overlapped. We added one by hand: every broker's clock an hour ahead and back.
+No broker's disk was lost unless every replica had caught up. The longest lull, between two such losses, was 98 s.
+
+| faults | |
+|---|---|
+| Partitions | 34: one machine cut off both ways (8) or one way (22), or the cluster split (4) |
+| Power loss | 18 on one machine, 15 of them with no reset sent until it returned; 3 on all 13 at once |
+| Kills, pauses, lossy links | 9, 7 and 3 |
+| Machines destroyed | 3: a gateway, a worker, and the broker that was the active controller |
+| Full disks, slow disks | 8 and 4; one of each on all three brokers |
+| Clocks, by 5 s to an hour | 8 |
+| Kafka's active controller back with an empty or an old disk | 2 of each alone, and one more of each after power loss on all (counted above) |
+| Another node back with an empty or an old disk | 4 |
+
+| result | |
+|---|---|
+| violations of any promise | **none** |
+| acknowledged in 1,988 s | 211.4 million recorded records and 18.6 million more: 116,000 a second, outages included |
+| versions, and answers checked exactly | 77,467 and 503,622; 9,204 more were checked between versions |
+| p99 staleness in the minute before the faults, and in that from 20 s after them | 0.37 s and 0.37 s |
+| migrations | 602: 110 recoveries, and the rest shuffles |
+| `task_peaks`, by `skewproof reference` | exact in the 18th minute and at the end (1,215,184 rows). `peaks` was not compared: we ran out of time |
+| processes that ended by themselves | only brokers whose disks were full |
+
+### Every standstill
+
+No subscriber saw a new record for over 2.5 s 37 times, 198 s in all. Each began with a fault that hit a broker.
+
+| how long | what happened |
+|---|---|
+| 2.5 to 4.7 s, 23 times | One broker failed, or its disk slowed. Kafka takes about 3 s to go on without one. |
+| 24 s, in two | All three brokers' disks were full for 17 s. They exited, and the guard had them serving 7 s after there was room. |
+| 11.7, 15.6 and 15.3 s | Power was off everywhere for 3, 5 and 5 s. The second time the controller's disk was old, and the third time empty. |
+| 12.9 s, in three; and 5.3 s | One broker's disk was slow: 100 operations a second for 18 s, and 20 for 10 s. In the first Kafka kept it in sync, so every append waited for it. |
+| 12.4 s | A split of 9 s took both routers, two workers and a broker. A router had the input again 0.6 s after it healed, and the cells were back 2.8 s later. |
+| 9.3 and 6.8 s | Two brokers were out at once, for 4 and 7 s. |
+| 8.5 s, in two | A router, a worker and a broker failed within 5 s. |
+
+Some subscribers stood still for over 6 s while others went on. Either their own gateway was down or cut off, or they had
+yet to reconnect after power loss on all (up to 4.5 s more), or a lost worker's cells were being rebuilt. **That rebuilding
+grew slower as the run went on**: 1.9 to 3.6 s in the first eight minutes, and 2.6 to 10.5 s in the last, even 5.5 s for a cell
+of 24 kB. We suspect more input to replay since the last checkpoint, but did not find out.
+
+### What it took to get there
+
+The run above was the third start from the same seed.
+
+- **A rehearsal left Kafka without a controller for 98 s**, after a clock had been set back. The guard now gives it a
+  [steady clock](kafka.md). That is why we added the fault above; the next controller to be lost was replaced in the usual 3 s.
+- **The first start, at 7b2c86c, halted for good after 12 minutes of faults**, with nothing lost: a router believed
+  [a deposed leader](kafka.md#a-deposed-leaders-word). The checker objected to 8,586 failed reads, and that it never converged.
+  Its 192,715 exactly checked answers were right. In the last run the same split drew the same false answer from Kafka, this time
+  about a checkpoint, and the router asked again.
+- The second ran on a stopgap for that. We ended it after three minutes of faults, unchecked, when the real fix was ready. By then
+  one broker's slow disk had stopped it for 10.5 s.
+
+## An earlier run on 14 machines
+
+Only half of this was random, and we spoiled part of it. The run above replaces it as evidence.
 
 Three 3-core brokers, two 2-core gateways, one core each for two routers, two coordinators and four workers,
 and a 4-core client; AMD EPYC VMs. The build had debug assertions, and only the first fix above. The recorded
