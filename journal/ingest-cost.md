@@ -91,5 +91,6 @@ is told, at most 2,000 times a second by all routers together, and the others fo
 A subscription to `skewproof.producers` fetched and compared every row at every version, which would be 40,000
 here. Routers now send only the producers that moved. (`imbl`'s own `diff` looked as if it could skip the first
 entry after a shared leaf, so the two maps are walked side by side.) At 2M events/s on 8 workers, p99 was
-1,031 ms, of which up to 1,000 is the wait for a producer's next request. On 200 workers it was exact, but
-p99 was 13 s at a load of 126, where the old build with 256 producers had 10 s. That run says nothing, and must be repeated.
+1,031 ms, of which up to 1,000 is the wait for a producer's next request. On 200 workers, for 12 s at a load
+near 50, it was **1,287 ms**. Two earlier runs at loads of 115 to 126 had 13 to 14 s, where the old build with 256
+producers had 10 s. All were exact.

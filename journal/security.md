@@ -47,7 +47,7 @@ pool opens a connection for each request that finds none idle, handshakes slow t
 requests find none. A further run of 20 s (p99 3,967 ms) reached 3,260 open files in the load generator
 within five seconds, and then stayed there. With fewer requests in flight the storm is over in a second.
 
-### The storm is gone, and the steady cost is not
+### The producers' storm is gone, and the rest is not
 
 The producer library now opens at most four connections to a gateway at a time. And a profile showed that each
 handshake used P-384, which was the libraries' default for both certificates and key exchange. New certificates
@@ -67,13 +67,9 @@ After the first second, most seconds had the same p99 with security as without. 
 efficiency, against a target of 5%**. With small requests most of that is the gateway's, about 6 µs a request. With
 large ones it is spread over every hop, and the log's share nearly doubles because it cannot use `sendfile`.
 A buffer under rustls, so that it reads the socket less often, is untried, and so is TLS in the kernel.
-One pair on 200 workers was spoiled by a load of 80 to 105 (p99 of 1.4 s off, and 27 s on), so that size is unmeasured.
 
-## What went wrong
-
-A wrong Kafka password looked exactly like an outage: the admin client reports only "broker transport
-failure", and its Rust wrapper never reads the queue that holds the reason. The test that waited for
-the reason hung. Now a node that cannot open the log asks a fresh client why (`kafka/complaints.rs`).
-
-Against real brokers, the tests cover SASL's PLAIN without TLS, and SCRAM-SHA-256 over TLS in a build
-with `kafka-tls`. Client certificates, OAuth and brokers with access lists pass through untested.
+**On 200 workers a storm remains.** In one pair of 12 s at 2M events/s and a load of 50 to 60, p99 was 2,767 ms with security
+and 515 without, and a CPU-second did 24% less. All of the delay was in the first four seconds, and workers used
+8.2 cores instead of 5.4. We suspect the first migration, in which every worker shakes hands with every other, but did not
+profile it. Links close after 20 idle seconds, so a later migration may pay again. At loads above 100, two runs with
+security had a p99 of 14 and 27 s.
