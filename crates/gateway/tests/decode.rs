@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::Int8Type;
+use arrow::error::ArrowError;
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use proptest::prelude::*;
@@ -325,6 +326,32 @@ fn small_bodies_that_expand_are_too_large() {
         413,
         "expected at most",
     );
+}
+
+/// A gateway's budgets count bodies and records, so nothing else may outlive the decoding.
+#[test]
+fn records_do_not_hold_on_to_what_was_expanded_beyond_them() -> Result<(), ArrowError> {
+    const WRITTEN: usize = 500_003;
+    let columns: [(&str, ArrayRef); 2] = [
+        ("id", Arc::new(Int64Array::from(vec![7; WRITTEN]))),
+        ("name", Arc::new(StringArray::from(vec!["abc"; WRITTEN]))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns)?;
+    let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::ZSTD))?;
+    let mut writer = StreamWriter::try_new_with_options(Vec::new(), &batch.schema(), options)?;
+    writer.write(&batch)?;
+    let mut body = writer.into_inner()?;
+    // The batch and its columns now say that they have one row, and keep their buffers.
+    let length = (WRITTEN as u64).to_le_bytes();
+    while let Some(at) = body.windows(8).position(|bytes| bytes == length) {
+        body[at..at + 8].copy_from_slice(&1_u64.to_le_bytes());
+    }
+    let rows = decode(Format::Arrow, body.clone()).expect("a good body");
+    assert_eq!(rows, ["7|NULL|NULL|NULL|abc|NULL|NULL|NULL"]);
+    let records = Decoder::new(Arc::new(stream())).decode(Format::Arrow, &body.into());
+    let held = records.expect("a good body").get_array_memory_size();
+    assert!(held < 64 << 10, "one record holds {held} bytes");
+    Ok(())
 }
 
 proptest! {

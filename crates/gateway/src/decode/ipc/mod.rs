@@ -26,6 +26,8 @@ use crate::Rejection;
 
 const CONTINUATION: [u8; 4] = [0xff; 4];
 const MAX_USUAL_HEADER_BYTES: usize = 64 << 10;
+/// What an expanded array may hold besides twice the size of its values.
+const MAX_EXCESS_BYTES: usize = 4 << 10;
 
 /// A stream's first message, and what it was found to say.
 #[derive(Clone)]
@@ -73,6 +75,17 @@ fn length(claimed: i64) -> Result<usize, Rejection> {
     claimed
         .try_into()
         .map_err(|_| malformed("a length is negative"))
+}
+
+/// Copies an array that uses little of its buffers. The gateway's budgets count only bodies and
+/// values, so a tiny compressed body could otherwise hold megabytes for as long as the log is slow.
+fn without_excess(array: ArrayRef) -> Result<ArrayRef, Rejection> {
+    let used = array.to_data().get_slice_memory_size().map_err(malformed)?;
+    if array.get_buffer_memory_size() <= 2 * used + MAX_EXCESS_BYTES {
+        return Ok(array);
+    }
+    // One part alone would not be copied.
+    concat(&[&array, &array.slice(0, 0)]).map_err(malformed)
 }
 
 /// Splits a stream into messages, each with the bytes of its buffers.
@@ -198,7 +211,10 @@ impl<'a> Reader<'a> {
                 }
             };
             let name = &self.stream.columns[field.column].name;
-            let array = array.map_err(|error| error.in_column(name))?;
+            let mut array = array.map_err(|error| error.in_column(name))?;
+            if batch.compression().is_some() {
+                array = without_excess(array)?;
+            }
             match field.first {
                 None => field.first = Some(array),
                 Some(_) => field.later.push(array),
