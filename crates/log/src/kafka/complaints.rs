@@ -11,7 +11,7 @@ use rdkafka::{
 use tokio::time::Instant;
 
 use super::settings;
-use crate::{Brokers, lock};
+use crate::{Brokers, Topic, lock};
 
 const LISTENING_TIME: Duration = Duration::from_millis(1500);
 
@@ -32,7 +32,7 @@ impl ConsumerContext for Complaint {}
 
 /// What a new client has to say about TLS or SASL, if anything.
 pub async fn about_security(brokers: &Brokers) -> Option<String> {
-    let config = settings::client(brokers);
+    let config = settings::any_consumer(brokers, Topic::Control);
     let listen = move || {
         let client: BaseConsumer<_> = config.create_with_context(Complaint::default()).ok()?;
         let end = Instant::now() + LISTENING_TIME;

@@ -6,6 +6,8 @@ use crate::{Brokers, MAX_ENTRY_BYTES, PATIENCE, Topic};
 
 pub const REPLICAS: usize = 3;
 const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
+/// How long a broker may hold a fetch for which it has nothing.
+const FETCH_WAIT_MS: u32 = 100;
 
 /// A topic setting, what goes wrong without it, and which other values are as good.
 pub struct Requirement {
@@ -81,11 +83,11 @@ pub fn client(brokers: &Brokers) -> ClientConfig {
 }
 
 /// How long a broker may be silent before another is tried. Larger entries get longer.
-fn timeout_ms(topic: Topic) -> &'static str {
+fn timeout_ms(topic: Topic) -> u32 {
     match topic {
-        Topic::Control => "1000",
-        Topic::Input => "2000",
-        Topic::Checkpoints => "3000",
+        Topic::Control => 1000,
+        Topic::Input => 2000,
+        Topic::Checkpoints => 3000,
     }
 }
 
@@ -101,13 +103,24 @@ pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
         .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
         .set("queue.buffering.max.kbytes", (256 << 10).to_string())
         .set("message.timeout.ms", PATIENCE.as_millis().to_string())
-        .set("request.timeout.ms", timeout_ms(topic))
-        .set("socket.timeout.ms", timeout_ms(topic));
+        .set("request.timeout.ms", timeout_ms(topic).to_string())
+        .set("socket.timeout.ms", timeout_ms(topic).to_string());
+    config
+}
+
+/// What every consumer starts from. Any request may queue behind a fetch that the broker holds, and
+/// librdkafka warns unless a second is left after that.
+pub fn any_consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
+    let timeout_ms = timeout_ms(topic).max(FETCH_WAIT_MS + 1000);
+    let mut config = client(brokers);
+    config
+        .set("fetch.wait.max.ms", FETCH_WAIT_MS.to_string())
+        .set("socket.timeout.ms", timeout_ms.to_string());
     config
 }
 
 pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
-    let mut config = client(brokers);
+    let mut config = any_consumer(brokers, topic);
     config
         // The client insists on a group's name, but never joins it or commits to it.
         .set("group.id", "skewproof")
@@ -116,13 +129,11 @@ pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
         .set("auto.offset.reset", "error")
         .set("isolation.level", "read_uncommitted")
         .set("check.crcs", "true")
-        .set("fetch.wait.max.ms", "100")
         .set("fetch.error.backoff.ms", "20")
         .set("fetch.queue.backoff.ms", "5")
         .set("max.partition.fetch.bytes", (4 << 20).to_string())
         .set("fetch.max.bytes", (16 << 20).to_string())
-        .set("queued.max.messages.kbytes", (16 << 10).to_string())
-        .set("socket.timeout.ms", timeout_ms(topic));
+        .set("queued.max.messages.kbytes", (16 << 10).to_string());
     config
 }
 
@@ -134,5 +145,15 @@ mod tests {
     fn topics_take_whatever_producers_may_send() {
         let limit = REQUIREMENTS.iter().find(|r| r.name == "max.message.bytes");
         assert_eq!(limit.unwrap().value, MAX_MESSAGE_BYTES.to_string());
+    }
+
+    #[test]
+    fn a_held_fetch_leaves_a_second_for_the_next_request() {
+        let brokers = Brokers::new("localhost:9092".into(), None).unwrap();
+        for topic in Topic::ALL {
+            let config = consumer(&brokers, topic);
+            let ms = |name| config.get(name).unwrap().parse::<u32>().unwrap();
+            assert!(ms("fetch.wait.max.ms") + 1000 <= ms("socket.timeout.ms"));
+        }
     }
 }
