@@ -2,10 +2,9 @@
 //! their neighbours all over again.
 //!
 //! The rows of a chain that has met another are also *listed*, side by side and oldest first. Rows
-//! are never deleted, so lists only grow.
-//! So a remembered intersection is brought up to date
-//! by trying just the rows that each list has gained. It records which keys exist, never payloads,
-//! and it is only a cache: forgetting it changes no answer.
+//! are never deleted, so lists only grow, and a remembered intersection is brought up to date by
+//! trying just the rows that each list has gained. It records which keys exist, never payloads, and
+//! it is only a cache: forgetting it changes no answer.
 
 use std::sync::Arc;
 

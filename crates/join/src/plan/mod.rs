@@ -7,10 +7,12 @@
 //!
 //! The plan depends on the view alone, never on data, so every process makes the same one.
 
+mod homes;
 mod order;
 mod star;
 mod tree;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_query::{Type, Variable, View};
@@ -21,6 +23,13 @@ pub(crate) use star::Star;
 use crate::payload::Layout;
 use crate::storage::{TableShape, Width};
 use crate::word::Word;
+
+type Variables = BTreeSet<Variable>;
+
+/// A variable's position among some that are laid out in order.
+fn slot(variables: &Variables, variable: Variable) -> usize {
+    variables.range(..variable).count()
+}
 
 /// A compiled view. Routers project records with it, and cells keep their state by it.
 pub struct Program {

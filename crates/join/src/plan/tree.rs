@@ -5,16 +5,13 @@
 //! acyclic part of a query. What then remains of a cycle becomes one node, which stores no
 //! intermediate result. Last, relations whose keys lie within another's are left apart as sides.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_query::{Argument, Expr, Variable, View};
 
-use super::{Expressions, FactorPlan, Home, Node, Program, Relation, Source, Step, order, star};
+use super::{Expressions, Home, Node, Program, Relation, Variables, homes, order, slot, star};
 use crate::payload::Layout;
-use crate::storage::{TableShape, Width};
-
-type Variables = BTreeSet<Variable>;
+use crate::storage::Width;
 
 /// An expression across aliases that no node evaluates yet.
 struct Pending {
@@ -236,7 +233,7 @@ impl Builder {
                 bound.insert(variable);
             }
         }
-        let mut sources = self.store(members, &bound);
+        let mut sources = homes::store_operands(&mut self.program, members, &bound);
         let expressions = (!due.is_empty()).then(|| expressions(&self.program.view, &due, &bound));
         let operands = sources.iter().flat_map(|source| &source.relations);
         let layouts = operands.map(|&relation| &self.program.relations[relation].layout);
@@ -265,57 +262,6 @@ impl Builder {
         output
     }
 
-    /// Gives the next node's operands their tables.
-    fn store(&mut self, members: &[usize], bound: &Variables) -> Vec<Source> {
-        let Program {
-            relations,
-            tables,
-            nodes,
-            ..
-        } = &mut self.program;
-        let mut sources: Vec<Source> = Vec::new();
-        for &member in members {
-            let relation = Arc::make_mut(&mut relations[member]);
-            let slots: Vec<_> = relation
-                .keys
-                .iter()
-                .map(|&variable| slot(bound, variable))
-                .collect();
-            let source = sources
-                .iter()
-                .position(|source| source.slots == slots)
-                .unwrap_or_else(|| {
-                    let (table, keys) = (tables.len(), slots.len());
-                    tables.push(TableShape {
-                        keys,
-                        width: Width::of_words(keys),
-                        lookups: Vec::new(),
-                    });
-                    sources.push(Source {
-                        table,
-                        relations: Vec::new(),
-                        slots,
-                        entry: Step::default(),
-                        counts: Vec::new(),
-                    });
-                    sources.len() - 1
-                });
-            let shape = &mut tables[sources[source].table];
-            relation.home = Home::Operand {
-                node: nodes.len(),
-                source,
-            };
-            relation.place = shape.width;
-            shape.width = shape.width + relation.layout.width();
-            sources[source].relations.push(member);
-            let count = relation.place.words;
-            sources[source]
-                .counts
-                .push([count, count + relation.layout.count_words() - 1]);
-        }
-        sources
-    }
-
     fn finish(mut self) -> Program {
         let widest = self.open_where(|_, keys| {
             self.open_where(|_, other| keys.is_subset(other) && keys != other)
@@ -326,46 +272,9 @@ impl Builder {
             _ => self.join(&widest, true),
         };
         self.open.retain(|&relation| relation != spine);
-        let columns = self.variables(&[spine]);
-        let mut program = self.program;
-        program.key_columns = self
-            .keys
-            .iter()
-            .map(|&variable| slot(&columns, variable))
-            .collect();
-        for (index, number) in std::iter::once(spine).chain(self.open).enumerate() {
-            let relation = Arc::make_mut(&mut program.relations[number]);
-            relation.home = Home::Factor(index);
-            let columns: Vec<_> = relation
-                .keys
-                .iter()
-                .map(|&variable| slot(&columns, variable))
-                .collect();
-            let lookup = program
-                .factors
-                .first_mut()
-                .map_or(0, |spine| spine.shape.lookup(columns.clone()));
-            program.factors.push(FactorPlan {
-                relation: number,
-                shape: relation.delta_shape(),
-                columns,
-                lookup,
-            });
-        }
-        // COUNT(DISTINCT) makes the spine's keys finer than groups, which readers must gather.
-        let group: BTreeSet<_> = program.key_columns[..program.view.group_keys]
-            .iter()
-            .copied()
-            .collect();
-        if !group.is_empty() && group.len() < columns.len() {
-            program.factors[0].shape.lookup(group.into_iter().collect());
-        }
-        program
+        homes::store_factors(&mut self.program, spine, &self.open, &self.keys);
+        self.program
     }
-}
-
-fn slot(variables: &Variables, variable: Variable) -> usize {
-    variables.range(..variable).count()
 }
 
 fn expressions(view: &View, due: &[Pending], bound: &Variables) -> Expressions {
