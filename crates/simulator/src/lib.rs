@@ -13,11 +13,13 @@
 
 mod clients;
 mod dice;
+mod elastic;
 mod nemesis;
 mod oracle;
 mod redefinition;
 mod scenario;
 mod setup;
+mod shortened_log;
 mod succession;
 mod unheard;
 mod verdict;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use skewproof_cluster::{Client, Host, Role};
+use skewproof_cluster::{Client, Role};
 use skewproof_log::Partition;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::clients::{Clients, producers};
 use crate::dice::Dice;
@@ -18,14 +18,13 @@ use crate::setup::Setup;
 use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 use crate::world::network::Weather;
-use crate::world::storage::{Health, LATEST_LANDING};
-use crate::{redefinition, succession, unheard};
+use crate::world::storage::Health;
+use crate::{elastic, redefinition, shortened_log, succession, unheard};
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
-const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
-const STALENESS_LIMIT: Duration = Duration::from_secs(2);
-const ALL_JOINED_WITHIN: Duration = Duration::from_secs(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
+pub const STALENESS_LIMIT: Duration = Duration::from_secs(2);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a run puts the cluster through.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -126,10 +125,10 @@ impl Run {
         let nemesis = Nemesis::new(clients, dice.fork(), self.setup.duration);
         match self.scenario {
             Scenario::Calm | Scenario::Succession => nemesis.run(Fault::HARMLESS).await,
-            Scenario::Elastic => self.grow_and_shrink().await?,
+            Scenario::Elastic => elastic::grow_and_shrink(&self.world, &self.setup, dice).await?,
             Scenario::Faults | Scenario::Expiry => nemesis.run(Fault::ALL).await,
             Scenario::Loss => nemesis.lose_a_node().await,
-            Scenario::ShortenedLog => return self.shorten_log().await,
+            Scenario::ShortenedLog => return shortened_log::play(clients, &self.setup, dice).await,
             Scenario::Redefinition | Scenario::Unheard => unreachable!("they have returned"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
@@ -258,111 +257,6 @@ impl Run {
             }
         }
         Err((Promise::Fresh, trouble.unwrap_or_default()))
-    }
-
-    async fn grow_and_shrink(&self) -> Outcome<()> {
-        let Self { world, dice, .. } = self;
-        let end = Instant::now() + self.setup.duration;
-        for _ in 0..8 {
-            world.start(&world.add_machine(Role::Worker));
-            sleep(dice.millis(0..100)).await;
-        }
-        sleep(self.setup.duration / 2).await;
-        let mut workers = world.machines_of(Role::Worker);
-        let leaving = (0..8).map(|_| workers.swap_remove(dice.within(0..workers.len())));
-        let leaving: Vec<_> = leaving.collect();
-        let names: Vec<_> = leaving.iter().map(|worker| worker.name.clone()).collect();
-        let drain = |client: Client| async move {
-            for name in &names {
-                client.drain(name).await.ok()?;
-            }
-            loop {
-                sleep(4 * POLL_INTERVAL).await;
-                let nodes = client.status().await.ok()?.nodes;
-                if nodes.iter().filter(|node| node.state == "drained").count() == names.len() {
-                    return Some(());
-                }
-            }
-        };
-        // A drained worker keeps its old cells for as long as a snapshot holds them.
-        let drained = timeout(2 * RECOVERY_LIMIT, world.ask(&world.any_gateway(), drain)).await;
-        let Ok(Some(Some(()))) = drained else {
-            return Err((Promise::Converges, "the workers were not drained".into()));
-        };
-        leaving.iter().for_each(|worker| world.kill(worker));
-        sleep_until(end).await;
-        Ok(())
-    }
-
-    /// Leaves one node whose disk has seen what the log loses. The oracle goes on judging by the old
-    /// history, so anything published from the new one is found.
-    async fn shorten_log(&self) -> Outcome<Duration> {
-        let Self { world, dice, .. } = self;
-        sleep(ALL_JOINED_WITHIN).await;
-        let listing_witnesses = world.storage.bounds(Partition::CONTROL).end;
-        sleep(self.setup.duration.mul_f64(dice.within(0.3..0.9)) - ALL_JOINED_WITHIN).await;
-        let is_outage = dice.chance(0.6);
-        if is_outage {
-            world.kill_all();
-            sleep(LATEST_LANDING).await;
-        }
-        let mut machines = world.machines();
-        machines.retain(|machine| machine.role != Role::Worker);
-        let witness = machines.swap_remove(dice.within(0..machines.len()));
-        machines.iter().for_each(|machine| machine.empty_disk());
-        {
-            let mut truth = self.clients.oracle.truth();
-            let named = truth.prefix(truth.newest()).cloned().unwrap_or_default();
-            let inputs = (0..).map(Partition::input).zip(named);
-            let inputs: Vec<_> = inputs.filter(|(_, length)| *length > 0).collect();
-            let (partition, length) = match inputs.is_empty() || dice.chance(0.5) {
-                true => (
-                    Partition::CONTROL,
-                    witness.witnessed().map_or(1, |m| m.offset),
-                ),
-                false => dice.pick(&inputs),
-            };
-            let kept = length.saturating_sub(dice.pick(&[1, 2, 5, 20, 1000]));
-            tracing::info!(
-                "{partition} goes from {length} to {kept}; {} knows",
-                witness.name
-            );
-            truth.freeze(partition);
-            world.storage.shorten(partition, kept);
-        }
-        // A log that is cut back to before the witness joined cannot say that it must be awaited.
-        let is_listed = world.storage.bounds(Partition::CONTROL).end >= listing_witnesses;
-        if is_outage && is_listed && dice.chance(0.7) {
-            let others = world
-                .machines()
-                .into_iter()
-                .filter(|m| m.name != witness.name);
-            others.for_each(|machine| world.start(&machine));
-            world.verdict.count("witnesses that start last", 1);
-            sleep(dice.millis(0..25_000)).await;
-        }
-        let restarted = Instant::now();
-        world.start_all();
-        for gateway in world.machines_of(Role::Gateway) {
-            let complaint = |client: Client| async move {
-                while !client.health().is_err_and(|why| why.contains("halted")) {
-                    sleep(POLL_INTERVAL).await;
-                }
-            };
-            (timeout_at(restarted + RECOVERY_LIMIT, world.ask(&gateway, complaint)).await)
-                .map_err(|_| (Promise::Halts, format!("{} carries on", gateway.name)))?;
-        }
-        let took = restarted.elapsed();
-        // It must stay halted, even when every node has forgotten why.
-        world.kill_all();
-        witness.empty_disk();
-        world.start_all();
-        sleep(STALENESS_LIMIT).await;
-        let snapshot = |client: Client| async move { client.snapshot().await.map(drop) };
-        match world.ask(&world.any_gateway(), snapshot).await {
-            Some(Err(error)) if error.code == "XX001" => Ok(took),
-            other => Err((Promise::Halts, format!("after a restart: {other:?}"))),
-        }
     }
 
     async fn fuzz(&self, nemesis: &Nemesis<'_>) {
