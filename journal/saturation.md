@@ -38,10 +38,15 @@ old and new cells both take the input. The clock starts again when the plan in v
 | again | 5.8, 6.9, 6.8, 8.7, 8.8, 7.0, 5.2 | 0.40 s |
 | with the window below (18f09e0) | 6.0, **2.5, 3.6**, 6.5, 8.3, 9.4, 8.5, 9.5, 9.3 | 0.48 s |
 | gain capped; load average 120 to 150 | 5.0, 5.4, 5.4, 5.7, 6.5, 7.8, 5.9, 6.9, 7.9 | **1.81 s** |
+| f4f2ae5; load average about 110 | 8.0, 7.9, 7.0, 5.9, 6.4, 4.8, 5.1, 9.5 | **3.40 s: failed** |
+| the same binary, with priority on its core | 8.4, 9.0, 9.9, 8.9, 9.6, 9.0, 9.3, 8.9 | 0.44 s |
 
 The dip in the fourth row came with a reshape. A backlog is routed in bursts, so sampled rates can be many times what a
-cell can take, and so can the gain. A slow move's gain is now capped at a second of work in each second. The thin
-margin in the fifth row came before the window's last fix, below.
+cell can take, and so can the gain. A slow move's gain is now capped at a second of work in each second.
+
+In the run that failed, refusals ended 6 s after the load fell, and versions came 22 to 46 a second for the next ten. Then they
+slowed to one a second, with no migration of the heavy view, and saving a request slowed tenfold too. We infer that other work took
+the one core, so that half of the earlier capacity was too much; we did not record the core's use. The scenario needs that core to itself.
 
 **Waiting is not work.** A throttled worker looks busy by the clock. The planner took that for a many-to-many key,
 blamed some small job, and promised gains of 1.9 to 3.9-fold for moves of 0.1 MB that took 4 to 8 s. A cell is now
@@ -58,6 +63,9 @@ strained only if its worker's CPU time stands out too, and those moves stopped.
 - **Later moves are small.** They change only the loans that matter, if that comes within 5% of the best plan, since
   [only disturbed cells are rebuilt](amendments.md). After an alarm the sample starts afresh: four seconds of older
   rows had hidden most of the gain.
+
+On 200 workers, `task_peaks` is still 0.9 to 1.7 s stale in its first second. Its first plan used to wait 1.5 s for the membership to be
+calm, and the hot worker paced its export like any other; with those, it was 1.3 to 4.3 s. The smaller window may cost some of what is left.
 
 One sampled row once cost a job its loan. The feed's first job events are those of its busiest jobs, and one such
 row among 25 made copying them look dear. An alias now needs two rows to count.
@@ -93,3 +101,6 @@ the best second that was applied on time in the last 30.
 At the same rate, `task_peaks` cost the workers 33% more CPU on `corvane` than on `uniform`, evenly. The profile puts most
 of that in reads. The hot jobs' groups span cells, and a ranking by `matches` follows its suspects in all of them at every
 version. No plan avoids that without copying the largest stream.
+
+A move is still underpriced under a quota. Only the inserts are counted, not the export, the next checkpoint or the reopened
+reads. `narrow`, saturated, spent 8 s of every 12 moving, for a gain of 1.5.
