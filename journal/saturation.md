@@ -40,6 +40,7 @@ old and new cells both take the input. The clock starts again when the plan in v
 | gain capped; load average 120 to 150 | 5.0, 5.4, 5.4, 5.7, 6.5, 7.8, 5.9, 6.9, 7.9 | **1.81 s** |
 | f4f2ae5; load average about 110 | 8.0, 7.9, 7.0, 5.9, 6.4, 4.8, 5.1, 9.5 | **3.40 s: failed** |
 | the same binary, with priority on its core | 8.4, 9.0, 9.9, 8.9, 9.6, 9.0, 9.3, 8.9 | 0.44 s |
+| 28a6930; no priority, load average 25 to 55 | 9.6, 7.2, 6.3, 5.9, 9.0, 8.4, 8.5, 8.5 | 0.40 s |
 
 The dip in the fourth row came with a reshape. A backlog is routed in bursts, so sampled rates can be many times what a
 cell can take, and so can the gain. A slow move's gain is now capped at a second of work in each second.
