@@ -16,7 +16,7 @@ use crate::routing::{Routable, join_graph};
 
 /// The sources export at once, and workers may share cores and links. So together they start
 /// one page this often, unless that would keep a hot key waiting too long for its new plan.
-const PAGE_SPACING: Duration = Duration::from_micros(300);
+const PAGE_SPACING: Duration = Duration::from_micros(100);
 const LONGEST_SPREAD: Duration = Duration::from_millis(1200);
 
 /// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
