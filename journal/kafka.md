@@ -85,6 +85,10 @@ But a deposed leader cannot acknowledge. So a reader that is told of a loss now 
 believes the loss only if that lands before the entry it wanted. The simulator's log had kept the `Log` trait's word
 that an end is never early. It now lies too, and without the proof 2 of the first 100 seeds halt.
 
+The proof had a gap. An entry before the log's start needs no append, as it is plainly gone; and a short end was reported as
+the loss of the entry *at that end*, which the new leader may have trimmed. It now names the last entry that must be there.
+A unit test shows the false verdict. The simulator, taught to give such ends, did not meet it in 2,400 seeds.
+
 ## The client
 
 Each topic has its own producers and consumers, since a broker serves one request at a time on a

@@ -115,14 +115,7 @@ pub fn recover(
     let sources = from_log(state, view, needs_whole)?;
     let workers = changed(grid, loads.fill(survivors.clone())?);
     let reason = format!("recovering {} lost cells", workers.iter().flatten().count());
-    Some(Change::StartBuild {
-        view,
-        plan: None,
-        workers,
-        sources,
-        steps: false,
-        reason,
-    })
+    Some(relocate(view, workers, sources, reason))
 }
 
 /// How much of a grid to build anew.
@@ -185,14 +178,24 @@ pub fn even_out(loads: &mut Loads, view: ViewId, grid: &Grid) -> Option<Change> 
         .filter(|(_, worker)| worker.is_some());
     let sources: Vec<_> = moving.map(|(index, _)| Source::Cell(index)).collect();
     let reason = format!("moving {} cells to even out the workers", sources.len());
-    (!sources.is_empty()).then_some(Change::StartBuild {
+    (!sources.is_empty()).then(|| relocate(view, workers, sources, reason))
+}
+
+/// New cells for the places that `workers` names, under the same plan and for the same span.
+fn relocate(
+    view: ViewId,
+    workers: Vec<Option<WorkerId>>,
+    sources: Vec<Source>,
+    reason: String,
+) -> Change {
+    Change::StartBuild {
         view,
         plan: None,
         workers,
         sources,
         steps: false,
         reason,
-    })
+    }
 }
 
 fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {

@@ -7,11 +7,12 @@
 mod amendment;
 mod assembly;
 mod cells;
+mod errands;
 mod export;
 mod loader;
 mod saver;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,14 +23,11 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use self::assembly::Assembly;
 use self::cells::Cells;
+use self::errands::Errands;
 use self::loader::Loading;
-use self::saver::{Base, Saver};
-use crate::checkpoint::{Blob, Part, Saved};
-use crate::control::{CellId, GridId, Layout, Round, Source, WorkerId};
-use crate::courier::Courier;
+use crate::control::{CellId, Layout, WorkerId};
 use crate::endpoint::{Caller, HEARTBEAT_INTERVAL, Incoming};
-use crate::message::{Call, Load, Notice, Reply, SourceReport};
-use crate::pace::{Jobs, Pace};
+use crate::message::{Call, Load, Notice, Reply};
 use crate::{Endpoint, Version};
 
 const MOST_PARKED_READS: usize = 4096;
@@ -46,6 +44,7 @@ pub async fn run(
     memory_limit: Option<u64>,
 ) -> anyhow::Result<()> {
     let mut worker = Worker {
+        errands: Errands::new(endpoint.clone()),
         endpoint,
         memory_limit,
         layout: Arc::default(),
@@ -55,9 +54,6 @@ pub async fn run(
         cells: Cells::default(),
         reads: VecDeque::new(),
         loads: VecDeque::new(),
-        bases: BTreeMap::new(),
-        jobs: Jobs::default(),
-        pace: Pace::default(),
     };
     let mut ticks = interval(HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -66,7 +62,7 @@ pub async fn run(
         let mut ticked = false;
         tokio::select! {
             biased;
-            finished = &mut worker.jobs => worker.finish(finished),
+            () = worker.errands.run() => {}
             _ = ticks.tick() => ticked = true,
             () = tokio::task::yield_now(), if has_work => {}
             incoming = worker.endpoint.receive(&mut inbox), if !has_work => worker.handle(incoming),
@@ -99,9 +95,7 @@ struct Worker {
     cells: Cells,
     reads: VecDeque<Read>,
     loads: VecDeque<(Caller, Load)>,
-    bases: BTreeMap<CellId, Base>,
-    jobs: Jobs<Job, Finished>,
-    pace: Pace,
+    errands: Errands,
 }
 
 /// A read that is waiting for its version.
@@ -110,17 +104,6 @@ struct Read {
     version: Version,
     reader: u64,
     requests: Vec<(CellId, Request)>,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Job {
-    Export(GridId, usize),
-    Save(CellId),
-}
-
-enum Finished {
-    Export(SourceReport),
-    Save(CellId, (Blob, Base)),
 }
 
 impl Worker {
@@ -193,13 +176,7 @@ impl Worker {
             self.assembly.join(id, member.joined);
         }
         self.cells.adopt(&layout, self.member);
-        self.bases.retain(|cell, _| self.cells.has(*cell));
-        self.jobs
-            .retain(|job| !matches!(job, Job::Export(grid, _) if !layout.is_building(*grid)));
-        self.endpoint
-            .report()
-            .sources
-            .retain(|report| layout.is_building(report.grid));
+        self.errands.adopt(&layout, &self.cells);
         self.layout = layout;
         self.start_exports();
     }
@@ -214,9 +191,10 @@ impl Worker {
             self.answer_reads();
             self.start_exports();
             if let Some(round) = parts.round {
-                self.start_saves(version, round);
+                self.errands
+                    .start_saves(&self.layout, &mut self.cells, version, round);
             }
-            self.pace.earn(started.elapsed());
+            self.errands.pace.earn(started.elapsed());
         }
         let deadline = Instant::now() + started.elapsed() / 2;
         while let Some((caller, load)) = self.loads.pop_front() {
@@ -262,101 +240,10 @@ impl Worker {
         }
     }
 
-    /// Starts the exports that are due at the version just applied. The next version's frames were
-    /// routed under a layout that has the build, so a worker cannot pass this point unawares.
     fn start_exports(&mut self) {
-        let (layout, applied) = (self.layout.clone(), self.applied());
-        for (deployment, build) in layout
-            .builds()
-            .filter(|(_, build)| build.grid.born == applied)
-        {
-            let Some(old) = deployment.serving() else {
-                continue;
-            };
-            for (source, kind) in build.sources.iter().enumerate() {
-                let (grid, job) = (build.grid.id, Job::Export(build.grid.id, source));
-                let Source::Cell(index) = *kind else { continue };
-                let cell = old.cells.get(index).filter(|_| !self.jobs.has(&job));
-                let Some((program, pages)) = cell.and_then(|cell| self.cells.snapshot(cell.id))
-                else {
-                    continue;
-                };
-                let transfer = export::transfer(&deployment.view, old, &build.grid, index);
-                let courier = Courier::new(
-                    self.endpoint.clone(),
-                    &layout,
-                    deployment.view.clone(),
-                    build,
-                    source,
-                );
-                let (sources, pace) = (build.sources.len(), self.pace.clone());
-                self.jobs.start(job, async move {
-                    let outcome =
-                        export::export(program.view(), sources, pages, transfer, courier, pace)
-                            .await;
-                    Finished::Export(SourceReport {
-                        grid,
-                        source,
-                        outcome,
-                    })
-                });
-            }
-        }
-    }
-
-    fn start_saves(&mut self, version: Version, round: Round) {
-        self.jobs.retain(|job| !matches!(job, Job::Save(_)));
-        self.endpoint.report().saved.clear();
-        let routers: Vec<_> = self
-            .layout
-            .lanes
-            .iter()
-            .flatten()
-            .map(|r| r.address.clone())
-            .collect();
-        for grid in self
-            .layout
-            .views
-            .values()
-            .filter_map(|view| view.grid_at(version))
-        {
-            for (index, cell) in grid.cells.iter().map(|cell| cell.id).enumerate() {
-                let Some((program, pages)) = self.cells.snapshot(cell) else {
-                    continue;
-                };
-                let saver = Saver {
-                    endpoint: self.endpoint.clone(),
-                    pace: self.pace.clone(),
-                    routers: routers.clone(),
-                    program,
-                    plan: grid.plan.clone(),
-                    index,
-                    version,
-                    round,
-                };
-                let saving = saver.save(pages, self.bases.remove(&cell));
-                self.jobs.start(Job::Save(cell), async move {
-                    Finished::Save(cell, saving.await)
-                });
-            }
-        }
-    }
-
-    fn finish(&mut self, finished: Finished) {
-        match finished {
-            Finished::Export(report) => self.endpoint.report().sources.push(report),
-            Finished::Save(cell, (blob, base)) => {
-                let (version, oldest) = (base.version, base.oldest(blob));
-                self.endpoint.report().saved.push(Saved {
-                    version,
-                    part: Part::Cell(cell),
-                    blob,
-                    oldest,
-                });
-                self.bases.insert(cell, base);
-            }
-        }
-        self.endpoint.hurry_report();
+        let applied = self.applied();
+        self.errands
+            .start_exports(&self.layout, &mut self.cells, applied);
     }
 
     fn report_progress(&self, busy: bool) {

@@ -5,6 +5,9 @@
 //! two kinds have been completed from all their cells, the held rows that make the cut are exactly
 //! the first rows of the result. If they are too few, the search opens again and goes deeper.
 
+mod following;
+mod succession;
+
 use std::sync::Arc;
 
 use skewproof_aggregate::Count;
@@ -12,21 +15,14 @@ use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Selection, Shape, SqlError};
 
 use crate::compile::compile;
-use crate::held::{Held, HeldGroup, Source};
-use crate::links::{Links, Succession};
+use crate::held::Held;
+use crate::links::Links;
 use crate::protocol::{Key, Order, Report, WatchId};
-use crate::rank::{self, Rank, makes};
+use crate::rank::{Rank, makes};
 use crate::search::{Found, Parts, Search, cells_meeting};
-use crate::tally::{FINEST, Tally};
+use crate::tally::Tally;
 use crate::window::{wanted, window};
 use crate::{MAX_ROWS, Map, too_large};
-
-/// Suspects, beyond a few for each row wanted, that are worth following to keep bounds coarse.
-const SPARE_SUSPECTS: usize = 512;
-
-/// Following costs a key in every cell that a group may span, streaming a part only where there
-/// is one. Beyond this many followed groups, and a few for each row wanted, parts are streamed.
-const SPARE_FOLLOWED: usize = 8192;
 
 /// Versions after which a search that had to stream or refine its bounds tries without again. A
 /// young view is flat, and soon outgrows that. But trying costs a scan, so each wait is longer.
@@ -119,45 +115,6 @@ impl Tracker {
         } else {
             (cells, self.compiled.parts)
         }
-    }
-
-    /// Forgets what replaced cells have said, and opens the search in their successors. Returns
-    /// whether it concerned any. Their ceilings stay in the tally, which only loosens its bounds.
-    pub fn succeed(&mut self, succession: &Succession, links: &mut Links) -> bool {
-        let Succession { old_plan, replaced } = succession;
-        let (new, kept): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| replaced[**cell]);
-        if self.reach(old_plan) != self.reach(links.plan()) {
-            links.send(&kept, self.id, &Order::Close);
-            self.open(links);
-            return true;
-        } else if new.is_empty() {
-            return false;
-        }
-        self.open_in(&new, links);
-        let view = self.selection.view.clone();
-        let is_followed = self.search.parts != Parts::Streamed;
-        for key in Vec::from_iter(self.held.groups.keys().cloned()) {
-            let meeting = |plan| cells_meeting(&view, plan, key.iter().enumerate());
-            let mut cells = meeting(old_plan);
-            let has_moved = cells != meeting(links.plan());
-            cells.retain(|cell| replaced[*cell]);
-            let spans = matches!(self.held.groups[&key].source, Source::Parts(_));
-            if cells.is_empty() {
-                continue;
-            } else if has_moved || !spans {
-                // All its cells were replaced, so those that have it now will bring it up.
-                self.followed = self.followed.saturating_sub(usize::from(spans));
-                self.held.forget(&key);
-                continue;
-            }
-            if is_followed {
-                links.send(&cells, self.id, &Order::Follow(key.clone()));
-            }
-            if let Source::Parts(parts) = self.held.touch(key) {
-                parts.retain(|(cell, _)| !replaced[*cell]);
-            }
-        }
-        true
     }
 
     pub fn close(&self, links: &mut Links) {
@@ -292,121 +249,6 @@ impl Tracker {
             Some(_) => rows >= wanted(&self.selection) as Count,
             None => !self.was_cut_short,
         }
-    }
-
-    /// The least sum of ceilings that makes a suspect.
-    fn bar(&self) -> f64 {
-        match (self.search.parts, self.search.ranking()) {
-            (Parts::Tallied { precision }, Some(ranking)) => {
-                Tally::bar(rank::least_score(&ranking, self.cut.as_ref()), precision)
-            }
-            _ => f64::INFINITY,
-        }
-    }
-
-    /// Drops the nominees and suspects that need no completing, and says how to treat parts if
-    /// too many remain. The first completion may well clear most of them, so it gets its chance.
-    fn cheaper_parts(&mut self, version: u64) -> Option<Parts> {
-        let bar = self.bar();
-        let (held, cut) = (&self.held, self.cut.as_ref());
-        self.nominees
-            .retain(|key, rank| makes(rank, cut) && !held.contains(key));
-        let pending = self.nominees.len() + self.tally.review(bar, |key| held.contains(key));
-        if self
-            .retry_at
-            .take_if(|retry_at| *retry_at <= version)
-            .is_some()
-        {
-            self.retry_versions = self.retry_versions.saturating_mul(4);
-            return Some(self.compiled.parts);
-        }
-        let load = match (self.search.is_limited, self.completions) {
-            (false, _) => self.followed + pending,
-            (true, 0) => self.followed,
-            (true, _) => pending,
-        };
-        let excess = load.saturating_sub(self.depth.saturating_mul(4));
-        let parts = match self.search.parts {
-            Parts::Tallied { precision }
-                if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding =>
-            {
-                Parts::Tallied {
-                    precision: precision * 4,
-                }
-            }
-            _ if excess > SPARE_FOLLOWED => Parts::Streamed,
-            _ => return None,
-        };
-        self.retry_at = Some(version.saturating_add(self.retry_versions));
-        Some(parts)
-    }
-
-    /// Asks for all the parts of the most promising groups. Returns whether there were any.
-    fn complete(&mut self, links: &mut Links) -> bool {
-        let most = if self.search.is_limited {
-            self.depth
-                .saturating_mul(4_usize.saturating_pow(self.completions))
-        } else {
-            usize::MAX
-        };
-        let mut nominees: Vec<_> = self.nominees.drain().collect();
-        if most < nominees.len() {
-            nominees.select_nth_unstable_by(most, |a, b| a.1.cmp(&b.1));
-            self.nominees.extend(nominees.drain(most..));
-        }
-        let suspects = self.tally.take(most.saturating_add(SPARE_SUSPECTS));
-        let before = self.followed;
-        for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
-            if !self.held.contains(&key) {
-                let cells =
-                    cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
-                links.send(&cells, self.id, &Order::Follow(key.clone()));
-                self.held.touch(key);
-                self.followed += 1;
-            }
-        }
-        self.completions += 1;
-        self.followed > before
-    }
-
-    /// Lets go of the groups that the cells will bring up again should they make the cut.
-    fn evict(&mut self, links: &mut Links) {
-        let bar = self.bar();
-        let mut contenders = std::mem::take(&mut self.contenders);
-        let Some(cut) = &self.cut else { return };
-        contenders.sort_unstable();
-        contenders.dedup();
-        links.send(&contenders, self.id, &Order::Tighten(Arc::new(cut.clone())));
-        let (view, search) = (&*self.selection.view, &*self.search);
-        self.held
-            .groups
-            .retain(|key, HeldGroup { source, row, .. }| {
-                if row.as_ref().is_some_and(|row| row.rank <= *cut) {
-                    return true;
-                }
-                let nominates = |rank: Rank| rank <= *cut && search.tallied_score(&rank).is_none();
-                let cells = match source {
-                    Source::Whole(cell) => vec![*cell],
-                    Source::Parts(_)
-                        if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
-                    {
-                        return true;
-                    }
-                    Source::Parts(parts)
-                        if parts
-                            .iter()
-                            .any(|(_, part)| nominates(search.rank_part(view, key, part))) =>
-                    {
-                        return true;
-                    }
-                    Source::Parts(_) => {
-                        self.followed = self.followed.saturating_sub(1);
-                        cells_meeting(view, links.plan(), key.iter().enumerate())
-                    }
-                };
-                links.send(&cells, self.id, &Order::Unfollow(key.clone()));
-                false
-            });
     }
 
     /// The settled result, in order, with the copies of each row.
