@@ -78,8 +78,13 @@ impl Run {
         }
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
-        let restarts = fuzzing || scenario == Scenario::Succession;
-        let world = World::new(&setup, &dice, verdict.clone(), restarts);
+        let excuse = match scenario {
+            // Any reason will do.
+            Scenario::Fuzz => Some(""),
+            Scenario::Succession => Some("its coordinators now serve another"),
+            _ => None,
+        };
+        let world = World::new(&setup, &dice, verdict.clone(), excuse);
         // Forged messages may give wrong answers, so what clients see then is not held against it.
         let judge = if fuzzing {
             Verdict::new()

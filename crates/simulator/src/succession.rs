@@ -14,7 +14,7 @@ use crate::world::World;
 /// Runs another cluster in the place of `world`, which has only just started, and then hands over.
 pub async fn replace_another_cluster(world: &World, setup: &Setup, dice: &Dice) {
     world.kill_all();
-    let former = World::on(world.network.clone(), setup, dice, Verdict::new(), false);
+    let former = World::on(world.network.clone(), setup, dice, Verdict::new(), None);
     let streams = STREAMS.map(|name| stream_sql(name, None));
     let view = dice
         .chance(0.5)

@@ -32,8 +32,8 @@ pub struct World {
     pub verdict: Verdict,
     dice: Dice,
     policy: Policy,
-    /// Whether a node that gives up is restarted, and not reported.
-    forgiving: bool,
+    /// A node whose reason for giving up has this in it is restarted, and not reported.
+    excuse: Option<&'static str>,
     machines: Rc<RefCell<Vec<Arc<Machine>>>>,
     running: Rc<RefCell<BTreeMap<String, Running>>>,
 }
@@ -46,10 +46,10 @@ struct Running {
 
 impl World {
     /// Starts the cluster that `setup` describes.
-    pub fn new(setup: &Setup, dice: &Dice, verdict: Verdict, forgiving: bool) -> Self {
+    pub fn new(setup: &Setup, dice: &Dice, verdict: Verdict, excuse: Option<&'static str>) -> Self {
         let network = Network::new(dice.fork());
         spawn_local(network.clone().run());
-        Self::on(network, setup, dice, verdict, forgiving)
+        Self::on(network, setup, dice, verdict, excuse)
     }
 
     /// Starts a cluster with its own log and disks. Its nodes take their addresses from any others.
@@ -58,7 +58,7 @@ impl World {
         setup: &Setup,
         dice: &Dice,
         verdict: Verdict,
-        forgiving: bool,
+        excuse: Option<&'static str>,
     ) -> Self {
         let world = Self {
             network,
@@ -66,7 +66,7 @@ impl World {
             verdict,
             dice: dice.fork(),
             policy: setup.policy.clone(),
-            forgiving,
+            excuse,
             machines: Rc::default(),
             running: Rc::default(),
         };
@@ -159,8 +159,8 @@ impl World {
     }
 
     fn exited(self, machine: Arc<Machine>, result: &anyhow::Result<()>) {
-        if !self.forgiving {
-            let evidence = format!("{} stopped: {result:?}", machine.name);
+        let evidence = format!("{} stopped: {result:?}", machine.name);
+        if !self.excuse.is_some_and(|excuse| evidence.contains(excuse)) {
             return self.verdict.broken(Promise::Survives, evidence);
         }
         self.verdict.count("nodes that refused to go on", 1);
