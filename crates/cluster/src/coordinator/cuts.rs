@@ -25,7 +25,12 @@ pub fn default_interval(layout: &Layout) -> Duration {
 }
 
 /// How long after the last cut the next is due, given the positions that routers have reported.
-pub fn interval(state: &ControlState, reported: &[Position], busy: Duration) -> Duration {
+pub fn interval(
+    state: &ControlState,
+    roster: &Roster,
+    reported: &[Position],
+    busy: Duration,
+) -> Duration {
     let Some(last) = state.cuts.back() else {
         return Duration::ZERO;
     };
@@ -39,11 +44,19 @@ pub fn interval(state: &ControlState, reported: &[Position], busy: Duration) -> 
         .values()
         .filter_map(|view| view.serving());
     let awaited = grids.any(|grid| grid.from > last.version);
-    if has_input || awaited {
+    if has_input || awaited || would_open_windows(state, roster, last) {
         busy
     } else {
         busy.max(IDLE_INTERVAL)
     }
+}
+
+/// Whether a cut would tell routers that more input has been applied. A router whose window is full
+/// reads nothing until it hears that, and so looks like one that has no input.
+fn would_open_windows(state: &ControlState, roster: &Roster, last: &Cut) -> bool {
+    (state.cuts.front()).is_some_and(|floor| floor.positions != last.positions)
+        && (state.layout.workers.iter())
+            .all(|(id, member)| roster.applied(*id, member) > last.floor)
 }
 
 /// The next cut, unless too many are in flight.

@@ -189,7 +189,7 @@ impl Decider {
             .policy
             .cut_interval
             .unwrap_or_else(|| cuts::default_interval(&self.state.layout));
-        self.last.cut + cuts::interval(&self.state, &self.positions, busy)
+        self.last.cut + cuts::interval(&self.state, &self.roster, &self.positions, busy)
     }
 
     fn hears_a_router(&self) -> bool {

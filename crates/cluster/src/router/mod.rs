@@ -137,6 +137,10 @@ impl Router {
         self.window.skip_outage(quiet_since, now);
         self.window.advance(state.floor(), now);
         if previous.layout.epoch != state.layout.epoch {
+            self.window.makes_way = state.layout.builds().any(|(view, build)| {
+                view.serving()
+                    .is_some_and(|old| old.plan_id != build.grid.plan_id)
+            });
             self.framer.adopt(&state.layout);
             self.intake
                 .adopt(&state, self.endpoint.node(), &self.log, &self.control);
