@@ -30,6 +30,7 @@ pub struct Decider {
     /// The furthest that any router has read each input partition.
     positions: Vec<Position>,
     checkpoint_partitions: u32,
+    schedule: rounds::Schedule,
     last: Moments,
     /// The witnesses that it last said it was waiting for.
     awaited: Vec<Arc<str>>,
@@ -45,8 +46,6 @@ struct Moments {
     membership_change: Duration,
     /// The leader was new, or had workers, or there were none to be had.
     staffed: Duration,
-    /// A checkpoint round started or ended.
-    round: Duration,
 }
 
 impl Decider {
@@ -64,6 +63,7 @@ impl Decider {
             state: Arc::default(),
             positions: vec![Position::default(); input_partitions as usize],
             checkpoint_partitions,
+            schedule: rounds::Schedule::default(),
             last: Moments::default(),
             awaited: Vec::new(),
         }
@@ -80,10 +80,9 @@ impl Decider {
         if old.leader != state.leader {
             self.last.staffed = now;
         }
-        let round = |state: &ControlState| state.round.as_ref().map(|(cut, _)| cut.version);
-        if round(&old) != round(&state) {
-            self.last.round = now;
-        }
+        let running = state.round.as_ref().map(|(cut, _)| cut.version);
+        let saved = state.checkpoints.last().map(|saved| saved.version);
+        self.schedule.note(running, saved, now);
         if old.layout.epoch != state.layout.epoch {
             self.views.adopt(&state.layout, &self.policy);
             let members = |state: &ControlState| -> Vec<_> {
@@ -152,15 +151,9 @@ impl Decider {
             && self.hears_a_router()
             && let Some(mut cut) = cuts::next(&self.state, &self.roster, &self.positions)
         {
-            if changes.is_empty() {
-                let (since, interval) = (now - self.last.round, self.policy.checkpoint_interval);
-                cut.round = rounds::start(
-                    &self.state,
-                    &cut,
-                    since,
-                    interval,
-                    self.checkpoint_partitions,
-                );
+            let interval = self.policy.checkpoint_interval;
+            if changes.is_empty() && self.schedule.is_due(now, interval) {
+                cut.round = rounds::start(&self.state, &cut, interval, self.checkpoint_partitions);
             }
             self.last.cut = now;
             changes.push(Change::Cut(cut));

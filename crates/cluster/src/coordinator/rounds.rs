@@ -4,29 +4,49 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::roster::Roster;
+use crate::Version;
 use crate::checkpoint::{Checkpoint, Part};
 use crate::control::{ControlState, Cut, Round};
 
 /// A round that lost a participant without anybody noticing is replaced after this long.
 const LONGEST_ROUND: Duration = Duration::from_secs(600);
 
-/// The round to start at `cut`, if one is due `since` the last ended or started.
+/// When the next round is due. Only a checkpoint earns a rest: while rounds are given up, the input
+/// that a recovery must replay goes on growing.
+#[derive(Default)]
+pub struct Schedule {
+    running: Option<Version>,
+    started_at: Duration,
+    saved: Option<Version>,
+    saved_at: Duration,
+}
+
+impl Schedule {
+    /// Takes the versions of the running round and of the newest checkpoint.
+    pub fn note(&mut self, running: Option<Version>, saved: Option<Version>, now: Duration) {
+        if running != self.running {
+            (self.running, self.started_at) = (running, now);
+        }
+        if saved > self.saved {
+            (self.saved, self.saved_at) = (saved, now);
+        }
+    }
+
+    pub fn is_due(&self, now: Duration, interval: Duration) -> bool {
+        match self.running {
+            Some(_) => now - self.started_at >= LONGEST_ROUND,
+            None => now - self.saved_at >= interval,
+        }
+    }
+}
+
+/// The round to start at `cut`, if one is possible and there is something new to save.
 pub fn start(
     state: &ControlState,
     cut: &Cut,
-    since: Duration,
     interval: Duration,
     partitions: u32,
 ) -> Option<Round> {
-    if since
-        < if state.round.is_some() {
-            LONGEST_ROUND
-        } else {
-            interval
-        }
-    {
-        return None;
-    }
     let (layout, newest) = (&state.layout, state.checkpoints.last());
     let mut served = layout
         .views
@@ -109,4 +129,27 @@ pub fn garbage(state: &ControlState) -> BTreeMap<u32, u64> {
             .for_each(|before| *before = blob.offset.min(*before));
     }
     garbage
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_is_given_up_is_tried_again_at_once() {
+        let (at, interval) = (Duration::from_secs, Duration::from_secs(10));
+        let mut schedule = Schedule::default();
+        schedule.note(None, Some(1), at(3));
+        assert!(!schedule.is_due(at(12), interval));
+        assert!(schedule.is_due(at(13), interval));
+
+        schedule.note(Some(2), Some(1), at(13));
+        assert!(!schedule.is_due(at(15), interval));
+        schedule.note(None, Some(1), at(15));
+        assert!(schedule.is_due(at(15), interval));
+
+        schedule.note(Some(3), Some(1), at(16));
+        schedule.note(None, Some(3), at(19));
+        assert!(!schedule.is_due(at(28), interval));
+    }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use skewproof_hypercube::Routes;
 use skewproof_join::Program;
 use skewproof_log::{Log, LogError};
+use tokio::time::Instant;
 
 use super::frames::project;
 use super::lane::Batches;
@@ -23,6 +24,8 @@ use crate::routing::{Routable, join_graph};
 
 /// Records combined in one step of a replay: enough to combine well, and done in a few milliseconds.
 const REPLAY_STEP_RECORDS: usize = 32 << 10;
+/// Busy jobs take a step each in turn, so one with a step for each small entry would wait for the rest.
+const READING_STEP_BYTES: usize = 64 << 10;
 
 /// The delivery of one source.
 pub struct History {
@@ -65,6 +68,7 @@ impl History {
     }
 
     pub async fn deliver(mut self, source: Source, control: Control) -> Outcome {
+        let (started, is_replay) = (Instant::now(), matches!(source, Source::Replay { .. }));
         let delivered = match source {
             Source::Checkpoint {
                 version, manifests, ..
@@ -80,6 +84,8 @@ impl History {
             } => self.replay(partition, from, to).await,
             Source::Cell(_) => Err(Fault::Unreadable("a router holds no cells".into())),
         };
+        let (view, took) = (&self.program.view().name, started.elapsed());
+        tracing::debug!(%view, is_replay, ?took, "a source has been read");
         let why = match delivered {
             Ok(()) => return self.courier.finish().await,
             Err(Fault::Checkpoint(checkpoint, why)) => return Outcome::Damaged { checkpoint, why },
@@ -136,7 +142,7 @@ impl History {
             Start::Birth(position) => InputReader::at(self.log.clone(), partition, position.offset),
             _ => InputReader::new(self.log.clone(), partition, &state),
         };
-        let program = self.program.clone();
+        let (program, mut unpaced) = (self.program.clone(), 0);
         while state.position.offset < to.offset {
             let (mut batches, mut records) = (Batches::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
@@ -150,7 +156,11 @@ impl History {
                     .map(|(_, batch)| batch.num_rows())
                     .sum::<usize>();
                 batches.extend(fresh);
-                self.pace.step().await;
+                unpaced += entry.len();
+                if unpaced >= READING_STEP_BYTES {
+                    unpaced = 0;
+                    self.pace.step().await;
+                }
             }
             for routable in project(&program, &batches) {
                 self.carry(routable).await;
