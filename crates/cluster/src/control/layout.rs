@@ -95,7 +95,7 @@ pub struct Build {
 pub enum Source {
     /// A cell of the serving grid.
     Cell(CellIndex),
-    /// Some cells of a checkpoint, whose manifests lie in one partition.
+    /// The cells of a checkpoint whose manifests lie in one partition.
     Checkpoint {
         router: Node,
         version: Version,

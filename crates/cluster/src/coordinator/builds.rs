@@ -1,7 +1,7 @@
 //! Starts and ends builds. Backfill, recovery, a move and a change of plan are all one thing: new
 //! cells, and sources for their history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,12 +10,11 @@ use skewproof_hypercube::{Plan, Proposal};
 use super::placement::Loads;
 use super::roster::Roster;
 use super::suspects::{self, Suspects};
-use crate::checkpoint::Blob;
+use crate::Node;
 use crate::control::{
     Build, Change, ControlState, Deployment, Grid, GridId, Source, Start, ViewId, WorkerId,
 };
 use crate::message::Outcome;
-use crate::{Node, Version};
 
 /// The changes that end `build`, if it is over.
 pub fn conclude(
@@ -249,77 +248,21 @@ fn from_log(
     let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();
     if let Some(checkpoint) = checkpoint {
         let (plan, manifests) = &checkpoint.views[&view];
-        let manifests = manifests.iter().enumerate();
-        let manifests = manifests.map(|(index, blob)| (*blob, needs_whole(*plan, index)));
-        sources.extend(restores(checkpoint.version, manifests, &routers));
-    }
-    Some(sources)
-}
-
-/// Deals a checkpoint's manifests to all the routers, since after a change of plan every page must
-/// be decoded. Each source stays within one partition, so that it reads forward.
-fn restores(
-    version: Version,
-    manifests: impl Iterator<Item = (Blob, bool)>,
-    lanes: &[&Node],
-) -> Vec<Source> {
-    let routers: BTreeSet<&Node> = lanes.iter().copied().collect();
-    let mut by_partition: BTreeMap<u32, Vec<_>> = BTreeMap::new();
-    for manifest in manifests {
-        let same = by_partition.entry(manifest.0.partition).or_default();
-        same.push(manifest);
-    }
-    let shares = routers.len().div_ceil(by_partition.len().max(1));
-    let dealt = by_partition.values().flat_map(|same| {
-        let share = move |first| same.iter().skip(first).step_by(shares).copied().collect();
-        (0..shares.min(same.len())).map(share)
-    });
-    let source = |(manifests, router): (_, &&Node)| Source::Checkpoint {
-        router: (*router).clone(),
-        version,
-        manifests,
-    };
-    dealt.zip(routers.iter().cycle()).map(source).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Role;
-    use crate::checkpoint::cell_partition;
-
-    #[test]
-    fn every_router_restores_a_part_and_every_cell_is_restored_once() {
-        let router = |incarnation| Node {
-            name: "router".into(),
-            incarnation,
-            role: Role::Router,
-            address: "localhost:1".into(),
-        };
-        for (routers, partitions) in [(1, 5), (2, 2), (4, 5), (6, 5), (16, 5)] {
-            let routers: Vec<_> = (0..routers).map(router).collect();
-            let lanes: Vec<_> = routers.iter().flat_map(|node| [node, node]).collect();
-            let manifest = |cell: usize| {
-                let blob = Blob {
-                    partition: cell_partition(cell, partitions),
-                    offset: cell as u64,
-                    checksum: 0,
-                };
-                (blob, cell == 7)
-            };
-            let saved: Vec<_> = (0..50).map(manifest).collect();
-            let sources = restores(1, saved.iter().copied(), &lanes);
-
-            let busy: BTreeSet<_> = sources.iter().filter_map(Source::router).collect();
-            assert_eq!(busy.len(), routers.len());
-            let mut restored = Vec::new();
-            for source in sources {
-                if let Source::Checkpoint { manifests, .. } = source {
-                    restored.extend(manifests);
-                }
-            }
-            restored.sort_by_key(|(blob, _)| blob.offset);
-            assert_eq!(restored, saved);
+        let mut by_partition: BTreeMap<u32, Vec<_>> = BTreeMap::new();
+        for (index, blob) in manifests.iter().enumerate() {
+            by_partition
+                .entry(blob.partition)
+                .or_default()
+                .push((*blob, needs_whole(*plan, index)));
+        }
+        for (manifests, router) in by_partition.into_values().zip(routers.iter().cycle()) {
+            let (router, version) = ((*router).clone(), checkpoint.version);
+            sources.push(Source::Checkpoint {
+                router,
+                version,
+                manifests,
+            });
         }
     }
+    Some(sources)
 }

@@ -24,8 +24,6 @@ use crate::routing::{Routable, join_graph};
 
 /// Records combined in one step of a replay: enough to combine well, and done in a few milliseconds.
 const REPLAY_STEP_RECORDS: usize = 32 << 10;
-/// Busy jobs take a step each in turn, so one with a step for each small entry would wait for the rest.
-const READING_STEP_BYTES: usize = 64 << 10;
 
 /// The delivery of one source.
 pub struct History {
@@ -142,7 +140,7 @@ impl History {
             Start::Birth(position) => InputReader::at(self.log.clone(), partition, position.offset),
             _ => InputReader::new(self.log.clone(), partition, &state),
         };
-        let (program, mut unpaced) = (self.program.clone(), 0);
+        let program = self.program.clone();
         while state.position.offset < to.offset {
             let (mut batches, mut records) = (Batches::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
@@ -156,11 +154,7 @@ impl History {
                     .map(|(_, batch)| batch.num_rows())
                     .sum::<usize>();
                 batches.extend(fresh);
-                unpaced += entry.len();
-                if unpaced >= READING_STEP_BYTES {
-                    unpaced = 0;
-                    self.pace.step().await;
-                }
+                self.pace.step().await;
             }
             for routable in project(&program, &batches) {
                 self.carry(routable).await;
