@@ -114,7 +114,7 @@ No subscriber saw a new record for over 2.5 s 37 times, 198 s in all. Each began
 Some subscribers stood still for over 6 s while others went on. Either their own gateway was down or cut off, or they had
 yet to reconnect after power loss on all (up to 4.5 s more), or a lost worker's cells were being rebuilt. **That rebuilding
 grew slower as the run went on**: 1.9 to 3.6 s in the first eight minutes, and 2.6 to 10.5 s in the last, even 5.5 s for a cell
-of 24 kB. We suspect more input to replay since the last checkpoint, but did not find out.
+of 24 kB. [One cause has been removed since, and others remain](recovery.md#why-recovery-slowed-in-the-long-run).
 
 ### What it took to get there
 

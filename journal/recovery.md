@@ -16,7 +16,7 @@ We chose the second. It uses the rule that a migration already has, as if handin
 cell. A checkpoint is then independent of the plan, so a crash just after a migration needs no special case.
 
 Pages are copy-on-write and remember when they last changed, so a round writes only those that did, and every ninth
-writes all, so that the log can be trimmed. Rounds come 10 s apart, which bounds the replay. Workers never talk to the
+writes all, so that the log can be trimmed. A round starts 10 s after the last ended, which bounds the replay. Workers never talk to the
 log: routers store and replay for them, which spares a thousand Kafka clients.
 
 ## Rebuilding, or a warm standby?
@@ -65,10 +65,48 @@ and the host at a load of 90 to 130, where p99 was 0.4 to 1.7 s with no fault at
 
 Neither has been timed at 1,000 workers.
 
-What is left is the replay. Routers read up to 13 s of input again to find one cell's share of it. That took 0.33 s in the first run
+What is left is the replay. Routers read up to 17 s of input again to find one cell's share of it. That took 0.33 s in the first run
 above, but 2.7 to 4.0 s at 2M events/s on 200 workers, with the host at a load of 78 and too busy to keep that feed fresh even before the kill.
 More routers or a shorter `--checkpoint-interval-ms` should shorten it. Routers could also keep their frames since the last
 checkpoint, some 800 MB in all at the full feed, and send one cell's again. We did not build that.
+
+## Why recovery slowed in the long run
+
+In the [30-minute fault run](checking.md), getting a worker's cells back went from about 3 s to as much as 10 s. Its logs say nothing of
+checkpoints, so we timed each source of a build (`RUST_LOG=skewproof_cluster::router::history=debug`) in shorter runs. These had 12 cores of a
+shared 32-core host, and one run each. Shuffled plans are drawn anew in every run, so the lost cells differ.
+
+    SKEWPROOF_CHECKPOINT_PARTITIONS=2 benchmarks/stress.py --json out.json --kafka --kill worker@47 --kill worker@58 \
+        --up '--workers 4 --routers 2 --shuffle-plans-ms 20000' -- --view both --rate 300000 --seconds 66 --seed 12 --check-rows 2000 --dashboards 20
+
+**A cancelled round earned a rest, as if it had ended.** An eviction or a change of routers cancels the round, and the next began 10 s
+later. Here both kills fall in rounds, and the second recovery used the same checkpoint as the first, by then 26 s old. Faults at that pace
+could keep a checkpoint from ever ending. Now only a checkpoint earns a rest, and a cancelled round starts again once the cells are whole.
+
+| | first kill | second kill | its longest replay |
+|---|---|---|---|
+| before | 2.4 s | 3.6 s | 3.3 s |
+| with that, and the two changes below | 2.5 s | 1.6 s | 0.9 s |
+| with that alone, as kept | 0.9 s | 2.2 s | 1.5 s |
+
+The first kill took three cells in the first two runs and one in the last. The second took four, three and three.
+
+That cannot be the whole story: one recovery of 8.6 s came 49 s after the last eviction or change of routers. **What grew steadily was the two large
+views' state**, and their recoveries' lead over the smallest view's grew with it, from 0.5 s to 3 to 5 s. We found three ways in which state
+costs time, and have removed none.
+
+- If the plan has changed since the checkpoint, any page may hold rows of the lost cell, so all are read. With `--feed deep --shrink 10` on
+  12 workers that was 567 and 579 blobs, against 51 and 121 under an unchanged plan. The long run changed plans every 20 s, and had one
+  partition for cells' blobs, so one single-core router read them all. Late in it, losing one cell of a view took about as long as losing four.
+- Cells' blobs lie mixed in a partition, and a reader passes over up to 63 rather than seek. Those 51 lay among 1,213.
+- A round that writes much takes longer, 7.8 s in one run, and the checkpoint is older by that.
+
+We tried dealing a partition's manifests to all routers, and longer steps for a replay, so that a small view would not wait for
+a large one's pages (db2d3c7). Neither showed a gain: see the first kill above, and 1.6 s against 1.3 s on that `deep` feed. Cells' shares are uneven, and
+each router still reads through the whole partition. We took both out. Why the 24 kB view slowed too is not proved; it shares the routers' threads with the rest.
+
+Small blobs were a wrong guess, at least on 200 workers with Kafka at 1M events/s. Before these changes the checkpoint was read in 0.45 s there, and 5 s of input replayed in 0.8 s.
+We have not repeated the long run.
 
 ## Losing a broker
 
