@@ -51,13 +51,13 @@ impl NodeTls {
         let (own, issuers) = chain.split_first().context("there is no certificate")?;
         verifier.verify_client_cert(own, issuers, UnixTime::now())?;
 
-        let mut server = ServerConfig::builder_with_provider(provider())
+        let mut server = ServerConfig::builder_with_provider(node_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Senders take any unasked byte from a receiver for the end of the connection.
         server.send_tls13_tickets = 0;
-        let mut client = ClientConfig::builder_with_provider(provider())
+        let mut client = ClientConfig::builder_with_provider(node_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
@@ -140,4 +140,11 @@ fn provider() -> Arc<CryptoProvider> {
         kx_groups: vec![X25519, SECP256R1, SECP384R1],
         ..ring::default_provider()
     })
+}
+
+/// Nodes agree on keys by X25519 alone. Given the choice, the library spends most of a handshake on P-384.
+fn node_provider() -> Arc<CryptoProvider> {
+    let mut provider = Arc::unwrap_or_clone(provider());
+    provider.kx_groups.truncate(1);
+    Arc::new(provider)
 }
