@@ -65,7 +65,7 @@ strained only if its worker's CPU time stands out too, and those moves stopped.
   [only disturbed cells are rebuilt](amendments.md). After an alarm the sample starts afresh: four seconds of older
   rows had hidden most of the gain.
 
-On 200 workers, `task_peaks` is still 0.9 to 1.7 s stale in its first second. Its first plan used to wait 1.5 s for the membership to be
+On 200 workers, `task_peaks` was still 0.9 to 1.7 s stale in its first second ([see below](#a-feeds-first-second)). Its first plan used to wait 1.5 s for the membership to be
 calm, and the hot worker paced its export like any other; with those, it was 1.3 to 4.3 s. The smaller window may cost some of what is left.
 
 One sampled row once cost a job its loan. The feed's first job events are those of its busiest jobs, and one such
@@ -96,6 +96,39 @@ second was then 3.8 s. (The join got faster between those runs, so they do not i
 **That cure was too strong** (18f09e0). A stalled machine makes versions late too, and the window then crept up from
 nothing: with no quota, on a starved host, p99 was 10 s at 500,000 events/s. The allowance now stays above half of
 the best second that was applied on time in the last 30.
+
+## A feed's first second
+
+We traced every frame, plan and export of `skewproof bench --workers 200 --view task_peaks`. In its first 0.9 s the
+routers let through an eighth of the feed. Catching up took another second. There were two causes in the window.
+
+- **A full window looked like an idle cluster.** Its router reads nothing, so the leader waited the idle 200 ms to cut.
+  But only a cut tells routers what has been applied. The leader now cuts at the busy interval when it has that to tell.
+- **"Applied in the last second" is too little when the feed is 0.2 s old.** The window now also takes the rate that
+  recent round trips have shown, over 0.8 s, unless a version has lately been late. During a change of plan it is a quarter
+  of its size, to leave room for the move; we could not measure that part's gain through the noise.
+
+These are all the runs of the first second's p99, in ms, at load averages of 15 to 55. Three beside our own builds are left out (1,079 to 4,863).
+
+| variant | uncapped | links of 20 Mbit/s, 8 routers |
+|---|---|---|
+| before | 1,583 · 719 · 1,399 · 943 · 559 | 4,575 · 4,543 · 4,223 · 4,703 |
+| an allowance of 1 MB; of 4 MB | 1,487; 235 | not run: 4 MB is 1.6 s of such a link |
+| four times what was applied | 591 | not run |
+| prompt cuts | 567 | 7,871 |
+| prompt cuts, a quarter in a move | 743 · 879 | 3,791 · 6,751 |
+| prompt cuts, round trips | 2,111 · 387 | 5,567 |
+| **all three** | 519 · 381 · 967 · 433 | 5,247 · 5,119 · 5,279 |
+| the same, in longer runs at loads of 35 to 70 | 1,535 · 1,735 · 783 · 515 | |
+
+Four capped runs beside our builds took 5.3 to 6.4 s, whatever the variant. In four alternated pairs the new window won three
+and tied one, but a busy host still takes it over a second. **On capped links it seems 0.7 s worse**, since more is
+queued for the hot worker before the plan is made. `overload` passed, with a p99 of 0.4 s after the load fell.
+
+We had blamed the machines that each cell inserts again. But the first move took 0.3 s at best, and most of that came after
+the last page was routed. Some 160 sources each send a few rows to all 200 cells, over 31,000 new connections. With capped links
+that takes 2.4 to 6.4 s, probably because the hot worker's full queue drops them. Passing small parcels through the routers would
+open none. We did not build it: on real machines it would take work that 200 cores share and give it to a few.
 
 ## What is left
 

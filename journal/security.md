@@ -73,3 +73,20 @@ and 515 without, and a CPU-second did 24% less. All of the delay was in the firs
 8.2 cores instead of 5.4. We suspect the first migration, in which every worker shakes hands with every other, but did not
 profile it. Links close after 20 idle seconds, so a later migration may pay again. At loads above 100, two runs with
 security had a p99 of 14 and 27 s.
+
+### The storm was still P-384
+
+The first migration does open some 31,000 connections. A profile of those seconds put about 60% of the whole host in P-384
+arithmetic, although the certificates were P-256 and X25519 came first in the list of groups. We did not find out why the
+library used it. Nodes now offer each other X25519 alone, and P-384 is gone from the profile. Clients may still use all three groups.
+
+These are runs of `skewproof bench --workers 200 --view task_peaks`, at 2M events/s, on the same host at loads of 33 to 83. All were exact.
+
+| security | first migration, s | p99 in the first second, s | the cluster's cores from 12 to 20 s |
+|---|---|---|---|
+| off | 0.6 · 0.4 · 0.3 | 1.7 · 0.8 · 0.5 | 11.73 · 11.85 · 11.81 |
+| on, three groups | 5.5 · 7.2 · 5.0 · 4.1 | 10.0 · 15.7 · 7.6 · 5.0 | 13.94 · 13.00 (the first two were still catching up) |
+| on, X25519 alone | 2.6 · 2.0 · 1.8 | 6.6 · 3.0 · 3.8 | 12.62 (the first two were shorter) |
+
+So **the steady cost is 7 to 18% more CPU, 12% on average**, and about half of it is the gateway's. The storm is halved and not gone:
+each of those connections still signs and verifies with P-256, and here 200 workers share 32 cores.
