@@ -43,6 +43,9 @@ The tests also met two crashes in Kafka itself, both in its Raft thread.
    back with an old or empty disk, and a peer tells it that it is the leader. Our first rule let a
    lagging controller start as soon as both others were running, and so could hit this. Now it waits until
    they have a leader. If its vote is needed, the guard first moves it to a later epoch.
+   That left a race, which the test met once on a busy host. Until a starting controller has read its disk, Kafka
+   says that it is in epoch 0 with no leader, and the forgetful one believed it. With guards that poll every 2 ms
+   instead of 100, it crashed in two runs of two. Now such a controller does not count as running, and it crashed in neither.
 2. *"Received unexpected invalid request error".* A controller that voted for itself and lost restarts
    as a candidate, in an epoch that its log already holds. We first blamed the empty disk. Then we
    believed that this state alone was enough, and seven attempts did not crash. The voter must

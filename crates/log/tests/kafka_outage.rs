@@ -17,7 +17,7 @@ use rdkafka::{
 use skewproof_log::{Log, LogError, Partition, Reader};
 use support::{
     disk::Disk,
-    kafka::{Kafka, PREFIX},
+    kafka::{Kafka, PREFIX, first_epoch_reported},
     *,
 };
 use tokio::time::sleep;
@@ -253,6 +253,19 @@ async fn the_active_controller_returns_having_forgotten_that_it_was() {
     std::fs::remove_file(kafka.data(active).join(QUORUM_STATE)).unwrap();
     kafka.script("start");
     assert_whole_and_writable(&kafka).await;
+}
+
+/// The guard of a forgetful leader asks this to learn which epoch it must leave.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn a_starting_controller_reports_no_epoch_until_it_has_read_its_own() {
+    let kafka = Kafka::start();
+    let guards = [1, 2, 3].map(|id| kafka.node(id, "guard"));
+    kafka.script("kill");
+    let asking = guards.map(|guard| std::thread::spawn(move || first_epoch_reported(&guard)));
+    kafka.script("start");
+    let epochs = asking.map(|thread| thread.join().unwrap());
+    assert!(!epochs.contains(&0), "{epochs:?}");
 }
 
 /// A split vote leaves the loser in this state. Plain Kafka then asks for votes again, and crashes

@@ -14,6 +14,7 @@ import kafka.server.KafkaRaftServer;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
+import org.apache.kafka.raft.LeaderAndEpoch;
 import scala.Option;
 
 /**
@@ -82,6 +83,10 @@ final class Node {
         }
         var client = raft.client();
         var election = client.leaderAndEpoch();
+        // Kafka gives this very object until it has read its disk, which may well name a leader.
+        if (election == LeaderAndEpoch.UNKNOWN) {
+            return null;
+        }
         long committed = client.highWatermark().orElse(-1);
         var cache = controller.get().metadataCache();
         MetadataImage image = cache == null ? MetadataImage.EMPTY : cache.currentImage();

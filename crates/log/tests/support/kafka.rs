@@ -1,11 +1,18 @@
 //! A real three-broker Kafka cluster, run by `scripts/kafka`.
 
-use std::{path::PathBuf, process::Command, sync::Arc};
+use std::{
+    io::Write,
+    net::TcpStream,
+    path::PathBuf,
+    process::Command,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use skewproof_log::{Brokers, Location, Log, LogError};
 use tempfile::TempDir;
 
-use super::{PARTITIONS, eventually, run};
+use super::{LIMIT, PARTITIONS, eventually, run};
 
 pub const PREFIX: &str = "test";
 
@@ -118,6 +125,25 @@ impl Kafka {
 
     pub async fn open(&self) -> Arc<dyn Log> {
         eventually(|| self.try_open(PREFIX, false)).await
+    }
+}
+
+/// Asks a guard again and again, until it says that its controller runs.
+pub fn first_epoch_reported(guard: &str) -> u64 {
+    let ask = || {
+        let mut connection = TcpStream::connect(guard).ok()?;
+        connection.write_all(b"GET /report HTTP/1.0\r\n\r\n").ok()?;
+        let answer = std::io::read_to_string(connection).ok()?;
+        let (_, body) = answer.split_once("\r\n\r\n")?;
+        serde_json::from_str::<serde_json::Value>(body).ok()?["quorum"]["epoch"].as_u64()
+    };
+    let deadline = Instant::now() + LIMIT;
+    loop {
+        if let Some(epoch) = ask() {
+            return epoch;
+        }
+        assert!(Instant::now() < deadline, "{guard} runs no controller");
+        std::thread::sleep(Duration::from_millis(5));
     }
 }
 
