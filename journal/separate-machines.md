@@ -1,6 +1,7 @@
 # On separate machines
 
-The figures and the hardware are in [performance](../docs/performance.md#separate-machines). This is what we learned.
+This is what we learned from two sets of runs, the first at f9eaaf9. The figures of [the second](#a-second-visit) are in
+[performance](../docs/performance.md#separate-machines).
 
 ## Where the time goes
 
@@ -30,6 +31,20 @@ job's worker is sent seven times what its link can carry, and its heartbeats, la
 an eviction would then start a recovery, which needs the link again. The coordinator did not then log evictions, so
 we cannot tell. We also deleted old topics as that run began, which may have hurt it.
 
+Later we capped loopback instead (`benchmarks/stress.py --link-mbit 20`), and saw 11 s of staleness and an eviction. The code
+showed two faults. A worker asked again for *all* its frames whenever one was 0.6 s late, which on a full link only adds to
+the queue. And a worker that made no progress for 3 s was taken for cut off, though bytes were arriving. Now a frame is sent again
+only once a message sent behind it has arrived, and a worker that is receiving counts as busy (2c79577).
+
+| `task_peaks` on capped loopback, 200 workers on a 32-core host, 24 s | p99, ms |
+|---|---|
+| before | 5,887, 9,599, 3,791 |
+| with those two changes, alternately | 5,279, 2,847, 6,367 |
+| and a window that counts the busiest worker's bytes ([saturation.md](saturation.md)) | 1,967, 1,399 |
+
+So our two fixes showed no clear gain by themselves; the window did. We never reproduced the lasting collapse on one host. On VMs, with all
+three, the cluster kept up.
+
 ## Not explained
 
 In our first run with 1,000 workers, every round of subscriptions after the first failed with "a cell no longer has
@@ -44,3 +59,31 @@ The first run at 10M events/s kept up, but we stopped the cluster while the benc
 no figures; the reported run is the second, with another seed. One run at 1,000 workers missed its starting time.
 A run of `deep` never began: not all of its preload showed, probably because the other senders started before the
 streams existed. Growing from 100 to 200 workers then moved the 311 MB that was there in 1.6 s, unchecked.
+
+## A second visit
+
+At 33c74a0 the hot job's moves had vanished from the tail, and **the p99 of a 120 s run was worse than before**: 743 ms against 351
+for `peaks`. Two causes were mixed.
+
+**The start, which is our doing.** The router's window now throttles the whole feed to the pace of the one worker that has the hot job,
+until the first plan is replaced. That protects a slow link and a saturated worker. But on one host it took the first second from about 370 ms
+to about 1 s, and a later change won back only part. Two slow seconds are more than 1% of a 120 s run. We had tuned on balance and saturation,
+and looked at the start last.
+
+**The machines.** A gateway's round for `task_peaks` took 75 to 145 ms. We suspected too many routers, then too many gateways with dashboards. Four routers
+instead of eight, one such gateway or four, a longer cut interval and no huge pages gave medians of 315 to 571 ms in short runs, against 251. Then
+`top` showed 21% of that gateway's time stolen, and 56% of a coordinator's. A round trip from the gateway took 18 ms, against 2 from an idle VM.
+Better VMs for those roles did not help either (277 ms). A version waits for the slowest of 200 workers, and some of theirs were as bad.
+So we cannot say how much of the slower median is the machines' and how much is ours.
+
+**20M events/s** did not fit the network. Six gateways passed 12.8M, near what six tunnels carry at 57 bytes a record. With a gateway
+beside each sender, 17.8M got through.
+
+**Losing a machine at 1,000 workers** cost 5.7 s. Rebuilding on suspicion began with only one of its five workers, and was given up when the
+others were evicted. The real recovery then took 3.1 s. A minute later the grid was reshaped for 995 workers, which moved 279 MB for no gain.
+
+Next, in order: a first plan that needs no migration, or a first migration without 31,000 new connections; suspecting a machine's
+workers together; and keeping a grid that has lost a few workers in a thousand.
+
+Eight runs were spoiled by mistakes in our launcher, among them the only one of `task_peaks` at 10M. Two in the table of growth are unchecked: we
+stopped one too soon, and in the other `bench --give-up` seems to have waited for records that other senders had dropped.
