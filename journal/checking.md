@@ -129,6 +129,21 @@ The run above was the third start from the same seed.
 - The second ran on a stopgap for that. We ended it after three minutes of faults, unchecked, when the real fix was ready. By then
   one broker's slow disk had stopped it for 10.5 s.
 
+## The whole suite, at f9cd9f4
+
+Someone who had written none of the code ran everything on one 32-core host, and held the documents against the tests.
+**One test failed**, from [a race in Kafka's guard](kafka.md#controllers-with-bad-disks) that crashed a controller back with an old disk.
+ffba658 mends it, and the fault scenarios ran twice with that. The second time was in a whole `scripts/test` at 6e7d3cc, which passed in 13 minutes.
+
+| scenarios | records acknowledged | answers checked exactly | and between versions | violations | p99 after `overload` |
+|---|---|---|---|---|---|
+| 33 | 20,382,247 | 215,544 | 5,781 | 0 | 1.52 s |
+| 33 | 20,205,997 | 211,509 | 5,630 | 0 | 0.45 s |
+
+The records leave out the five scenarios that lose the log on purpose. From seed 1840454000, the simulator passed 10,000 seeds of `faults`
+(recovery: p99 2.2 s, longest 11.0 s, against a limit of 15) and 500 of each other scenario. It caught all 18 planted bugs, `no-fencing` only by seed 374.
+The memory limit and a real gateway's affinity header had no test. They now have, and both worked.
+
 ## An earlier run on 14 machines
 
 Only half of this was random, and we spoiled part of it. The run above replaces it as evidence.
