@@ -1,5 +1,6 @@
 """`up` and `demo`: starting, stopping, restarting nodes, and carrying on from what was saved."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import BINARY, PATIENCE, Cluster, eventually, is_running, ndjson
+from harness import BINARY, PATIENCE, Cluster, Kafka, eventually, is_running, ndjson
 
 SCHEMA = """
 CREATE STREAM keys (k INT NOT NULL);
@@ -130,3 +131,13 @@ def test_the_demo_feeds_its_views_and_ends_cleanly(tmp_path, monkeypatch):
             demo.kill()
     assert pids and not any(map(is_running, pids))
     assert not list(tmp_path.iterdir())
+
+
+def test_up_leaves_alone_the_ports_of_brokers_that_have_yet_to_start(tmp_path):
+    brokers = Kafka(tmp_path / "kafka")
+    brokers.script("create")
+    reserved = int(json.loads(brokers.script("status", "--json"))["bootstrap"].rpartition(":")[2])
+    # As if its random choice had fallen there. It has enough nodes to fill the block.
+    (tmp_path / "up.json").write_text(json.dumps({"kafka_prefix": None, "first_port": reserved}))
+    with Cluster(tmp_path, workers=24), brokers:
+        assert f":{reserved}" in brokers.bootstrap

@@ -1,8 +1,8 @@
 //! Free ports that stay free while their node is down.
 //!
-//! Two things could take such a port. One is an outgoing connection, so ports come from below the
-//! range that the kernel gives those. The other is a second `up`, so ports come in blocks, and each
-//! `up` listens on the first port of its blocks for as long as it runs.
+//! Three things could take such a port. Outgoing connections and the brokers of `scripts/kafka` have
+//! ranges of their own, and ports come from between the two. The third is a second `up`, so ports
+//! come in blocks, and each `up` listens on the first port of its blocks for as long as it runs.
 
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::Range;
@@ -10,8 +10,9 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 
 const BLOCK: u16 = 32;
-/// Linux gives outgoing connections ports from 32768, and other systems from 49152.
-const PORTS: Range<u16> = 10_240..32_768;
+/// Brokers' ports lie below. Linux gives outgoing connections ports from 32768, and other systems
+/// from 49152.
+const PORTS: Range<u16> = 16_384..32_768;
 
 pub struct Ports {
     ip: IpAddr,
