@@ -137,7 +137,7 @@ def measure(args, directory, nodes):
             quotas.enter_context(rationed(node["pid"], args.quota))
         before = list(map(cpu_ticks, workers))
         for role, second in (text.split("@") for text in args.kill):
-            time.sleep(max(0, start + int(second) - time.time()))
+            time.sleep(max(0, start + float(second) - time.time()))
             pid = victim(role, nodes, directory)
             nodes = [node for node in nodes if node["pid"] != pid]
             os.kill(pid, signal.SIGSTOP if args.silently else signal.SIGKILL)

@@ -24,6 +24,8 @@ use crate::{Migration, Node, Version};
 const CHECKPOINTS_KEPT: usize = 2;
 /// An order that the log repeats is known for a repeat while it is among this many.
 const ORDERS_KEPT: usize = 4096;
+/// A repeat gets the first one's answer while that is among this many.
+const ANSWERS_KEPT: usize = 16;
 /// A logged hold lapses after this many versions. A gateway that needs it logs it far more often.
 const HOLD_LIFETIME: Version = 256;
 
@@ -59,6 +61,8 @@ pub struct ControlState {
     pub retention: Retention,
     pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
     obeyed: Arc<VecDeque<u64>>,
+    /// For an orderer that has had to start again from a snapshot, and so passed over its answer.
+    answers: Arc<VecDeque<(u64, Answer)>>,
     /// The latest time that any decision has given.
     pub clock_micros: i64,
     pub(super) last_id: u64,
@@ -150,18 +154,21 @@ impl ControlState {
                 .is_some_and(|(_, term)| *term == decision.term)
     }
 
-    /// `None` for a repeated definition or drain, which was answered the first time.
+    /// A repeated definition or drain has no effect. `None` if its answer has been forgotten.
     fn obey(&mut self, id: u64, order: Order) -> Option<Answer> {
         Some(match order {
             Order::Marker => Ok(None),
-            Order::Define(_) | Order::Drain(_) if self.obeyed.contains(&id) => return None,
+            Order::Define(_) | Order::Drain(_) if self.obeyed.contains(&id) => {
+                let (_, answer) = self.answers.iter().find(|(order, _)| *order == id)?;
+                answer.clone()
+            }
             Order::Define(sql) => {
-                push_bounded(&mut self.obeyed, id, ORDERS_KEPT);
-                self.define(&sql).map(Some)
+                let answer = self.define(&sql).map(Some);
+                self.remember(id, answer)
             }
             Order::Drain(name) => {
-                push_bounded(&mut self.obeyed, id, ORDERS_KEPT);
-                self.drain(&name).map(|()| None)
+                let answer = self.drain(&name).map(|()| None);
+                self.remember(id, answer)
             }
             Order::Halt(why) => {
                 self.halted.get_or_insert(why);
@@ -175,6 +182,12 @@ impl ControlState {
                 Ok(None)
             }
         })
+    }
+
+    fn remember(&mut self, order: u64, answer: Answer) -> Answer {
+        push_bounded(&mut self.obeyed, order, ORDERS_KEPT);
+        push_bounded(&mut self.answers, (order, answer.clone()), ANSWERS_KEPT);
+        answer
     }
 
     fn define(&mut self, sql: &str) -> Result<Defined, SqlError> {
@@ -373,4 +386,22 @@ pub(super) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, boun
         queue.pop_front();
     }
     queue.push_back(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire;
+
+    #[test]
+    fn a_snapshot_answers_a_repeated_definition_as_the_first_was_answered() {
+        let define = || Order::Define("CREATE STREAM s (a int)".into());
+        let mut state = ControlState::default();
+        let first = state.obey(7, define());
+        assert!(matches!(first, Some(Ok(Some(_)))));
+
+        let mut restored: ControlState = wire::decode(&wire::encode(&state)).unwrap();
+        assert_eq!(restored.obey(7, define()), first);
+        assert!(matches!(restored.obey(8, define()), Some(Err(_))));
+    }
 }
