@@ -6,22 +6,24 @@
 //! Everything is a *blob*: one entry of a checkpoint partition, compressed, and found by an address
 //! that includes its checksum. A cell's *manifest* is a blob that lists its pages. A page that has not
 //! changed is not written again; the new manifest points at the old blob. All of a cell's blobs lie
-//! in one partition, so that restoring it is one forward read.
+//! in one partition, among those of other cells.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use skewproof_hypercube::Plan;
 use skewproof_input::Seen;
 use skewproof_log::{Log, LogError, Partition, Reader};
 
-use crate::control::{CellId, GridId, Position, ViewId};
+use crate::control::{CellId, Position, ViewId};
 use crate::greatest::Greatest;
 use crate::reading::{next_entry, pause_for_log, verify};
 use crate::{Version, wire};
 
-/// Reading past this many unwanted entries costs about as much as opening a new reader.
-const MOST_ENTRIES_SKIPPED: u64 = 64;
+/// Reading past this many unwanted bytes costs about as much as opening a new reader.
+const MOST_BYTES_SKIPPED: u64 = 1 << 20;
 /// No compressor makes data this many times smaller; a blob that says so is damaged.
 const MOST_EXPANSION: usize = 256;
 
@@ -45,7 +47,7 @@ pub struct Checkpoint {
     /// A [`LaneState`] for each input partition.
     pub lanes: Vec<Blob>,
     /// For each view, the plan that it had and the manifest of each cell.
-    pub views: BTreeMap<ViewId, (GridId, Vec<Blob>)>,
+    pub views: BTreeMap<ViewId, (Arc<Plan>, Vec<Blob>)>,
     /// The oldest offset that it refers to in each checkpoint partition.
     pub oldest: BTreeMap<u32, u64>,
 }
@@ -97,14 +99,7 @@ pub type PageName = (usize, u32);
 /// The content of a blob of pages: encoded inputs by page.
 pub type Pages = Vec<(PageName, Bytes)>;
 
-pub type Manifest = BTreeMap<PageName, PageEntry>;
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct PageEntry {
-    pub blob: Blob,
-    /// Whether any other cell of the same plan needs one of its rows.
-    pub shared: bool,
-}
+pub type Manifest = BTreeMap<PageName, Blob>;
 
 /// A blob's bytes and their checksum.
 pub fn pack(content: &impl Serialize) -> (Bytes, u32) {
@@ -163,21 +158,22 @@ impl<'a> BlobReader<'a> {
 
     async fn entry(&mut self, blob: Blob) -> Result<Bytes, LogError> {
         let partition = Partition::checkpoints(blob.partition);
-        let mut reader = match self.open.take() {
-            Some((reader, index, next))
-                if index == blob.partition
-                    && (next..next + MOST_ENTRIES_SKIPPED).contains(&blob.offset) =>
-            {
-                reader
-            }
-            _ => self.log.read(partition, blob.offset).await?,
-        };
+        let mut open = self.open.take().and_then(|(reader, index, next)| {
+            (index == blob.partition && next <= blob.offset).then_some(reader)
+        });
         loop {
+            let mut reader = match open {
+                Some(reader) => reader,
+                None => self.log.read(partition, blob.offset).await?,
+            };
             let entry = next_entry(self.log, partition, &mut *reader, || blob.offset + 1).await?;
             if entry.offset >= blob.offset {
                 self.open = Some((reader, blob.partition, entry.offset + 1));
                 return Ok(entry.bytes);
             }
+            // The entries in between are taken to be as large as this one.
+            let between = (blob.offset - entry.offset - 1).saturating_mul(entry.bytes.len() as u64);
+            open = (between <= MOST_BYTES_SKIPPED).then_some(reader);
         }
     }
 }

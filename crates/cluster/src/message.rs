@@ -12,7 +12,7 @@ use skewproof_hypercube::Traffic;
 use skewproof_input::Progress;
 
 use crate::checkpoint::Saved;
-use crate::control::{CellId, GridId, Hold, Layout, Position, Round, ViewId, WorkerId};
+use crate::control::{CellId, GridId, Hold, Layout, Patch, Position, Round, ViewId, WorkerId};
 use crate::node::{Address, ClusterId, Node};
 use crate::{Admission, Status, Usage, Version, wire};
 
@@ -57,6 +57,8 @@ pub enum Notice {
     Traffic(Vec<(ViewId, Traffic)>),
     /// Coordinator to worker.
     Layout(Arc<Layout>),
+    /// Coordinator to a worker that was sent the layout before.
+    Patch(Patch),
     /// Router to worker and back, so that a router that has lost the workers knows it.
     Probe,
     /// Router to worker.
@@ -176,6 +178,13 @@ pub struct Report {
     pub saved: Vec<Saved>,
     pub views: Vec<ViewWork>,
     pub admission: Option<Admission>,
+}
+
+impl Report {
+    /// Drops the news of builds that have ended.
+    pub fn forget_ended_builds(&mut self, layout: &Layout) {
+        self.sources.retain(|it| layout.is_building(it.grid));
+    }
 }
 
 /// A node's word that the control log holds all that it remembers.

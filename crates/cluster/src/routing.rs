@@ -1,10 +1,15 @@
 //! Where a view meets its plan: from stored inputs to the rows that each cell gets.
 
 use bytes::Bytes;
-use skewproof_hypercube::{CellIndex, Routes, Transfer};
+use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes, Transfer};
 pub use skewproof_join::join_graph;
 use skewproof_join::{Inputs, routed_by};
 use skewproof_query::{Value, View};
+
+/// Hands a single cell the rows that `cell` owns: those that no earlier cell of `plan` holds.
+pub fn owned_by(graph: &JoinGraph, plan: &Plan, cell: CellIndex) -> Transfer {
+    Transfer::new(graph, plan, &Plan::default(), cell, &[None])
+}
 
 /// Inputs with the fingerprints by which they are routed.
 pub struct Routable {
@@ -27,19 +32,6 @@ impl Routable {
     pub fn split(&self, cells: usize, routes: &Routes) -> Split<'_> {
         self.divide(cells, |alias, rows, prints, out| {
             routes.route(alias, rows, prints, out)
-        })
-    }
-
-    /// Whether a plan gives any of these rows to more than one of its `cells` cells.
-    pub fn is_any_copied(&self, rows: &[u32], cells: usize, routes: &Routes) -> bool {
-        let mut places = vec![Vec::new(); cells];
-        // A few at a time, because each row may go to every cell, and the first such settles it.
-        rows.chunks(256).any(|rows| {
-            let pick = |column: &Vec<u64>| rows.iter().map(|&row| column[row as usize]).collect();
-            let fingerprints: Vec<_> = self.fingerprints.iter().map(pick).collect();
-            places.iter_mut().for_each(Vec::clear);
-            routes.route(self.inputs.alias(), rows.len(), &fingerprints, &mut places);
-            places.iter().map(Vec::len).sum::<usize>() > rows.len()
         })
     }
 
@@ -105,11 +97,6 @@ impl Split<'_> {
             });
         }
         self
-    }
-
-    /// The numbers of the rows of `cell`.
-    pub fn rows(&self, cell: CellIndex) -> &[u32] {
-        self.rows.get(cell).map_or(&[], Vec::as_slice)
     }
 
     /// The encoded rows of `cell`, if it has any.

@@ -15,6 +15,7 @@
 mod arbitrary;
 mod graph;
 mod hash;
+mod owners;
 mod partitioning;
 mod plan;
 mod planner;

@@ -117,6 +117,31 @@ proptest! {
     }
 
     #[test]
+    fn the_owners_of_a_cells_rows_are_all_named(graph in graphs(), seed: u64, cells in 1..60usize, kinship in 0..3) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let old = Plan::arbitrary(&graph, rng.random(), cells, &LIKELY);
+        let new = match kinship {
+            0 => old.clone(),
+            1 => old.arbitrarily_amended(&graph, rng.random(), &LIKELY),
+            _ => Plan::arbitrary(&graph, rng.random(), cells + 8, &LIKELY),
+        };
+        let all = combinations(&graph, ROWS, &mut rng);
+        for alias in 0..graph.aliases.len() {
+            let stored = routed(&graph, &old, alias, &all);
+            for (target, rows) in routed(&graph, &new, alias, &all).iter().enumerate() {
+                let named = old.owners(&graph, alias, &new, &[target]);
+                for row in rows {
+                    assert!(named[stored.iter().position(|rows| rows.contains(row)).unwrap()]);
+                }
+                // Under one plan, only a row that lacks a variable can be owned by another cell.
+                if kinship == 0 && graph.aliases[alias].len() == graph.variables.len() {
+                    assert!(named.iter().enumerate().all(|(cell, is)| *is == (cell == target)));
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_damaged_plan_is_refused_or_stays_within_its_grid(graph in graphs(), seed: u64, at: usize, byte: u8) {
         let plan = Plan::arbitrary(&graph, seed, 50, &LIKELY);
         let mut bytes = postcard::to_stdvec(&plan).unwrap();
@@ -126,6 +151,7 @@ proptest! {
         if let Ok(damaged) = postcard::from_bytes::<Plan>(&bytes) {
             let all = combinations(&graph, ROWS, &mut SmallRng::seed_from_u64(seed));
             (0..graph.aliases.len()).for_each(|alias| drop(routed(&graph, &damaged, alias, &all)));
+            damaged.owners(&graph, 0, &plan, &[0]);
             damaged.explain(&graph);
         }
     }

@@ -14,6 +14,7 @@
 mod clients;
 mod dice;
 mod elastic;
+mod lost_machine;
 mod nemesis;
 mod oracle;
 mod redefinition;

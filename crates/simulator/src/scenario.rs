@@ -19,7 +19,7 @@ use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 use crate::world::network::Weather;
 use crate::world::storage::Health;
-use crate::{elastic, redefinition, shortened_log, succession, unheard};
+use crate::{elastic, lost_machine, redefinition, shortened_log, succession, unheard};
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
@@ -39,6 +39,8 @@ pub enum Scenario {
     Expiry,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
+    /// Several workers fail together. They must cost one quick build, and a slow worker no more.
+    LostMachine,
     /// The log loses something that a cut names, with the nodes running or all stopped. The cluster must halt.
     ShortenedLog,
     /// A stream is dropped and created again, while a gateway that takes its records hears of neither.
@@ -68,9 +70,14 @@ impl Run {
         for (role, count) in &mut setup.nodes {
             match scenario {
                 Scenario::Elastic if *role == Role::Worker => *count = 8,
+                Scenario::LostMachine if *role == Role::Worker => *count = lost_machine::WORKERS,
                 Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
                 _ => {}
             }
+        }
+        if scenario == Scenario::LostMachine {
+            // A change of plan is given up only at an eviction.
+            setup.policy.shuffle_plans = None;
         }
         if scenario == Scenario::Expiry {
             setup.ranges = true;
@@ -133,6 +140,7 @@ impl Run {
             Scenario::Elastic => elastic::grow_and_shrink(&self.world, &self.setup, dice).await?,
             Scenario::Faults | Scenario::Expiry => nemesis.run(Fault::ALL).await,
             Scenario::Loss => nemesis.lose_a_node().await,
+            Scenario::LostMachine => lost_machine::play(clients, self.setup.duration, dice).await?,
             Scenario::ShortenedLog => return shortened_log::play(clients, &self.setup, dice).await,
             Scenario::Redefinition | Scenario::Unheard => unreachable!("they have returned"),
             Scenario::Fuzz => {

@@ -94,6 +94,11 @@ fn the_cluster_is_fresh_again_without_a_node_that_never_comes_back() {
 }
 
 #[test]
+fn workers_that_are_lost_together_cost_one_quick_build() {
+    assert_covers(&run(Scenario::LostMachine, 0..10), &["recoveries"]);
+}
+
+#[test]
 fn a_gateway_that_missed_a_drop_acknowledges_nothing_into_the_dropped_stream() {
     run(Scenario::Redefinition, 0..50);
 }

@@ -54,6 +54,16 @@ impl Audit {
         self.state.layout.builds().next().is_some()
     }
 
+    /// Whether every serving cell has a worker, and none of those has one of these names.
+    pub fn serves_without(&self, names: &[String]) -> bool {
+        let layout = &self.state.layout;
+        let grids = layout.views.values().filter_map(|view| view.serving());
+        grids.flat_map(|grid| &grid.cells).all(|cell| {
+            let member = layout.workers.get(&cell.worker);
+            member.is_some_and(|member| names.iter().all(|name| **name != *member.node.name))
+        })
+    }
+
     /// How many checkpoints have been completed.
     pub fn checkpoints(&self) -> u64 {
         self.checkpoints

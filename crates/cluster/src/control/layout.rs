@@ -95,12 +95,12 @@ pub struct Build {
 pub enum Source {
     /// A cell of the serving grid.
     Cell(CellIndex),
-    /// The cells of a checkpoint whose manifests lie in one partition.
+    /// Some cells of a checkpoint, whose manifests lie in one partition.
     Checkpoint {
         router: Node,
         version: Version,
-        /// Each manifest, and whether its cell may hold rows that only it needs and a new cell too.
-        manifests: Vec<(Blob, bool)>,
+        /// Each manifest, and the aliases whose pages may hold rows for a new cell.
+        manifests: Vec<(Blob, Vec<usize>)>,
     },
     /// One input partition, from a checkpoint or from its start.
     Replay {
@@ -117,7 +117,11 @@ pub enum Start {
     /// After a prefix that holds no record of the view's streams.
     Birth(Position),
     /// At a checkpoint whose cells supply all that came before.
-    Checkpoint(Version, Blob),
+    Checkpoint {
+        version: Version,
+        lane: Blob,
+        offset: u64,
+    },
     /// Where the log has been trimmed. That serves only a view that needs nothing older.
     Origin(Blob),
 }

@@ -9,6 +9,7 @@ mod entry;
 mod follower;
 mod latest;
 mod layout;
+mod patch;
 mod retention;
 mod soundness;
 mod state;
@@ -21,4 +22,5 @@ pub use layout::{
     Build, CellId, Deployment, Grid, GridId, Layout, Member, Placement, Source, Start, ViewId,
     WorkerId,
 };
+pub use patch::Patch;
 pub use state::ControlState;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::{ControlState, Cut, Deployment, Layout, Source};
+use crate::checkpoint::Checkpoint;
 use crate::join_graph;
 
 /// No counter gets here by counting, and none overflows by counting on from here.
@@ -19,7 +20,7 @@ impl ControlState {
         let mut steps = self.cuts.iter().zip(self.cuts.iter().skip(1));
         (self.cuts.iter()).all(|cut| cut.floor < cut.version && cut.version < COUNTER_LIMIT)
             && steps.all(|(earlier, later)| later.follows(earlier))
-            && (self.checkpoints.iter()).all(|checkpoint| checkpoint.lanes.len() == lanes)
+            && (self.checkpoints.iter()).all(|checkpoint| checkpoint.is_sound(lanes))
             && self
                 .retention
                 .all()
@@ -27,6 +28,13 @@ impl ControlState {
             && self.mark.offset.max(self.last_id) < COUNTER_LIMIT
             && (Arc::ptr_eq(&self.catalog, &known.catalog) || self.catalog.is_genuine())
             && (Arc::ptr_eq(&self.layout, &known.layout) || self.layout.is_sound(&known.layout))
+    }
+}
+
+impl Checkpoint {
+    fn is_sound(&self, lanes: usize) -> bool {
+        (self.lanes.len(), self.positions.len()) == (lanes, lanes)
+            && (self.views.values()).all(|(plan, manifests)| plan.cells() == manifests.len())
     }
 }
 

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_hypercube::{Plan, Proposal};
+use skewproof_hypercube::{CellIndex, Plan, Proposal};
 
 use super::placement::Loads;
 use super::roster::Roster;
 use super::suspects::{self, Suspects};
-use crate::Node;
 use crate::control::{
-    Build, Change, ControlState, Deployment, Grid, GridId, Source, Start, ViewId, WorkerId,
+    Build, Change, ControlState, Deployment, Grid, Source, Start, ViewId, WorkerId,
 };
 use crate::message::Outcome;
+use crate::{Node, join_graph};
 
 /// The changes that end `build`, if it is over.
 pub fn conclude(
@@ -78,7 +78,7 @@ pub fn backfill(
     view: ViewId,
     plan: Plan,
 ) -> Option<Change> {
-    let sources = from_log(state, view, |_, _| true)?;
+    let sources = from_log(state, view, &plan, &Vec::from_iter(0..plan.cells()))?;
     let workers = loads
         .spread(plan.cells(), None)?
         .into_iter()
@@ -111,11 +111,30 @@ pub fn recover(
         .iter()
         .map(|cell| survivor(cell.worker))
         .collect();
-    let needs_whole = |plan, index: usize| plan != grid.plan_id || survivors[index].is_none();
-    let sources = from_log(state, view, needs_whole)?;
-    let workers = changed(grid, loads.fill(survivors.clone())?);
+    let lost: Vec<_> = (0..survivors.len())
+        .filter(|cell| survivors[*cell].is_none())
+        .collect();
+    let sources = from_log(state, view, &grid.plan, &lost)?;
+    let workers = changed(grid, loads.fill(survivors)?);
     let reason = format!("recovering {} lost cells", workers.iter().flatten().count());
     Some(relocate(view, workers, sources, reason))
+}
+
+/// Replaces `build` with a larger one, if it is a recovery that counts on a suspect.
+pub fn widen(
+    state: &ControlState,
+    loads: &mut Loads,
+    suspects: &Suspects,
+    deployment: &Deployment,
+    build: &Build,
+) -> Vec<Change> {
+    let (view, why) = (deployment.view.id, "more workers are silent".into());
+    suspects::recovered(deployment, build)
+        .filter(|_| suspects.hold_part_of(&build.grid))
+        .and_then(|grid| recover(state, loads, suspects, view, grid))
+        .map_or_else(Vec::new, |start| {
+            vec![Change::AbortBuild { view, why }, start]
+        })
 }
 
 /// How much of a grid to build anew.
@@ -206,11 +225,12 @@ fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {
 }
 
 /// Sources that give `view`'s history up to the newest version: its newest checkpoint, if it has one,
-/// and the input since. `needs_whole` says of a saved cell whether even its unshared rows are needed.
+/// and the input since. They are for the cells `wanted` of `plan`.
 fn from_log(
     state: &ControlState,
     view: ViewId,
-    needs_whole: impl Fn(GridId, usize) -> bool,
+    plan: &Plan,
+    wanted: &[CellIndex],
 ) -> Option<Vec<Source>> {
     let routers: Vec<&Node> = state
         .layout
@@ -232,7 +252,11 @@ fn from_log(
             state.before_streams(definition, partition),
         );
         match (checkpoint, &state.retention.origin) {
-            (Some(saved), _) => Start::Checkpoint(saved.version, saved.lanes[lane]),
+            (Some(saved), _) => Start::Checkpoint {
+                version: saved.version,
+                lane: saved.lanes[lane],
+                offset: saved.positions[lane].offset,
+            },
             (None, Some(origin)) if birth.offset <= state.retention.first_kept(partition) => {
                 Start::Origin(origin.lanes[lane])
             }
@@ -247,13 +271,18 @@ fn from_log(
     };
     let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();
     if let Some(checkpoint) = checkpoint {
-        let (plan, manifests) = &checkpoint.views[&view];
+        let ((saved, manifests), graph) = (&checkpoint.views[&view], join_graph(definition));
+        let owners = |alias| saved.owners(&graph, alias, plan, wanted);
+        let owners: Vec<_> = (0..graph.aliases.len()).map(owners).collect();
         let mut by_partition: BTreeMap<u32, Vec<_>> = BTreeMap::new();
-        for (index, blob) in manifests.iter().enumerate() {
-            by_partition
-                .entry(blob.partition)
-                .or_default()
-                .push((*blob, needs_whole(*plan, index)));
+        for (cell, blob) in manifests.iter().enumerate() {
+            let aliases = Vec::from_iter((0..owners.len()).filter(|alias| owners[*alias][cell]));
+            if !aliases.is_empty() {
+                by_partition
+                    .entry(blob.partition)
+                    .or_default()
+                    .push((*blob, aliases));
+            }
         }
         for (manifests, router) in by_partition.into_values().zip(routers.iter().cycle()) {
             let (router, version) = ((*router).clone(), checkpoint.version);

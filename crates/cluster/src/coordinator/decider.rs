@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::roster::Roster;
-use super::views::Views;
+use super::views::{Calm, Views};
 use super::{Policy, cuts, membership, rounds, witnesses};
 use crate::control::{Change, ControlState, Decision, Entry, Position};
 use crate::{Node, Role};
@@ -44,6 +44,7 @@ struct Moments {
     /// The log showed a claim or a decision that counted.
     decision: Duration,
     membership_change: Duration,
+    admission: Duration,
     /// The leader was new, or had workers, or there were none to be had.
     staffed: Duration,
 }
@@ -95,6 +96,9 @@ impl Decider {
             };
             if members(&old) != members(&state) {
                 self.last.membership_change = now;
+            }
+            if state.layout.workers.keys().next_back() > old.layout.workers.keys().next_back() {
+                self.last.admission = now;
             }
         }
     }
@@ -246,7 +250,10 @@ impl Decider {
         }
         changes.extend(witnesses::change(state, roster));
         changes.extend(rounds::complete(state, roster).map(Change::Checkpointed));
-        let calm = roster.now - self.last.membership_change;
+        let calm = Calm {
+            since_change: roster.now - self.last.membership_change,
+            since_admission: roster.now - self.last.admission,
+        };
         changes.extend(
             self.views
                 .changes(&self.state, &self.roster, &self.policy, calm),

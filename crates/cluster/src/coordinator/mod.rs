@@ -13,6 +13,7 @@ mod overview;
 mod placement;
 mod roster;
 mod rounds;
+mod shortfall;
 mod suspects;
 mod views;
 mod witnesses;
@@ -27,7 +28,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use self::decider::Decider;
-use crate::control::{Control, ControlState, Entry};
+use crate::control::{Control, ControlState, Entry, Layout, Patch};
 use crate::endpoint::Incoming;
 use crate::message::{Call, Heartbeat, Notice, Reply};
 use crate::pace::Jobs;
@@ -209,10 +210,8 @@ impl Coordinator {
         }
         if old.layout.epoch != state.layout.epoch {
             self.briefing = self.endpoint.seal(Notice::Layout(state.layout.clone()));
-            for member in state.layout.workers.values().filter(|_| leads) {
-                self.endpoint
-                    .host()
-                    .send(&member.node.address, self.briefing.clone());
+            if leads {
+                self.brief(&old.layout, &state.layout);
             }
         }
         let newest = |state: &ControlState| state.checkpoints.last().map(|saved| saved.version);
@@ -223,6 +222,28 @@ impl Coordinator {
         let interval = self.decider.policy.entries_between_snapshots;
         if leads && state.mark.offset >= self.snapshot_offset + interval {
             self.snapshot(&state);
+        }
+    }
+
+    /// Sends each member what has changed, or the whole of `new` if it has only just joined.
+    fn brief(&self, old: &Layout, new: &Layout) {
+        let patch = Patch::between(old, new).map(|it| self.endpoint.seal(Notice::Patch(it)));
+        let (whole, patch) = (&self.briefing, patch.as_ref().unwrap_or(&self.briefing));
+        tracing::debug!(
+            new.epoch,
+            whole = whole.len(),
+            patch = patch.len(),
+            "a layout"
+        );
+        for (id, member) in &new.workers {
+            let news = if old.workers.contains_key(id) {
+                patch
+            } else {
+                whole
+            };
+            self.endpoint
+                .host()
+                .send(&member.node.address, news.clone());
         }
     }
 

@@ -12,6 +12,11 @@ use crate::{Node, Role, Usage, Version};
 
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
 const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+/// Workers that fail together were last heard up to a heartbeat apart, and a little more.
+const FAILED_TOGETHER_WITHIN: Duration = Duration::from_millis(200);
+/// A worker that speaks after a long silence shows that living ones can be that slow. For this
+/// long, it takes a longer silence to raise suspicion.
+const LAPSE_MEMORY: Duration = Duration::from_secs(30);
 /// When most workers fall silent at once, the fault is more likely here than there.
 const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
 /// A node is dead this soon if it has hung up, or another process has been heard at its address.
@@ -29,6 +34,8 @@ pub struct Roster {
     pub now: Duration,
     heard: BTreeMap<Node, Heard>,
     most_are_silent: bool,
+    /// The silence that has lately proved harmless, with a margin, and until when that holds.
+    harmless: Option<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -59,6 +66,9 @@ impl Roster {
                 report,
             },
         ) = (self.now, heartbeat);
+        if node.role == Role::Worker && self.heard.contains_key(&node) {
+            self.note_lapse(self.silence(&node));
+        }
         let is_router = node.role == Role::Router;
         let heard = self.heard.entry(node).or_insert_with(|| Heard {
             kept_up_at: now,
@@ -77,6 +87,18 @@ impl Roster {
         (heard.beat, heard.at, heard.usage, heard.report) = (beat, now, usage, report);
         heard.hung_up = false;
         Some(heard)
+    }
+
+    fn note_lapse(&mut self, silence: Duration) {
+        let harmless = silence + silence / 4;
+        if silence < DEAD_AFTER && harmless >= self.suspect_after() {
+            self.harmless = Some((harmless, self.now + LAPSE_MEMORY));
+        }
+    }
+
+    fn suspect_after(&self) -> Duration {
+        let harmless = self.harmless.filter(|(_, until)| self.now < *until);
+        harmless.map_or(SUSPECT_AFTER, |(silence, _)| silence)
     }
 
     /// Notes that the node at `address` has closed its connection. A living one soon opens another.
@@ -156,7 +178,14 @@ impl Roster {
 
     /// Whether `node` has missed several heartbeats that its peers have not.
     pub fn is_suspect(&self, node: &Node) -> bool {
-        !self.most_are_silent && self.silence(node) > SUSPECT_AFTER
+        !self.most_are_silent && self.silence(node) > self.suspect_after()
+    }
+
+    /// Whether `node` may have failed along with one that is suspected or dead by now.
+    pub fn is_fading(&self, node: &Node) -> bool {
+        let hung_up = self.heard.get(node).is_some_and(|heard| heard.hung_up);
+        let is_late = self.silence(node) + FAILED_TOGETHER_WITHIN > self.suspect_after();
+        !self.most_are_silent && (hung_up || is_late)
     }
 
     pub fn is_dead(&self, node: &Node) -> bool {

@@ -98,7 +98,7 @@ pub fn complete(state: &ControlState, roster: &Roster) -> Option<Checkpoint> {
     {
         if let Some(grid) = view.grid_at(cut.version) {
             let manifests = grid.cells.iter().map(|cell| blob(Part::Cell(cell.id)));
-            views.insert(*id, (grid.plan_id, manifests.collect::<Option<_>>()?));
+            views.insert(*id, (grid.plan.clone(), manifests.collect::<Option<_>>()?));
         }
     }
     Some(Checkpoint {

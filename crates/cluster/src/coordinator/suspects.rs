@@ -3,6 +3,9 @@
 //! Evicting a living worker stops its views until its cells are rebuilt, so that waits for a long
 //! silence. But building the cells elsewhere stops nothing. It starts on mere suspicion, and is given
 //! up if the worker speaks. If it ends first, the worker is no longer needed, and is evicted at once.
+//!
+//! A machine takes all its workers with it, and a view needs all their cells. So once one worker is
+//! suspected or lost, less silence is asked of the others, and one build replaces them all.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +17,11 @@ pub struct Suspects(BTreeSet<WorkerId>);
 
 impl Suspects {
     pub fn new(layout: &Layout, roster: &Roster) -> Self {
-        let silent = (layout.workers.iter()).filter(|(_, member)| roster.is_suspect(&member.node));
+        let mut serving = layout.views.values().filter_map(Deployment::serving);
+        let is_alarmed = (layout.workers.values()).any(|member| roster.is_suspect(&member.node))
+            || serving.any(|grid| !layout.is_whole(grid));
+        let silent = (layout.workers.iter())
+            .filter(|(_, member)| is_alarmed && roster.is_fading(&member.node));
         Self(silent.map(|(id, _)| *id).collect())
     }
 
@@ -44,6 +51,11 @@ impl Suspects {
 
 /// The serving grid, if `build` is recovering cells of it that are not yet lost.
 pub fn doubted<'a>(layout: &Layout, deployment: &'a Deployment, build: &Build) -> Option<&'a Grid> {
+    recovered(deployment, build).filter(|grid| layout.is_whole(grid))
+}
+
+/// The serving grid, if `build` is recovering cells of it.
+pub fn recovered<'a>(deployment: &'a Deployment, build: &Build) -> Option<&'a Grid> {
     let is_from_log = build.sources.iter().any(|source| source.router().is_some());
-    (deployment.serving()).filter(|grid| is_from_log && layout.is_whole(grid))
+    deployment.serving().filter(|_| is_from_log)
 }

@@ -9,23 +9,31 @@ use super::builds::Extent;
 use super::gauges::Gauges;
 use super::placement::Loads;
 use super::roster::Roster;
+use super::shortfall::Shortfall;
 use super::suspects::Suspects;
 use super::{Policy, builds};
 use crate::control::{Build, Change, ControlState, Deployment, Grid, Layout, ViewId};
 use crate::{PlanStatus, join_graph};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
-/// Workers come and go in groups. New cells wait this long for the rest, and new plans longer.
+/// Workers come in groups. New cells wait this long for the rest, and new plans longer.
 const CALM_BEFORE_BUILDING: Duration = Duration::from_millis(150);
 const CALM_BEFORE_PLANNING: Duration = Duration::from_millis(1500);
-/// A lost worker usually comes back. Until then its cell shares a survivor, which moves far less
-/// state than reshaping the grid twice.
-const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
+/// A recovery that is younger than this starts again if more workers fall silent. An older one
+/// waits for their eviction, so that workers which are only slow cannot keep it from ending.
+const RECOVERY_WIDENS_FOR: Duration = Duration::from_secs(1);
 /// A build that was given up is not started again at once, in case it always will be.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
 /// A step's build starts this much earlier than the last build's length calls for.
 const STEP_MARGIN: Duration = Duration::from_millis(250);
+
+/// How long the membership has stood still.
+#[derive(Clone, Copy)]
+pub struct Calm {
+    pub since_change: Duration,
+    pub since_admission: Duration,
+}
 
 #[derive(Default)]
 pub struct Views(BTreeMap<ViewId, Steward>);
@@ -44,6 +52,7 @@ struct Steward {
     idle_at: Duration,
     build_took: Duration,
     gauges: Gauges,
+    shortfall: Shortfall,
 }
 
 impl Views {
@@ -63,6 +72,7 @@ impl Views {
                     idle_at: Duration::ZERO,
                     build_took: Duration::ZERO,
                     gauges: Gauges::default(),
+                    shortfall: Shortfall::default(),
                 }
             });
         }
@@ -78,17 +88,17 @@ impl Views {
         }
     }
 
-    /// `calm` is the time since the membership last changed. `state` must hold the layout last adopted.
+    /// `state` must hold the layout last adopted.
     pub fn changes(
         &mut self,
         state: &ControlState,
         roster: &Roster,
         policy: &Policy,
-        calm: Duration,
+        calm: Calm,
     ) -> Vec<Change> {
         let suspects = Suspects::new(&state.layout, roster);
         let mut loads = Loads::new(&state.layout, &suspects);
-        let may_build = calm >= CALM_BEFORE_BUILDING && loads.workers() > 0;
+        let may_build = calm.since_admission >= CALM_BEFORE_BUILDING && loads.workers() > 0;
         let mut changes = Vec::new();
         for (steward, deployment) in self.0.values_mut().zip(state.layout.views.values()) {
             if let Some(build) = &deployment.build {
@@ -102,6 +112,11 @@ impl Views {
                         steward.build_took = roster.now - steward.idle_at
                     }
                     Some(_) => steward.next_build = roster.now + PAUSE_AFTER_FAILURE,
+                    None if roster.now < steward.idle_at + RECOVERY_WIDENS_FOR => {
+                        changes.extend(builds::widen(
+                            state, &mut loads, &suspects, deployment, build,
+                        ));
+                    }
                     None => {}
                 }
                 changes.extend(ending);
@@ -118,7 +133,7 @@ impl Views {
                         builds::backfill(state, &mut loads, steward.view, plan)
                     }
                     Some(grid) if grid.from <= state.head() => {
-                        steward.improve(state, roster, policy, calm, &mut loads, grid)
+                        steward.improve(state, roster, policy, calm.since_change, &mut loads, grid)
                     }
                     Some(_) => None,
                 });
@@ -180,15 +195,10 @@ impl Steward {
             return steps.then(|| builds::rebuild(loads, self.view, grid, None, Extent::Step))?;
         }
         self.next_planning = roster.now + policy.shuffle_plans.unwrap_or(PLANNING_INTERVAL);
-        let draining = state.layout.workers.len() > loads.workers();
-        let awaited = !draining && calm < WAIT_FOR_LOST_WORKERS && policy.shuffle_plans.is_none();
-        let workers = loads
-            .workers()
-            .max(if awaited { grid.cells.len() } else { 0 });
         let proposal = if policy.shuffle_plans.is_some() {
             let (seed, small_integers) = (state.head() ^ (self.view << 32), Vec::from_iter(0..12));
             let plan = match seed % 2 {
-                0 => Plan::arbitrary(&self.graph, seed, workers + 2, &small_integers),
+                0 => Plan::arbitrary(&self.graph, seed, loads.workers() + 2, &small_integers),
                 _ => (grid.plan).arbitrarily_amended(&self.graph, seed, &small_integers),
             };
             Some(Proposal {
@@ -197,6 +207,8 @@ impl Steward {
             })
         } else {
             let cells = self.gauges.read(self.view, &state.layout, roster, grid);
+            let now = roster.now;
+            let workers = (self.shortfall).workers(state, grid, &cells, loads.workers(), calm, now);
             let situation = Situation {
                 plan: &grid.plan,
                 workers,

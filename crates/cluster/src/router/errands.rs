@@ -7,6 +7,7 @@ use skewproof_log::Log;
 
 use super::history::History;
 use super::lane::Lane;
+use super::recent::Recent;
 use crate::Endpoint;
 use crate::checkpoint::{self, Blob, Part, Saved};
 use crate::control::{Control, GridId, Layout};
@@ -26,6 +27,8 @@ pub struct Errands {
     /// A store yields its key, which is then forgotten.
     jobs: Jobs<Job, Option<Job>>,
     stores: usize,
+    /// Of the layout last adopted.
+    epoch: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +48,7 @@ impl Errands {
             pace: Pace::default(),
             jobs: Jobs::default(),
             stores: 0,
+            epoch: 0,
         }
     }
 
@@ -57,13 +61,13 @@ impl Errands {
     }
 
     /// Starts this router's sources in the layout's builds, and stops those of builds that have ended.
-    pub fn adopt(&mut self, layout: &Layout) {
+    pub fn adopt(&mut self, layout: &Layout, recent: &Recent) {
+        if std::mem::replace(&mut self.epoch, layout.epoch) == layout.epoch {
+            return;
+        }
         self.jobs
             .retain(|job| !matches!(job, Job::History(grid, _) if !layout.is_building(*grid)));
-        self.endpoint
-            .report()
-            .sources
-            .retain(|report| layout.is_building(report.grid));
+        self.endpoint.report().forget_ended_builds(layout);
         for (deployment, build) in layout.builds() {
             for (index, source) in build.sources.iter().enumerate() {
                 let (grid, job) = (build.grid.id, Job::History(build.grid.id, index));
@@ -85,7 +89,7 @@ impl Errands {
                     build,
                     courier,
                 );
-                let delivery = history.deliver(source.clone(), self.control.clone());
+                let delivery = history.deliver(source.clone(), recent, self.control.clone());
                 self.jobs.start(job, async move {
                     let outcome = delivery.await;
                     endpoint.report().sources.push(SourceReport {

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_hypercube::{JoinGraph, Routes, Traffic};
+use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Traffic};
 use skewproof_join::Program;
 
-use super::lane::Batches;
+use super::lane::{Batches, Closed};
+use super::recent::{Recent, Routed};
 use crate::Version;
 use crate::control::{Cut, Deployment, GridId, Layout, Placement, ViewId, WorkerId};
 use crate::message::{Frame, Section};
@@ -17,6 +18,7 @@ use crate::routing::{Routable, Split, join_graph};
 #[derive(Default)]
 pub struct Framer {
     views: BTreeMap<ViewId, CompiledView>,
+    pub recent: Recent,
 }
 
 struct CompiledView {
@@ -67,7 +69,7 @@ impl Framer {
     }
 
     /// A frame for every worker that is due one. `layout` must be the one last adopted.
-    pub fn frames(&mut self, layout: &Layout, cut: &Cut, lanes: &[(u32, Batches)]) -> Vec<Frame> {
+    pub fn frames(&mut self, layout: &Layout, cut: &Cut, lanes: &[Closed]) -> Vec<Frame> {
         let due = layout
             .workers
             .iter()
@@ -81,18 +83,35 @@ impl Framer {
                 round: cut.round,
                 lanes: lanes
                     .iter()
-                    .map(|(partition, _)| (*partition, Vec::new()))
+                    .map(|lane| (lane.partition, Vec::new()))
                     .collect(),
             })
             .collect();
         for (view, deployment) in self.views.values_mut().zip(layout.views.values()) {
             let fed = fed_cells(deployment, cut.version);
-            for (lane, (_, batches)) in lanes.iter().enumerate() {
-                view.route(batches, &fed, |worker, section| {
+            for (lane, closed) in lanes.iter().enumerate() {
+                let Closed {
+                    partition,
+                    input,
+                    batches,
+                } = closed;
+                let grid = deployment
+                    .grid_at(cut.version)
+                    .filter(|_| !closed.is_empty());
+                let id = deployment.view.id;
+                let mut routed =
+                    grid.map(|grid| Routed::new(id, grid, cut.version, *partition, input.clone()));
+                view.route(batches, &fed, |index, worker, section| {
+                    if let Some((routed, grid)) = routed.as_mut().zip(grid) {
+                        routed.note(grid, index, &section);
+                    }
                     if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.worker) {
                         frames[at].lanes[lane].1.push(section);
                     }
                 });
+                if let Some(routed) = routed {
+                    self.recent.keep(routed);
+                }
             }
         }
         frames
@@ -151,7 +170,7 @@ impl CompiledView {
         &mut self,
         batches: &Batches,
         fed: &FedCells,
-        mut send: impl FnMut(WorkerId, Section),
+        mut send: impl FnMut(CellIndex, WorkerId, Section),
     ) {
         for routable in project(&self.program, batches) {
             let Routable {
@@ -170,7 +189,7 @@ impl CompiledView {
                             alias: split.alias(),
                             rows,
                         };
-                        send(cell.worker, section);
+                        send(*index, cell.worker, section);
                     }
                 }
             };

@@ -4,6 +4,7 @@
 //! A lane checks the running checksum at every cut before it lets the cut's records go.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use skewproof_input::{Malformed, Seen};
@@ -19,6 +20,20 @@ const MOST_UNCUT_ENTRIES: usize = 1024;
 
 /// Fresh records, each batch with its stream's id.
 pub type Batches = Vec<(u64, RecordBatch)>;
+
+/// One version's part of a partition.
+pub struct Closed {
+    pub partition: u32,
+    pub input: Range<Position>,
+    pub batches: Batches,
+}
+
+impl Closed {
+    /// Whether it has no entries, not even of duplicates.
+    pub fn is_empty(&self) -> bool {
+        self.input.start == self.input.end
+    }
+}
 
 pub struct Lane {
     partition: u32,
@@ -132,8 +147,8 @@ impl Lane {
     }
 
     /// Moves to `cut`, which must be the ready one, and returns the records since the last.
-    pub fn close(&mut self, cut: &Cut) -> Result<Batches, Diverged> {
-        let end = cut.position(self.partition);
+    pub fn close(&mut self, cut: &Cut) -> Result<Closed, Diverged> {
+        let (start, end) = (self.closed.position, cut.position(self.partition));
         let mut records = Batches::new();
         while let Some(entry) = self
             .uncut
@@ -151,6 +166,10 @@ impl Lane {
         self.version = cut.version;
         self.held.insert(cut.version, self.closed.seen.clone());
         self.held.retain(|version, _| cut.hold.contains(*version));
-        Ok(records)
+        Ok(Closed {
+            partition: self.partition,
+            input: start..end,
+            batches: records,
+        })
     }
 }

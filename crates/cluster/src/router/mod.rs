@@ -9,6 +9,7 @@ mod frames;
 mod history;
 mod intake;
 mod lane;
+mod recent;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -25,7 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 use self::errands::Errands;
 use self::frames::Framer;
 use self::intake::{Arrival, Intake};
-use self::lane::{Batches, Lane};
+use self::lane::{Closed, Lane};
 use self::window::Window;
 use crate::control::{Control, ControlState, Cut};
 use crate::endpoint::{Caller, Incoming};
@@ -126,6 +127,11 @@ impl Router {
                 self.answer_parked();
                 tokio::task::yield_now().await;
             }
+            // Only now, so that a build's last version is among the recent ones.
+            self.errands.adopt(&self.state.layout, &self.framer.recent);
+            if let Some(saved) = self.state.checkpoints.last() {
+                self.framer.recent.forget_through(saved.version);
+            }
         }
     }
 
@@ -144,7 +150,6 @@ impl Router {
             self.framer.adopt(&state.layout);
             self.intake
                 .adopt(&state, self.endpoint.node(), &self.log, &self.control);
-            self.errands.adopt(&state.layout);
         }
     }
 
@@ -228,7 +233,7 @@ impl Router {
                 continue;
             }
             match lane.close(cut) {
-                Ok(records) => closed.push((*partition, records)),
+                Ok(records) => closed.push(records),
                 Err(diverged) => {
                     self.errands.halt(diverged.to_string());
                     return false;
@@ -244,7 +249,7 @@ impl Router {
         true
     }
 
-    fn send_frames(&mut self, cut: &Cut, lanes: &[(u32, Batches)]) {
+    fn send_frames(&mut self, cut: &Cut, lanes: &[Closed]) {
         let layout = &self.state.layout;
         let mut sent = BTreeMap::new();
         for frame in self.framer.frames(layout, cut, lanes) {
@@ -255,7 +260,7 @@ impl Router {
                 .send(&layout.workers[&worker].node.address, bytes.clone());
             sent.insert(worker, bytes);
         }
-        let batches = lanes.iter().flat_map(|(_, batches)| batches);
+        let batches = lanes.iter().flat_map(|lane| &lane.batches);
         let records = batches.map(|(_, batch)| batch.num_rows()).sum();
         self.window.send(cut.version, records, sent, Instant::now());
         if self.framer.has_urgent_traffic() {

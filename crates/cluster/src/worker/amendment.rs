@@ -39,10 +39,8 @@ impl Amendment {
     /// Sets a load aside, unless it is a repeat. Also returns how many bytes that was.
     pub fn load(&mut self, program: &Program, load: &Load) -> anyhow::Result<(Loading, usize)> {
         let next = self.next_loads.entry(load.source).or_default();
-        if load.number < *next {
-            return Ok((Loading::Finished, 0));
-        } else if load.number > *next {
-            return Ok((Loading::Refused, 0));
+        if let Some(answer) = Loading::out_of_turn(load, *next) {
+            return Ok((answer, 0));
         }
         *next += 1;
         for (alias, rows) in &load.pieces {

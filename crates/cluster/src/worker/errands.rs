@@ -47,10 +47,7 @@ impl Errands {
         self.bases.retain(|cell, _| cells.has(*cell));
         self.jobs
             .retain(|job| !matches!(job, Job::Export(grid, _) if !layout.is_building(*grid)));
-        self.endpoint
-            .report()
-            .sources
-            .retain(|report| layout.is_building(report.grid));
+        self.endpoint.report().forget_ended_builds(layout);
     }
 
     /// Starts the exports that are due at the version just applied. The next version's frames were

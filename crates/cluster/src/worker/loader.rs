@@ -4,6 +4,7 @@
 //! Rows therefore go in by strides, which follow the time that they take. Inserts commute, so the
 //! clock changes only how long live versions wait, and never the cell's state.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +23,17 @@ pub enum Loading {
     Finished,
     /// The cell is not here, or the load is not the next from its source.
     Refused,
+}
+
+impl Loading {
+    /// The answer to a load that is not `next` from its source: a repeat, or one that is too early.
+    pub fn out_of_turn(load: &Load, next: u64) -> Option<Self> {
+        match load.number.cmp(&next) {
+            Ordering::Less => Some(Self::Finished),
+            Ordering::Equal => None,
+            Ordering::Greater => Some(Self::Refused),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -43,10 +55,8 @@ impl Loader {
     /// Takes one step. Also returns the size of the piece that it completed, if it did.
     pub fn advance(&mut self, cell: &mut Cell, load: &Load) -> anyhow::Result<(Loading, usize)> {
         let place = self.by_source.entry(load.source).or_default();
-        if load.number < place.load {
-            return Ok((Loading::Finished, 0));
-        } else if load.number > place.load {
-            return Ok((Loading::Refused, 0));
+        if let Some(answer) = Loading::out_of_turn(load, place.load) {
+            return Ok((answer, 0));
         }
         let mut completed = 0;
         if let Some((alias, bytes)) = load.pieces.get(place.piece) {

@@ -136,10 +136,13 @@ impl Worker {
                     self.tell(&router, Notice::Resend { worker, after });
                 }
             }
-            Incoming::Notice(_, Notice::Layout(layout))
-                if layout.epoch > self.layout.epoch && layout.is_sound(&self.layout) =>
-            {
-                self.adopt(layout)
+            Incoming::Notice(_, Notice::Layout(layout)) => self.adopt(layout),
+            // After any other patch this worker is seen to be behind, and is sent the whole layout.
+            Incoming::Notice(_, Notice::Patch(patch)) if patch.since == self.layout.epoch => {
+                match patch.apply(&self.layout) {
+                    Ok(layout) => self.adopt(Arc::new(layout)),
+                    Err(error) => tracing::warn!("dropped a change of layout: {error}"),
+                }
             }
             Incoming::Call(
                 caller,
@@ -167,6 +170,9 @@ impl Worker {
     }
 
     fn adopt(&mut self, layout: Arc<Layout>) {
+        if layout.epoch <= self.layout.epoch || !layout.is_sound(&self.layout) {
+            return;
+        }
         let member = layout.member(self.endpoint.node());
         self.member = member.map(|(id, _)| id);
         if self.member.is_none() {

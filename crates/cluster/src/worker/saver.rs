@@ -1,7 +1,6 @@
 //! Writes one cell's part of a checkpoint, through a router.
 //!
-//! Of a row that several cells hold, only one saves it: the one that would hand it to a plan with a
-//! single cell.
+//! Of a row that several cells hold, only its owner saves it, which is the first of them.
 //!
 //! A blob shares the worker's link with its answers, and every version waits for the slowest
 //! answer. So blobs are small, and are spread evenly over the round, each cell's at other moments.
@@ -11,17 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes, Transfer};
+use skewproof_hypercube::{CellIndex, JoinGraph, Plan};
 use skewproof_join::{Page, Program};
 use tokio::time::{Instant, sleep_until};
 
-use crate::checkpoint::{self, Blob, Manifest, PageEntry, PageName};
+use crate::checkpoint::{self, Blob, Manifest, PageName};
 use crate::control::Round;
 use crate::message::{Call, Reply};
 use crate::node::Address;
 use crate::pace::Pace;
 use crate::reading::pause_for_log;
-use crate::routing::{Routable, join_graph};
+use crate::routing::{Routable, join_graph, owned_by};
 use crate::{Endpoint, Version};
 
 /// A blob ends with the page that takes it past its size. Each waits for the log, so the size
@@ -44,7 +43,7 @@ impl Base {
     pub fn oldest(&self, manifest: Blob) -> u64 {
         self.manifest
             .values()
-            .map(|page| page.blob.offset)
+            .map(|blob| blob.offset)
             .fold(manifest.offset, u64::min)
     }
 }
@@ -65,7 +64,9 @@ impl Saver {
     pub async fn save(self, mut pages: Vec<Page>, base: Option<Base>) -> (Blob, Base) {
         // A page that is held is copied at its next change, so let go of these at once.
         let graph = join_graph(self.program.view());
-        pages.retain(|page| self.may_own(&graph, page.alias()));
+        let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.index];
+        let may_own: Vec<bool> = (0..graph.aliases.len()).map(may_own).collect();
+        pages.retain(|page| may_own[page.alias()]);
         let base = base.filter(|base| {
             Some(base.version) == self.round.base && base.increments < MOST_INCREMENTS
         });
@@ -85,19 +86,9 @@ impl Saver {
         (blob, base)
     }
 
-    /// A row is copied along each axis that its alias lacks, and the first holder saves it.
-    fn may_own(&self, graph: &JoinGraph, alias: usize) -> bool {
-        let mut stride = self.plan.cells();
-        self.plan.axes().all(|(variable, share)| {
-            stride /= share;
-            (self.index / stride).is_multiple_of(share) || graph.aliases[alias].contains(&variable)
-        })
-    }
-
     async fn write(&self, graph: &JoinGraph, pages: Vec<Page>, manifest: &mut Manifest) {
         let (view, cells) = (self.program.view(), self.plan.cells());
-        let own_rows = Transfer::new(graph, &self.plan, &Plan::default(), self.index, &[None]);
-        let routes = Routes::new(graph, &self.plan);
+        let own_rows = owned_by(graph, &self.plan, self.index);
         let blob_bytes =
             (pages.len() * BLOB_BYTES_FOR_EACH_PAGE).clamp(*BLOB_BYTES.start(), *BLOB_BYTES.end());
         let gap = Duration::from_millis(self.round.spread_ms.into()) / pages.len().max(1) as u32;
@@ -105,23 +96,19 @@ impl Saver {
         let mut pages = pages.into_iter().peekable();
         while pages.peek().is_some() {
             sleep_until(due).await;
-            let (mut content, mut sharing, mut bytes) = (checkpoint::Pages::new(), Vec::new(), 0);
+            let (mut content, mut bytes) = (checkpoint::Pages::new(), 0);
             while let Some(page) = pages.next_if(|_| bytes < blob_bytes) {
                 self.pace.step().await;
                 due += gap;
                 let all = Routable::new(view, page.inputs());
-                let own = all.hand_over(1, &own_rows);
-                if let Some(rows) = own.encode(0) {
-                    sharing.push(all.is_any_copied(own.rows(0), cells, &routes));
+                if let Some(rows) = all.hand_over(1, &own_rows).encode(0) {
                     bytes += rows.len();
                     content.push((name(&page), rows));
                 }
             }
             if !content.is_empty() {
                 let blob = self.store(&content).await;
-                for ((name, _), shared) in content.into_iter().zip(sharing) {
-                    manifest.insert(name, PageEntry { blob, shared });
-                }
+                manifest.extend(content.into_iter().map(|(name, _)| (name, blob)));
             }
         }
     }

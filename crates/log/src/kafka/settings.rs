@@ -134,6 +134,15 @@ pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
         .set("max.partition.fetch.bytes", (4 << 20).to_string())
         .set("fetch.max.bytes", (16 << 20).to_string())
         .set("queued.max.messages.kbytes", (16 << 10).to_string());
+    // A cell's blobs lie among others, so their reader often moves, and loses all that it has fetched
+    // ahead. It never waits for a new entry, and a held fetch would delay its next move.
+    if topic == Topic::Checkpoints {
+        config
+            .set("fetch.wait.max.ms", "5")
+            .set("fetch.queue.backoff.ms", "1")
+            .set("max.partition.fetch.bytes", (512 << 10).to_string())
+            .set("queued.max.messages.kbytes", "512");
+    }
     config
 }
 
