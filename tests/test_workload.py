@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 
@@ -39,6 +40,22 @@ def test_bench_leaves_a_running_cluster_as_it_was_and_spares_its_data(tmp_path):
         assert skewproof("generate", *target, "--create", "--seconds", 1, "--rate", 1000).returncode == 0
         eventually(lambda: cluster.sql("SELECT * FROM skewproof.producers"))
         assert "needs it empty" in skewproof("bench", *target, *SMALL).stderr
+
+
+def test_bench_ends_though_another_load_machine_has_left_records_out(tmp_path):
+    with Cluster(tmp_path) as cluster:
+        flags = ["--cluster", tmp_path / "cluster.json", "--rate", 10000, "--shrink", 100, "--producers", 8]
+        flags += ["--give-up", "--load-machines", 2, "--start-at", int(time.time()) + 20]
+        # It stops half way, which to the benchmark is as if the rest had been refused.
+        other = [BINARY, "generate", *flags, "--load-machine", 1, "--seconds", 2]
+        ours = [BINARY, "bench", *flags, "--dashboards", 16, "--seconds", 4, "--json", tmp_path / "out.json"]
+        with subprocess.Popen(list(map(str, ours))) as bench:
+            # The benchmark wants to find the streams empty.
+            eventually(lambda: cluster.sql("SELECT view FROM skewproof.views"))
+            subprocess.run(list(map(str, other)), check=True)
+        assert bench.returncode == 0
+    report = json.loads((tmp_path / "out.json").read_text())
+    assert report["exact"] and report["never_shown"] > 9900
 
 
 def test_reference_tells_the_files_that_were_sent_from_others(tmp_path):

@@ -27,6 +27,7 @@ use crate::{Connection, Endpoints};
 const READ_AT: [u64; 3] = [28, 53, 78];
 const RECONNECT_AT: u64 = 65;
 const PATIENCE: Duration = Duration::from_secs(90);
+const QUIET: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 const ERRORS_SHOWN: u64 = 5;
 
@@ -161,7 +162,7 @@ impl Trial {
         let trial = self.clone();
         let following = JoinSet::from_iter([async move { timeline::follow(&trial).await }]);
         self.producers.preload().await?;
-        self.await_visible(0).await?;
+        self.await_visible(&self.scheduled(0)).await?;
         let dashboards = Dashboards::open(self, args.dashboards as usize);
         until("the dashboards did not open", || dashboards.have_reached(0)).await?;
         let mut samples = vec![self.persist(async |c| Sample::take(self, c).await).await?];
@@ -170,7 +171,7 @@ impl Trial {
         let start = *self.start.get_or_init(|| start);
         let load = async {
             self.producers.run(start, self.micros).await?;
-            let version = self.await_visible(self.micros).await?;
+            let version = self.await_last_records(start).await?;
             until("the dashboards did not catch up", || {
                 dashboards.have_reached(version)
             })
@@ -262,16 +263,37 @@ impl Trial {
         scheduled
     }
 
-    /// Waits for a version with everything that was acknowledged, here or to other load machines.
-    async fn await_visible(&self, micros: u64) -> Result<u64> {
-        let wanted = match self.producers.sending.load_machines {
-            1 => self.producers.acknowledged().clone(),
-            _ => self.scheduled(micros),
-        };
+    async fn await_visible(&self, wanted: &Prefix) -> Result<()> {
         until("acknowledged records did not show", || {
-            self.timeline.lock().prefix.covers(&wanted)
+            self.timeline.lock().prefix.covers(wanted)
         })
-        .await?;
+        .await
+    }
+
+    /// Waits for a version with everything that was acknowledged, here or to other load machines.
+    ///
+    /// What the others gave up on is not known here. So the wait also ends once they have stopped
+    /// trying, and versions have come for a while with nothing new.
+    async fn await_last_records(&self, start: Instant) -> Result<u64> {
+        let acknowledged = self.producers.acknowledged().clone();
+        self.await_visible(&acknowledged).await?;
+        let sending = &self.producers.sending;
+        if sending.load_machines > 1 {
+            let scheduled = self.scheduled(self.micros).records();
+            let stopped = start + Duration::from_micros(self.micros) + sending.retries_for();
+            let (mut before, mut last_news) = ((0, 0), stopped);
+            until("other load machines' records did not end", || {
+                let timeline = self.timeline.lock();
+                let (version, records) = (timeline.version, timeline.prefix.records());
+                if records > before.1 {
+                    last_news = stopped.max(Instant::now());
+                }
+                let is_quiet = version > before.0 && last_news.elapsed() > QUIET;
+                before = (version, records);
+                records >= scheduled || is_quiet
+            })
+            .await?;
+        }
         Ok(self.timeline.lock().version)
     }
 
@@ -340,7 +362,7 @@ impl Trial {
     }
 }
 
-async fn until(complaint: &str, condition: impl Fn() -> bool) -> Result<()> {
+async fn until(complaint: &str, mut condition: impl FnMut() -> bool) -> Result<()> {
     let wait = async {
         while !condition() {
             sleep(PAUSE).await;

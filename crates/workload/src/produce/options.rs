@@ -52,6 +52,15 @@ impl Sending {
         Duration::from_millis(self.send_every_ms.unwrap_or(fitting))
     }
 
+    /// For how long after the feed's end a refused request may still be sent again.
+    pub fn retries_for(&self) -> Duration {
+        if self.give_up {
+            Duration::ZERO
+        } else {
+            super::OVERTIME
+        }
+    }
+
     pub fn producer_name(&self, producer: u32) -> String {
         format!("{}{producer}", self.producer_prefix)
     }
