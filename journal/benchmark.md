@@ -48,6 +48,39 @@ in slices. Versions during the run are only sampled: reading millions of rows th
 is being measured. In the first seconds few machines have reported, and such a sample can be empty;
 the table says how many rows each compared.
 
+## A reference that disputed right answers
+
+The reference gave a view's text to DataFusion, whose SQL is not PostgreSQL's. It cuts averages and quotients short,
+rounds halves another way, and wraps a sum of integers. Its grouped `MAX` of doubles starts from the least *finite*
+double and lets the next value replace a NaN, so even `peaks` could be disputed.
+
+| option | why not, or why |
+|---|---|
+| Mend DataFusion's functions one at a time | [Tried for ad hoc reads](sql-sessions.md#a-third-path-for-aggregates-over-one-view). It does not reach the coercions. |
+| Refuse whatever might differ | That is every quotient, average of decimals and sum of doubles. |
+| Run the compiled view in DataFusion | It would repeat any mistake in how the compiler finds the join and moves filters. |
+| **Share names and scalar expressions only** | DataFusion joins and groups, calling our evaluator. The reference finds the join itself. |
+
+So the reference can no longer catch a wrong scalar function. The recorded cases and DuckDB do that. Sums are its own
+unbounded integers, and the tolerance for doubles is gone: it could not cover a sum that cancels, or a `HAVING` on one.
+
+| verdicts on a right cluster | exact | disputed | failed |
+|---|---|---|---|
+| the 282 recorded cases that have rows, before | 236 | 16 | 30 |
+| after | 281 | 0 | 1, which lists a date BC |
+| 400 of the tests' random views, before and after | 400 | 0 | 0 |
+
+The random views avoid whatever DuckDB does differently, which is why they had shown nothing. They did find a bug in our
+first plan, which let DataFusion name computed join keys, and two got one name. Exact sums cost: 1.5 million groups
+from 3.5 million records took 9.8 CPU-seconds in a development build, against 0.9 in the old release build. The
+benchmark's views have no such sum, and `peaks` took 0.95 in both.
+
+## Several senders that give up
+
+With other load machines, `bench` waited for every scheduled record, and so failed after 90 s if one had been dropped.
+The senders could report what was acknowledged, but they have no channel to `bench`. It now stops waiting when versions
+have brought nothing new for 5 s. If that is too soon, the last check notices the late records and fails the run.
+
 ## What the benchmark costs
 
 With 400 dashboards it used 1.1 cores at 2M events/s from 256 producers (7,000 requests a second,

@@ -2,7 +2,7 @@
 
 The engine needs a view as aliases that bind shared variables, not as a tree of binary joins, and it
 needs PostgreSQL's answers. We parse with `sqlparser` and bind and evaluate ourselves. DataFusion's
-planner was not tried: the reference run uses it, and must share nothing with the cluster.
+planner was not tried: the reference run uses it, and must share no join with the cluster.
 
 ## PostgreSQL as the oracle
 

@@ -9,6 +9,15 @@ of outgoing connections, of which a cluster opens thousands, so `up` takes ports
 range. A second `up` could still take a dead node's port, so each `up` claims blocks of 32 by
 listening on the first port of each. That needs no shared file and no cleaning up.
 
+`scripts/kafka` reserves ports in another way, by files, because a stopped broker has no process to hold them. The two
+drew from one range and knew nothing of each other. One CI run then lost a new broker at its first start, and kept no log of it.
+A broker binds about 10 s after its ports are chosen, and meanwhile other tests start clusters.
+
+We did not see it happen by chance: 32 new Kafka clusters, started two at a time on six busy cores, all came up.
+But an `up` that is steered to a reserved port takes it, and the broker exits with `Address already in use`, with the
+message that CI gave. So that is the likely cause, and not a proved one. Each now has a range of its own, and the script prints the end
+of the log of a node that exits.
+
 ## Finding nodes
 
 A pid file can name a process that ended long ago, and killing that pid kills a stranger. Each node

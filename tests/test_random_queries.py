@@ -8,8 +8,10 @@ SKEWPROOF_SEEDS=100-300 runs other seeds. A seed fixes the queries and the data,
 """
 
 import concurrent.futures
+import contextlib
 import os
 import random
+import subprocess
 import time
 
 import pytest
@@ -18,7 +20,7 @@ from drawn.queries import draw_ad_hoc, draw_read, draw_view
 from drawn.reference import Reference, assert_same
 from drawn.streams import COLUMNS, draw_stream
 from drawn.subscriber import Subscriber
-from harness import eventually, ndjson
+from harness import BINARY, eventually, ndjson
 
 SEEDS = range(*map(int, os.environ.get("SKEWPROOF_SEEDS", "0-40").split("-")))
 SIZES = [1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 8]
@@ -153,6 +155,20 @@ def test_random_views_equal_the_reference(trial, shuffling_cluster):
         trial.create(view)
     for view in views:
         trial.check_subscription(view, trial.check(view))
+
+
+@pytest.mark.parametrize("seed", SEEDS[:2])
+def test_the_reference_command_agrees_on_random_views(seed, cluster):
+    with contextlib.closing(Trial(seed, cluster)) as trial:
+        for stream in trial.streams:
+            trial.db.execute(f"CREATE STREAM {stream.name} ({stream.definition})")
+        feed(cluster, trial.streams)
+        trial.await_all_records()
+        for view, query in trial.queries.items():
+            trial.db.execute(f"CREATE MATERIALIZED VIEW {view} AS {query.sql}")
+            command = [BINARY, "reference", "--cluster", cluster.directory / "cluster.json", "--view", view]
+            run = subprocess.run(command, capture_output=True, text=True)
+            assert run.returncode == 0, f"{query.sql}\n{run.stderr}"
 
 
 def test_plans_do_change(shuffling_cluster):

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::compile::compile;
+use crate::compile::{Bound, Written, compile};
 use crate::definition::{Definition, Kind};
 use crate::tokens::{self, Source};
 use crate::{Column, Explained, SqlError, Stream, View, syntax, topic};
@@ -43,6 +43,18 @@ impl View {
         let streams = self.aliases.iter().map(|alias| &alias.stream);
         let defined = Catalog::before(self.id, streams).apply(&self.sql);
         defined.is_ok_and(|defined| defined.view.as_deref() == Some(self))
+    }
+
+    /// Its clauses before any join is planned, with `now()` at this many microseconds after 1970.
+    pub fn as_written(&self, now: i64) -> Result<Written, SqlError> {
+        let catalog = Catalog::before(self.id, self.aliases.iter().map(|alias| &alias.stream));
+        let source = tokens::split(&self.sql)?.into_iter().next();
+        match source.map(|source| source.parse(Definition::parse)) {
+            Some(Ok(Some(Definition::View { query, .. }))) => {
+                Bound::new(&catalog, &query)?.written_at(now)
+            }
+            _ => Err(SqlError::internal("a view's text does not define it")),
+        }
     }
 }
 

@@ -27,7 +27,9 @@ mod value;
 mod view;
 
 pub use array::{fingerprints, to_array};
+pub use bind::AggregateCall;
 pub use catalog::{Catalog, Defined};
+pub use compile::Written;
 pub use error::SqlError;
 pub use expr::{
     Arithmetic, Comparison, Evaluated, Expr, MAX_PRECISION, MathFunction, Operator, TextFunction,

@@ -1,13 +1,11 @@
 //! The statements of a schema script, and creating them on a cluster.
 
-use std::convert::Infallible;
-use std::ops::ControlFlow;
-
 use anyhow::{Context, Result, bail};
-use datafusion::sql::sqlparser::ast::{Expr, Statement, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skewproof_feed::Variant;
+use skewproof_query::Catalog;
 use tokio_postgres::Client;
 
 const CREATE_STREAM: &str = "CREATE STREAM ";
@@ -36,6 +34,13 @@ pub fn definitions(variant: Variant) -> impl Iterator<Item = Definition> {
     })
 }
 
+/// A feed's streams and views, compiled.
+pub fn catalog(variant: Variant) -> Result<Catalog> {
+    let mut catalog = Catalog::default();
+    catalog.apply_all(variant.schema())?;
+    Ok(catalog)
+}
+
 /// Creates whichever of a feed's streams and views do not exist.
 pub async fn create_missing(client: &Client, variant: Variant) -> Result<()> {
     for Definition { name, is_view, sql } in definitions(variant) {
@@ -51,23 +56,9 @@ pub async fn create_missing(client: &Client, variant: Variant) -> Result<()> {
 
 /// The SELECT of a view's definition, in a form that ignores layout and comments.
 pub fn view_query(definition: &str) -> Result<String> {
-    let mut statements = Parser::parse_sql(&PostgreSqlDialect {}, definition)?;
-    let [Statement::CreateView(view)] = &mut statements[..] else {
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, definition)?;
+    let [Statement::CreateView(view)] = &statements[..] else {
         bail!("not the definition of a view: {definition}");
     };
-    let ControlFlow::Continue(()) = visit_expressions_mut(&mut view.query, write_out_exponent);
     Ok(view.query.to_string())
-}
-
-/// DataFusion reads `1e6` as a decimal of negative scale, on which its optimiser panics.
-fn write_out_exponent(expr: &mut Expr) -> ControlFlow<Infallible> {
-    if let Expr::Value(literal) = expr
-        && let Value::Number(text, _) = &mut literal.value
-        && text.contains(['e', 'E'])
-        && let Ok(number) = text.parse::<f64>()
-        && number.fract() == 0.0
-    {
-        *text = format!("{number:.1}");
-    }
-    ControlFlow::Continue(())
 }

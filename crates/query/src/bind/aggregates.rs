@@ -9,11 +9,14 @@ pub(crate) const FIRST_AGGREGATE: usize = usize::MAX / 2;
 
 /// An aggregate whose argument is still over the columns of the FROM clause.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct AggregateCall {
+pub struct AggregateCall {
+    /// What is computed.
     pub function: Function,
     /// `None` for `COUNT(*)`.
     pub argument: Option<Expr>,
+    /// Whether each value counts only once in its group. Only COUNT has this.
     pub distinct: bool,
+    /// The result's type.
     pub ty: Type,
 }
 

@@ -17,7 +17,8 @@ mod term;
 
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
-pub(crate) use aggregates::{AggregateCall, FIRST_AGGREGATE, without_aggregates};
+pub use aggregates::AggregateCall;
+pub(crate) use aggregates::{FIRST_AGGREGATE, without_aggregates};
 use interval::Interval;
 pub(crate) use operators::equal;
 pub(crate) use scope::{Named, Scope, output_named, output_numbered};

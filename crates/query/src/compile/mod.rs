@@ -1,42 +1,40 @@
 //! Compiles a SELECT into a [`View`].
 //!
-//! `from` lists the streams and predicates, `predicates` finds the join among them, and `variables`
-//! decides what each record must carry. `ranges` takes the conditions on `now()`. This module puts
-//! the view together.
+//! `from` lists the streams and predicates, and `written` binds the other clauses. Then `predicates`
+//! finds the join, `variables` decides what each record must carry, and `ranges` takes the conditions
+//! on `now()`. This module puts the view together.
 
 mod from;
 mod predicates;
 mod ranges;
 mod variables;
+mod written;
 
 use sqlparser::ast;
 
-use crate::bind::{AggregateCall, Binder, Named};
-use crate::grouping::{Group, grouping};
-use crate::{Aggregate, Argument, Catalog, SqlError, View, position_or_push, syntax};
-use from::{Join, Reads, Sources};
+use crate::bind::{AggregateCall, Named};
+use crate::grouping::Group;
+use crate::{Aggregate, Argument, Catalog, SqlError, View, position_or_push};
+use from::{Reads, Sources};
 use predicates::Predicates;
 use variables::Variables;
+pub(crate) use written::Bound;
+pub use written::Written;
 
 const MAX_VARIABLES: usize = 64;
 
-/// The view of `query`, with no id, name or text yet. ORDER BY means nothing in a view, and is ignored.
+/// The view of `query`, with no id, name or text yet.
 pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, SqlError> {
-    let select = syntax::select(query)?;
-    syntax::refuse([(
-        syntax::is_limited(query),
-        "LIMIT, OFFSET or FETCH in a view",
-    )])?;
-    let mut join = Join::new(catalog);
-    let scope = join.add(select)?;
-    let sources = &join.sources;
-
-    let mut binder = Binder::new(&scope);
-    let items = binder.select_list(&select.projection)?;
-    let having = binder.having(select)?;
-    let (shape, grouped_by) = grouping(select, &scope, &mut binder, &items)?;
-
-    let (timed, predicates): (Vec<_>, _) = join.predicates.into_iter().partition(ranges::reads_now);
+    let Bound {
+        ref sources,
+        predicates,
+        timed,
+        grouped_by,
+        aggregates,
+        having,
+        items,
+        shape,
+    } = Bound::new(catalog, query)?;
     let Predicates {
         filters,
         classes,
@@ -54,7 +52,7 @@ pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, Sql
         keys: keys.len(),
     };
     let mut distinct_keys = Vec::new();
-    let aggregates = binder.aggregates().iter().map(|call| {
+    let aggregates = aggregates.iter().map(|call| {
         let argument = match &call.argument {
             Some(argument) if call.distinct => Argument::Distinct(
                 group.keys + position_or_push(&mut distinct_keys, variables.key(argument)),

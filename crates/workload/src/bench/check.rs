@@ -205,9 +205,9 @@ impl Checker {
     async fn new(trial: &Trial, version: u64, prefix: &Prefix) -> Result<Self> {
         let (engine, mut sizes) = (Engine::new(), Vec::new());
         engine.add_feed(&trial.feed, &trial.producers.sending, prefix)?;
-        for view in schema::definitions(trial.feed.settings().variant) {
+        for view in schema::catalog(trial.feed.settings().variant)?.views() {
             if trial.shapes.iter().any(|shape| shape.view == view.name) {
-                sizes.push(engine.add_view(view.name, view.sql).await?);
+                sizes.push(engine.add_view(view, 0).await?);
             }
         }
         let check = Check {
@@ -224,7 +224,7 @@ impl Checker {
     }
 
     async fn compare_answer(&mut self, sql: &str, answer: &Table) -> Result<()> {
-        let difference = difference(&self.engine.query(sql).await?, answer, 0.0)?;
+        let difference = difference(&self.engine.query(sql).await?, answer)?;
         self.check
             .differences
             .extend(difference.map(|difference| format!("{sql}: {difference}")));

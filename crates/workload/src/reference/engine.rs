@@ -8,18 +8,19 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::catalog::streaming::StreamingTable;
-use datafusion::common::{ScalarValue, TableReference};
+use datafusion::common::TableReference;
 use datafusion::datasource::MemTable;
 use datafusion::error::DataFusionError;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use skewproof_feed::Variant;
+use skewproof_query::View;
 
+use super::{aggregates, plan};
 use crate::schema;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -55,16 +56,10 @@ impl Engine {
         let mut config =
             SessionConfig::new().set_str("datafusion.sql_parser.dialect", "postgresql");
         config.options_mut().sql_parser.parse_float_as_decimal = true;
-        Self(SessionContext::new_with_config(config))
-    }
-
-    /// Makes `now()` this time, as it is in a version of a view.
-    pub fn set_now(&self, micros: i64) {
-        let now = ScalarValue::TimestampMicrosecond(Some(micros), None);
-        let ty = now.data_type();
-        let value = Arc::new(move |_: &[_]| Ok(ColumnarValue::Scalar(now.clone())));
-        self.0
-            .register_udf(create_udf("now", vec![], ty, Volatility::Stable, value));
+        let context = SessionContext::new_with_config(config);
+        context.register_udf(aggregates::ranked());
+        context.register_udf(aggregates::unranked());
+        Self(context)
     }
 
     /// How many parts of a stream can be read at once.
@@ -94,17 +89,16 @@ impl Engine {
         Ok(())
     }
 
-    /// Computes a view from its definition, and keeps it as a table. Returns its number of rows.
-    pub async fn add_view(&self, name: &str, definition: &str) -> Result<usize> {
-        let query = schema::view_query(definition)?;
-        let sql = aggregated_first(&query).unwrap_or(&query);
-        let frame = self
-            .0
-            .sql(sql)
-            .await
-            .with_context(|| format!("planning {name}"))?;
+    /// Computes a view with `now()` at this time, and keeps it as a table. Returns its number of rows.
+    pub async fn add_view(&self, view: &View, now_micros: i64) -> Result<usize> {
+        let name = view.name.as_str();
+        let frame = match aggregated_first(&view.sql) {
+            Some(sql) => self.0.sql(sql).await?,
+            None => plan::plan(&self.0, view, now_micros).await?,
+        };
         let schema = frame.schema().inner().clone();
-        let parts = frame.collect_partitioned().await?;
+        let parts = frame.collect_partitioned().await;
+        let parts = parts.with_context(|| format!("the reference cannot compute {name}"))?;
         let schema = parts
             .iter()
             .flatten()
@@ -128,7 +122,8 @@ impl Engine {
     }
 }
 
-fn aggregated_first(query: &str) -> Option<&'static str> {
+fn aggregated_first(definition: &str) -> Option<&'static str> {
+    let query = schema::view_query(definition).ok()?;
     AGGREGATED_FIRST
         .into_iter()
         .find_map(|(variant, name, sql)| {

@@ -1,10 +1,13 @@
 //! The `reference` command: a view's answer on one machine, compared with a cluster's.
 //!
-//! DataFusion does the joins and aggregates. Of the cluster's code, only the parser of stream
-//! definitions and the reader of the log are used; duplicates are dropped here.
+//! The joins and aggregates are DataFusion's, as planned in `plan`. Of the cluster's code it uses the
+//! reader of the log, and what gives a scalar expression its meaning. Duplicates are dropped here.
 
+mod aggregates;
 pub(crate) mod compare;
 pub(crate) mod engine;
+mod plan;
+mod scalar;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -12,10 +15,12 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
+use arrow::array::RecordBatch;
 use skewproof_log::{Brokers, Location, Partitions};
-use skewproof_query::Catalog;
+use skewproof_query::{Catalog, Stream, View};
 use tokio_postgres::Client;
 
 use crate::Endpoints;
@@ -48,9 +53,6 @@ pub struct Args {
     /// A file of settings for TLS and SASL to Kafka. [default: the one that the nodes were given]
     #[arg(long)]
     kafka_settings: Option<PathBuf>,
-    /// By what fraction doubles may differ. The cluster's sums are exact; the reference's round.
-    #[arg(long, default_value_t = 1e-9)]
-    tolerance: f64,
 }
 
 /// One version of a cluster's view, and what it takes to compute it again.
@@ -75,20 +77,17 @@ pub async fn run(args: Args) -> Result<()> {
             std::fs::read_to_string(dir.join("schema.sql")).context("reading schema.sql")?;
         let mut definitions = Catalog::default();
         definitions.apply_all(&script)?;
-        for stream in streams_of(&definitions, &args.view)? {
-            engine.add_files(&stream, dir)?;
-        }
-        let answer = compute(&engine, &definitions, &args.view).await?;
+        let view = find_view(&definitions, &args.view)?;
+        streams_of(view).try_for_each(|stream| engine.add_files(stream, dir))?;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros();
+        let answer = compute(&engine, view, now.try_into()?).await?;
         return Ok(arrow::csv::Writer::new(std::io::stdout().lock()).write(&answer)?);
     };
     let cluster = Endpoints::read(path)?;
     let published = Published::read(&*cluster.connect(0).await?, &args.view).await?;
-    engine.set_now(published.time_micros);
-    let streams = streams_of(&published.definitions, &args.view)?;
+    let view = find_view(&published.definitions, &args.view)?;
     if let Some(dir) = &args.files {
-        streams
-            .iter()
-            .try_for_each(|stream| engine.add_files(stream, dir))?;
+        streams_of(view).try_for_each(|stream| engine.add_files(stream, dir))?;
     } else {
         let unused = Partitions {
             input: 1,
@@ -96,7 +95,7 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let log = skewproof_log::open(&args.log_location(&cluster)?, unused, false).await?;
         let prefix = Arc::new(published.prefix);
-        for stream in &streams {
+        for stream in streams_of(view) {
             engine.add_log(
                 stream,
                 published.stream_ids[&stream.name],
@@ -105,9 +104,9 @@ pub async fn run(args: Args) -> Result<()> {
             )?;
         }
     }
-    let answer = compute(&engine, &published.definitions, &args.view).await?;
+    let answer = compute(&engine, view, published.time_micros).await?;
     let (view, version) = (&args.view, published.version);
-    if let Some(difference) = compare::difference(&answer, &published.rows, args.tolerance)? {
+    if let Some(difference) = compare::difference(&answer, &published.rows)? {
         bail!("{view} is wrong at version {version}: {difference}");
     }
     println!(
@@ -117,28 +116,20 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn streams_of(definitions: &Catalog, view: &str) -> Result<Vec<Arc<skewproof_query::Stream>>> {
-    let view = definitions
-        .view(view)
-        .with_context(|| format!("there is no view {view}"))?;
-    let is_read = |name: &str| view.aliases.iter().any(|alias| alias.stream.name == name);
-    Ok(definitions
-        .streams()
-        .filter(|stream| is_read(&stream.name))
-        .cloned()
-        .collect())
+fn find_view<'a>(definitions: &'a Catalog, name: &str) -> Result<&'a Arc<View>> {
+    let view = definitions.view(name);
+    view.with_context(|| format!("there is no view {name}"))
 }
 
-async fn compute(
-    engine: &Engine,
-    definitions: &Catalog,
-    view: &str,
-) -> Result<arrow::array::RecordBatch> {
-    let definition = definitions
-        .view(view)
-        .with_context(|| format!("there is no view {view}"))?;
-    engine.add_view(view, &definition.sql).await?;
-    engine.query(&select_all(view)).await
+/// Each once, however many aliases it has.
+fn streams_of(view: &View) -> impl Iterator<Item = &Stream> {
+    let streams = view.aliases.iter().map(|alias| &*alias.stream);
+    BTreeMap::from_iter(streams.map(|stream| (stream.id, stream))).into_values()
+}
+
+async fn compute(engine: &Engine, view: &View, now_micros: i64) -> Result<RecordBatch> {
+    engine.add_view(view, now_micros).await?;
+    engine.query(&select_all(&view.name)).await
 }
 
 fn select_all(view: &str) -> String {
