@@ -21,6 +21,7 @@ mod plan;
 mod planner;
 mod routes;
 mod shares;
+mod spans;
 mod traffic;
 mod transfer;
 
@@ -29,5 +30,6 @@ pub use partitioning::Partitioning;
 pub use plan::{CellIndex, Plan};
 pub use planner::{CellLoad, HeavyHitter, Planner, Proposal, Situation};
 pub use routes::Routes;
+pub use spans::Spans;
 pub use traffic::Traffic;
 pub use transfer::Transfer;

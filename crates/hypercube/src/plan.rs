@@ -59,6 +59,16 @@ impl Loan {
         saturating_product(self.factors.iter().map(|factor| factor.ways))
     }
 
+    /// How many of its coordinates are left when some variables are known.
+    pub fn ways(&self, is_known: impl Fn(usize) -> bool) -> usize {
+        let is_open = |factor: &&Factor| !factor.variables.iter().all(|&v| is_known(v));
+        self.factors
+            .iter()
+            .filter(is_open)
+            .map(|f| f.ways)
+            .product()
+    }
+
     /// For example `task 8 ways and (a, b) 2 ways`.
     pub fn describe(&self, graph: &JoinGraph) -> String {
         let factors = self.factors.iter().map(|factor| {
@@ -115,8 +125,11 @@ impl Plan {
         let mut cells = vec![0];
         for axis in &self.axes {
             let coordinates = axis.coordinates_meeting(known);
-            let widen = |cell: usize| coordinates.iter().map(move |c| cell * axis.share + c);
-            cells = cells.into_iter().flat_map(widen).collect();
+            let mut wider = Vec::with_capacity(cells.len() * coordinates.len());
+            for cell in cells {
+                wider.extend(coordinates.iter().map(|c| cell * axis.share + c));
+            }
+            cells = wider;
         }
         cells
     }
@@ -124,12 +137,12 @@ impl Plan {
     /// How many cells [`Plan::cells_meeting`] would list. Allocates nothing.
     pub fn span(&self, known: &[(usize, u64)]) -> usize {
         let value = |variable| known.iter().find(|&&(v, _)| v == variable);
-        let open = |factor: &&Factor| factor.variables.iter().any(|&v| value(v).is_none());
         let ways = |axis: &Axis| match value(axis.variable) {
             None => axis.share,
-            Some((_, own)) => axis.loans.get(own).map_or(1, |loan| {
-                loan.factors.iter().filter(open).map(|f| f.ways).product()
-            }),
+            Some((_, own)) => axis
+                .loans
+                .get(own)
+                .map_or(1, |loan| loan.ways(|v| value(v).is_some())),
         };
         self.axes.iter().map(ways).product()
     }

@@ -4,7 +4,7 @@
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use skewproof_hypercube::{
-    JoinGraph, Partitioning, Plan, Planner, Routes, Situation, Traffic, Transfer,
+    JoinGraph, Partitioning, Plan, Planner, Routes, Situation, Spans, Traffic, Transfer,
 };
 
 /// Half of all values are one of these, so that loans are used, often on several axes at once.
@@ -74,6 +74,8 @@ fn assert_combinations_meet_once(graph: &JoinGraph, plan: &Plan, rng: &mut Small
         assert_eq!(plan.span(&known), cells.len());
         let variables: Vec<usize> = known.iter().map(|&(variable, _)| variable).collect();
         assert!(cells.len() == 1 || !plan.is_decided_by(&variables));
+        let keys: Vec<_> = variables.into_iter().map(Some).collect();
+        assert_eq!(Spans::new(plan, &keys).of(|key| known[key].1), cells.len());
     }
 }
 

@@ -7,6 +7,7 @@
 mod support;
 
 use std::ops::Range;
+use std::thread;
 use std::time::Duration;
 
 use arrow::array::AsArray;
@@ -17,10 +18,13 @@ use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Plan, Planner, Situation, Traffic};
 use skewproof_query::Catalog;
 use skewproof_serve::{Cells, Standing, select};
-use support::{Cost, Grid, cpu_time, selection};
+use support::{Cost, Grid, Kept, cpu_time, deliver, selection};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The threads that load the feed, which is not measured.
+const LOADERS: u64 = 6;
 
 #[derive(Parser)]
 struct Args {
@@ -37,6 +41,12 @@ struct Args {
     /// Milliseconds of the feed in each.
     #[arg(long, default_value_t = 25)]
     version_ms: u64,
+    /// Measure again this many times, to see what grows with the view's age.
+    #[arg(long, default_value_t = 0)]
+    repeats: u64,
+    /// Seconds of the feed between those measurements.
+    #[arg(long, default_value_t = 60)]
+    gap: u64,
     /// Only the dashboards whose SQL has this in it.
     #[arg(long, default_value = "")]
     only: String,
@@ -72,25 +82,39 @@ fn settled_plan(feed: &Feed, grid: &Grid, workers: usize) -> Plan {
 }
 
 fn load(feed: &Feed, grid: &mut Grid, micros: Range<u64>) {
-    for (index, stream) in feed.streams().iter().enumerate() {
-        grid.insert(stream.name, &feed.between(index, micros.clone()));
-    }
+    let edge = |share| micros.start + (micros.end - micros.start) * share / LOADERS;
+    let route = |share| {
+        let streams = feed.streams().iter().enumerate();
+        let batch = |index| feed.between(index, edge(share)..edge(share + 1));
+        let routed =
+            streams.map(|(i, stream)| grid.route(stream.name, &batch(i), &Kept::default()));
+        routed.flatten().collect::<Vec<_>>()
+    };
+    let parcels: Vec<_> = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..LOADERS).map(|share| scope.spawn(move || route(share))));
+        (threads.into_iter())
+            .flat_map(|thread| thread.join().expect("no panic"))
+            .collect()
+    });
+    let each = grid.cells.len().div_ceil(LOADERS as usize);
+    thread::scope(|scope| {
+        for (chunk, cells) in grid.cells.chunks_mut(each).enumerate() {
+            let parcels = &parcels;
+            scope.spawn(move || deliver(parcels, chunk * each, cells));
+        }
+    });
     grid.seal(1);
 }
 
 /// The 350 subscriptions, and the read that the other 50 dashboards poll with.
 fn dashboards(feed: &Feed, view: &str) -> (Vec<String>, String) {
-    let ids = |stream, column: &str, count| {
-        let batch = feed.records(stream, (1..=count).map(|index| index * 397));
-        let ids = batch
-            .column_by_name(column)
-            .expect("in the schema")
-            .as_primitive::<Int64Type>();
-        ids.values().to_vec()
-    };
-    let mut jobs = ids(1, "job_id", 50);
-    jobs.extend([feed.hot_keys(0).first().copied().unwrap_or(jobs[0]); 50]);
-    let machines = ids(3, "machine_id", 150);
+    // As in the benchmark, keys are those of usage records, so that busy ones are asked for more.
+    let records = feed.records(3, (1..=400).map(|index| index * 397));
+    let ids = |column: &str| records[column].as_primitive::<Int64Type>().values().iter();
+    let hot = feed.hot_keys(0);
+    let mut jobs = Vec::from_iter(ids("job_id").filter(|job| !hot.contains(job)).take(50));
+    jobs.extend([hot.first().unwrap_or(jobs[0]); 50]);
+    let machines = Vec::from_iter(ids("machine_id").take(150));
     let all = format!("SELECT * FROM {view}");
     let columns = ["max_cpu", "max_memory", "matches"]
         .iter()
@@ -165,10 +189,18 @@ fn summarise(samples: &[Figures]) {
     let column = |index: usize| samples.iter().map(move |sample| sample[index]);
     let mean = |index| column(index).sum::<f64>() / samples.len() as f64;
     print("version, mean", &std::array::from_fn(mean));
-    print(
-        "version, most",
-        &std::array::from_fn(|index| column(index).fold(0.0, f64::max)),
-    );
+    for (label, percent) in [
+        ("version, p50", 50),
+        ("version, p95", 95),
+        ("version, most", 100),
+    ] {
+        let percentile = |index| {
+            let mut values = Vec::from_iter(column(index));
+            values.sort_by(f64::total_cmp);
+            values[(values.len() - 1) * percent / 100]
+        };
+        print(label, &std::array::from_fn(percentile));
+    }
 }
 
 fn main() {
@@ -208,14 +240,24 @@ fn main() {
     };
     print_heading();
     print("all connect", &advance(&grid));
-    let mut samples = Vec::new();
     let mut now = args.loaded * SECOND;
-    for _ in 0..args.versions {
-        load(&feed, &mut grid, now..now + args.version_ms * 1000);
-        now += args.version_ms * 1000;
-        samples.push(advance(&grid));
+    for repeat in 0..=args.repeats {
+        let mut version = |micros| {
+            load(&feed, &mut grid, now..now + micros);
+            now += micros;
+            advance(&grid)
+        };
+        for _ in 0..args.gap * repeat.min(1) {
+            version(SECOND);
+        }
+        // These clear up after the long version before them.
+        for _ in 0..2 {
+            version(args.version_ms * 1000);
+        }
+        let samples = Vec::from_iter((0..args.versions).map(|_| version(args.version_ms * 1000)));
+        println!("at second {}", now / SECOND);
+        summarise(&samples);
     }
-    summarise(&samples);
     for (name, cells) in [("five new cells", 5), ("all cells new", args.cells)] {
         (grid.identities.iter_mut().take(cells)).for_each(|identity| *identity += 1);
         grid.seal(1);

@@ -7,6 +7,7 @@ use skewproof_query::{Row, Value};
 
 use crate::Map;
 use crate::digest::{digest, digest_of, digests};
+use crate::followed::Followed;
 use crate::local::{Local, Marks, Stride};
 use crate::protocol::WatchId;
 use crate::watch::Watch;
@@ -14,12 +15,12 @@ use crate::watch::Watch;
 /// The watches that fix the same keys, by the digest of their values for those keys.
 struct Family {
     keys: Vec<usize>,
-    members: HashTable<(u64, Vec<(WatchId, Watch)>)>,
+    members: HashTable<(u64, Vec<Watch>)>,
 }
 
 impl Family {
     #[inline]
-    fn find(&mut self, digest: u64) -> &mut [(WatchId, Watch)] {
+    fn find(&mut self, digest: u64) -> &mut [Watch] {
         let found = self.members.find_mut(digest, |(held, _)| *held == digest);
         found.map_or(&mut [], |(_, watches)| watches)
     }
@@ -34,7 +35,7 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    pub fn add(&mut self, id: WatchId, watch: Watch) {
+    pub fn add(&mut self, watch: Watch) {
         let keys: Vec<_> = watch.fixed().iter().map(|(key, _)| *key).collect();
         let digest = digest(watch.fixed().iter().map(|(_, value)| value.fingerprint()));
         let known = self.families.iter().position(|family| family.keys == keys);
@@ -49,8 +50,8 @@ impl Directory {
         let entry = members.entry(digest, |(held, _)| *held == digest, |held| held.0);
         let (_, watches) = entry.or_insert((digest, Vec::new())).into_mut();
         watches.reserve_exact(1);
-        watches.push((id, watch));
-        self.places.insert(id, (keys, digest));
+        self.places.insert(watch.id, (keys, digest));
+        watches.push(watch);
     }
 
     pub fn remove(&mut self, id: WatchId) -> Option<Watch> {
@@ -59,7 +60,7 @@ impl Directory {
         let members = &mut self.families[index].members;
         let mut entry = members.find_entry(digest, |held| held.0 == digest).ok()?;
         let watches = &mut entry.get_mut().1;
-        let (_, watch) = watches.remove(watches.iter().position(|(held, _)| *held == id)?);
+        let watch = watches.remove(watches.iter().position(|held| held.id == id)?);
         if watches.is_empty() {
             entry.remove();
         }
@@ -70,8 +71,7 @@ impl Directory {
     pub fn get_mut(&mut self, id: WatchId) -> Option<&mut Watch> {
         let (keys, digest) = self.places.get(&id)?;
         let family = self.families.iter_mut().find(|f| f.keys == *keys)?;
-        let found = family.find(*digest).iter_mut().find(|held| held.0 == id);
-        found.map(|(_, watch)| watch)
+        family.find(*digest).iter_mut().find(|held| held.id == id)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,14 +80,14 @@ impl Directory {
 
     pub fn watches(&self) -> impl Iterator<Item = &Watch> {
         let members = self.families.iter().flat_map(|family| &family.members);
-        members.flat_map(|(_, watches)| watches.iter().map(|(_, watch)| watch))
+        members.flat_map(|(_, watches)| watches)
     }
 
     /// Takes over another's watches.
     pub fn absorb(&mut self, other: Self) {
         let members = other.families.into_iter().flat_map(|family| family.members);
-        for (id, watch) in members.flat_map(|(_, watches)| watches) {
-            self.add(id, watch);
+        for watch in members.flat_map(|(_, watches)| watches) {
+            self.add(watch);
         }
     }
 }
@@ -96,6 +96,7 @@ impl Directory {
 pub(crate) struct Pass<'a> {
     local: Local<'a>,
     directory: &'a mut Directory,
+    followed: &'a mut Followed,
     /// Gains each watch that may have something to report.
     roused: &'a mut Vec<WatchId>,
     /// How many entries have been seen.
@@ -114,11 +115,13 @@ impl<'a> Pass<'a> {
     pub fn new(
         local: Local<'a>,
         directory: &'a mut Directory,
+        followed: &'a mut Followed,
         roused: &'a mut Vec<WatchId>,
     ) -> Self {
         Self {
             local,
             directory,
+            followed,
             roused,
             seen: 0,
             told: 0,
@@ -137,6 +140,9 @@ impl Observer for Pass<'_> {
             outlines.fingerprints(key, column);
         }
         digests(&self.fingerprints, wanted.len(), &mut self.group_digests);
+        for (wanted, &digest) in wanted.iter_mut().zip(&self.group_digests) {
+            *wanted = self.followed.may_have(digest);
+        }
         let stride = Stride {
             outlines,
             fingerprints: &self.fingerprints,
@@ -144,7 +150,7 @@ impl Observer for Pass<'_> {
         };
         for family in &mut self.directory.families {
             if family.keys.is_empty() {
-                for (_, watch) in family.find(digest([])) {
+                for watch in family.find(digest([])) {
                     watch.sift(&self.local, &stride, &mut self.scores, wanted);
                 }
                 continue;
@@ -152,7 +158,7 @@ impl Observer for Pass<'_> {
             let columns = family.keys.iter().map(|&key| &self.fingerprints[key]);
             digests(columns, wanted.len(), &mut self.family_digests);
             for (position, &digest) in self.family_digests.iter().enumerate() {
-                for (_, watch) in family.find(digest) {
+                for watch in family.find(digest) {
                     wanted[position] |= watch.wants(&self.local, &stride, position);
                 }
             }
@@ -173,12 +179,12 @@ impl Observer for Pass<'_> {
         let mut wants_reminding = false;
         for family in &mut self.directory.families {
             let fixed = digest(family.keys.iter().map(|&key| fingerprint(key)));
-            for (id, watch) in family.find(fixed) {
+            for watch in family.find(fixed) {
                 let (was_roused, told) = (watch.is_roused, watch.told());
-                wants_reminding |= watch.see(&self.local, entry, &self.key, &marks);
+                wants_reminding |= watch.see(&self.local, entry, &self.key, &marks, self.followed);
                 self.told += watch.told() - told;
                 self.roused
-                    .extend((watch.is_roused && !was_roused).then_some(*id));
+                    .extend((watch.is_roused && !was_roused).then_some(watch.id));
             }
         }
         wants_reminding

@@ -5,10 +5,10 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{SqlError, View};
 
 use crate::Map;
+use crate::changes::{Changes, net};
 use crate::protocol::Key;
 use crate::rank::{Rank, makes};
 use crate::search::{Found, Outcome, Search};
-use crate::subscription::Changes;
 
 /// Where a held group lies.
 #[derive(Debug)]
@@ -41,6 +41,17 @@ impl Held {
         self.groups.contains_key(key)
     }
 
+    /// Forgets every group, but not how the rows have changed.
+    pub fn clear(&mut self) {
+        for group in std::mem::take(&mut self.groups).into_values() {
+            self.count(group.row, -1);
+        }
+        *self = Self {
+            changes: self.changes.take().map(net),
+            ..Self::default()
+        };
+    }
+
     pub fn set_whole(&mut self, cell: CellIndex, key: Key, outcome: Outcome) {
         let row = self.accept(outcome);
         let old = match row {
@@ -54,12 +65,12 @@ impl Held {
             ),
             None => self.groups.remove(&key),
         };
-        self.count(old.and_then(|old| old.row).as_ref(), -1);
+        self.count(old.and_then(|old| old.row), -1);
     }
 
     pub fn forget(&mut self, key: &Key) {
         let old = self.groups.remove(key);
-        self.count(old.and_then(|old| old.row).as_ref(), -1);
+        self.count(old.and_then(|old| old.row), -1);
     }
 
     /// Starts to hold a spanning group, or notes that its parts are about to change.
@@ -87,23 +98,28 @@ impl Held {
 
     /// Brings every row up to date. Call it only when all the parts asked for have come.
     pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
+        let mut groups = std::mem::take(&mut self.groups);
         for key in std::mem::take(&mut self.stale) {
             let Some(HeldGroup {
                 source: Source::Parts(parts),
-                ..
-            }) = self.groups.get(&key)
+                row,
+                is_stale,
+            }) = groups.get_mut(&key)
             else {
                 continue;
             };
-            let mut merged = Group::empty(view);
-            parts.iter().for_each(|(_, part)| merged.merge(part));
-            let mut row = self.accept(search.finish(view, &key, &merged));
-            if let Some(group) = self.groups.get_mut(&key) {
-                group.is_stale = false;
-                std::mem::swap(&mut group.row, &mut row);
-            }
-            self.count(row.as_ref(), -1);
+            let outcome = if let [(_, only)] = &parts[..] {
+                search.finish(view, &key, only)
+            } else {
+                let mut merged = Group::empty(view);
+                parts.iter().for_each(|(_, part)| merged.merge(part));
+                search.finish(view, &key, &merged)
+            };
+            *is_stale = false;
+            let old = std::mem::replace(row, self.accept(outcome));
+            self.count(old, -1);
         }
+        self.groups = groups;
         self.failure.clone().map_or(Ok(()), Err)
     }
 
@@ -112,14 +128,16 @@ impl Held {
             self.fail(error);
             None
         });
-        self.count(row.as_ref(), 1);
+        if self.changes.is_some() {
+            self.count(row.clone(), 1);
+        }
         row
     }
 
-    fn count(&mut self, row: Option<&Found>, sign: i64) {
+    fn count(&mut self, row: Option<Found>, sign: i64) {
         if let (Some(changes), Some(row)) = (&mut self.changes, row) {
             match narrow(row.copies) {
-                Ok(copies) => changes.add(row.values.clone(), copies * sign),
+                Ok(copies) => changes.push((row.values, copies * sign)),
                 Err(error) => self.fail(error),
             }
         }

@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | [`select`], [`Standing`]: rounds | `search`, `compile`: what is asked | [`Responder`]: a gateway's watches |
 //! | `tracker`: is the answer known? | `protocol`, `links`: messages | `watch`: what is worth telling? |
-//! | `held`: parts to rows | `rank`, `tally`, `digest`: bounds | `dispatch`, `local`: entries to watches and groups |
+//! | `held`: parts to rows | `rank`, `tally`, `digest`: bounds | `dispatch`, `followed`, `local`: entries to watches and groups |
 //!
 //! An error in a group reaches every read that has to finish that group. A read that can rule
 //! the group out by its keys or its rank may succeed.
@@ -18,9 +18,11 @@
 //! Nothing here does I/O, spawns a task or reads a clock.
 
 mod cells;
+mod changes;
 mod compile;
 mod digest;
 mod dispatch;
+mod followed;
 mod held;
 mod links;
 mod local;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_query::{Expr, SqlError, View};
+use skewproof_query::{Expr, SqlError, Value, View};
 
-use crate::protocol::{Answer, Order, Page, Refusal, Report, Request, Thread, WatchId};
+use crate::digest::digest_of;
+use crate::protocol::{Answer, Following, Order, Page, Refusal, Report, Request, Thread, WatchId};
 use crate::search::Parts;
-use crate::{Cells, Unavailable};
+use crate::{Cells, Map, Unavailable};
 
 /// The items that one round trip of a one-off read brings from all its cells. The gateway reads
 /// them on the same path as subscriptions' answers, which wait meanwhile.
@@ -31,6 +32,9 @@ struct Link {
     /// The identity of the cell at the other end.
     peer: u64,
     orders: Vec<(WatchId, Order)>,
+    following: Vec<Arc<Following>>,
+    /// A digest of all that `following` has ever held.
+    following_digest: u64,
     /// Whether the orders cannot wait for the next version.
     is_urgent: bool,
     /// Where the cell must go on with a scan.
@@ -63,6 +67,9 @@ pub(crate) struct Succession {
 pub(crate) struct Links {
     plan: Arc<Plan>,
     links: Vec<Link>,
+    /// What has yet to be given to the links, by the cells that it is for. Most groups span the
+    /// same cells, which then share one list.
+    following: Map<Vec<CellIndex>, Following>,
     /// Whether cells remember watches between rounds.
     is_standing: bool,
     /// Whether every cell must be asked, because any might know of an error that spoils the view.
@@ -83,6 +90,7 @@ impl Links {
             links: (0..cells.plan().cells())
                 .map(|cell| Link::to(cells.identity(cell)))
                 .collect(),
+            following: Map::default(),
             is_standing,
             asks_all: deciding.any(Expr::can_fail),
         }
@@ -109,6 +117,7 @@ impl Links {
         if 4 * replaced.iter().filter(|is| **is).count() > 3 * replaced.len() {
             return None;
         }
+        self.share_following();
         for (cell, link) in self.links.iter_mut().enumerate() {
             if replaced[cell] {
                 *link = Link::to(cells.identity(cell));
@@ -121,7 +130,7 @@ impl Links {
 
     /// Queues an order. Each `Open` must be matched by a `Close`, also before opening again.
     pub fn send(&mut self, cells: &[CellIndex], watch: WatchId, order: &Order) {
-        let is_urgent = matches!(order, Order::Open { .. } | Order::Follow(_));
+        let is_urgent = matches!(order, Order::Open { .. });
         if !is_urgent && !self.is_standing {
             return;
         }
@@ -134,6 +143,35 @@ impl Links {
             }
             link.is_urgent |= is_urgent;
             link.orders.push((watch, order.clone()));
+        }
+    }
+
+    /// Asks for a spanning group's parts, now and whenever they change.
+    pub fn follow(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+        let following = self.following.entry(cells).or_default();
+        following.begun.push(watch);
+        following.keys.extend_from_slice(key);
+    }
+
+    /// Ends that. The cells hear of it with their next request.
+    pub fn unfollow(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+        if self.is_standing {
+            let following = self.following.entry(cells).or_default();
+            following.ended.push((watch, digest_of(key)));
+        }
+    }
+
+    fn share_following(&mut self) {
+        for (cells, following) in self.following.drain() {
+            let digest = FixedState::default().hash_one(&following);
+            let following = Arc::new(following);
+            for cell in cells {
+                let link = &mut self.links[cell];
+                link.is_urgent |= !following.begun.is_empty();
+                link.following.push(following.clone());
+                link.following_digest =
+                    FixedState::default().hash_one((link.following_digest, digest));
+            }
         }
     }
 
@@ -164,6 +202,7 @@ impl Links {
         &mut self,
         cells: &impl Cells,
     ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
+        self.share_following();
         let asked: Vec<_> = (0..self.links.len())
             .filter(|&cell| self.links[cell].is_urgent)
             .collect();
@@ -222,12 +261,20 @@ impl Links {
             true => std::mem::take(&mut link.orders),
             false => link.orders.clone(),
         };
+        let following = std::mem::take(&mut link.following);
         let page = Page {
             below: link.rest,
             items,
         };
         let thread = self.is_standing.then(|| {
-            let history = (link.digest, link.peer, version, &orders, page);
+            let history = (
+                link.digest,
+                link.peer,
+                version,
+                &orders,
+                link.following_digest,
+                page,
+            );
             let after = FixedState::default().hash_one(history);
             Thread {
                 before: link.digest.replace(after),
@@ -243,6 +290,7 @@ impl Links {
             thread,
             plan,
             orders,
+            following,
             page,
         }
     }

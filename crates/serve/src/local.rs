@@ -6,9 +6,9 @@
 use std::ops::ControlFlow;
 
 use skewproof_aggregate::Group;
-use skewproof_hypercube::Plan;
+use skewproof_hypercube::Spans;
 use skewproof_join::{Entry, Outlines, Reading};
-use skewproof_query::{Expr, Value, View};
+use skewproof_query::{Value, View};
 
 use crate::protocol::Key;
 use crate::{Map, Set};
@@ -18,7 +18,7 @@ pub(crate) struct Local<'a> {
     pub reading: Reading<'a>,
     pub view: &'a View,
     pub version: u64,
-    pub plan: Option<&'a Plan>,
+    pub spans: Option<&'a Spans>,
 }
 
 /// What is known of a group without making its key.
@@ -38,19 +38,25 @@ pub(crate) struct Stride<'a> {
     pub digests: &'a [u64],
 }
 
+impl Stride<'_> {
+    #[inline]
+    pub fn marks<'f>(&self, at: usize, fingerprint: &'f dyn Fn(usize) -> u64) -> Marks<'f> {
+        Marks {
+            id: self.outlines.ids()[at],
+            digest: self.digests[at],
+            fingerprint,
+        }
+    }
+}
+
 impl Local<'_> {
     pub fn has_distinct(&self) -> bool {
         self.view.keys.len() > self.view.group_keys
     }
 
-    /// How many cells the group may lie in. `scratch` only saves an allocation.
-    pub fn span(&self, marks: &Marks<'_>, scratch: &mut Vec<(usize, u64)>) -> usize {
-        let keys = self.view.keys[..self.view.group_keys].iter().enumerate();
-        let known =
-            |(key, expr): (usize, &Expr)| Some((expr.as_column()?, (marks.fingerprint)(key)));
-        scratch.clear();
-        scratch.extend(keys.filter_map(known));
-        self.plan.map_or(1, |plan| plan.span(scratch))
+    /// How many cells the group may lie in.
+    pub fn span(&self, marks: &Marks<'_>) -> usize {
+        self.spans.map_or(1, |spans| spans.of(marks.fingerprint))
     }
 
     fn scan(&self, fixed: &[(usize, Value)], mut visit: impl FnMut(Entry<'_>)) {

@@ -30,7 +30,21 @@ pub struct Request {
     /// Sent with the first watch that must tell whole groups from spanning ones.
     pub(crate) plan: Option<Arc<Plan>>,
     pub(crate) orders: Vec<(WatchId, Order)>,
+    /// These take effect after the orders.
+    pub(crate) following: Vec<Arc<Following>>,
     pub(crate) page: Page,
+}
+
+/// Changes to the spanning groups whose parts a cell must send. Every cell that a group may span
+/// hears of it and few have any of it, so these are flat lists that cost little to pass over.
+#[derive(Clone, Debug, Default, Hash, Serialize, Deserialize)]
+pub(crate) struct Following {
+    /// Groups that are no longer followed, by digest.
+    pub ended: Vec<(WatchId, u64)>,
+    /// The watch of each group whose part is wanted, now and whenever it changes.
+    pub begun: Vec<WatchId>,
+    /// The keys of those groups, one after another.
+    pub keys: Vec<Value>,
 }
 
 /// How much of a scan one request asks for. A cell scans from its newest entry down, and stops
@@ -64,9 +78,8 @@ pub(crate) enum Order {
     Close,
     /// Nothing that ranks later than this is of interest any more.
     Tighten(Arc<Rank>),
-    /// Send this spanning group's part, now and whenever it changes.
-    Follow(Key),
-    Unfollow(Key),
+    /// The gateway no longer holds this whole group's row.
+    Release(Key),
 }
 
 /// A cell's answer to one [`Request`].
@@ -96,7 +109,7 @@ pub(crate) enum Refusal {
 pub(crate) struct Report {
     /// Whole groups. The cell follows those that may have to be withdrawn.
     pub rows: Vec<(Key, Outcome)>,
-    /// Parts that are streamed or followed.
+    /// Parts that are streamed or followed, or that share a digest with one that is followed.
     pub parts: Vec<(Key, Group)>,
     /// Spanning groups whose part makes the cut, with that part's rank.
     pub nominees: Vec<(Key, Rank)>,

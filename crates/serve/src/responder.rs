@@ -3,13 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skewproof_hypercube::Plan;
+use skewproof_hypercube::Spans;
 use skewproof_join::{Cell, Interest};
+use skewproof_query::Expr;
 
 use crate::Set;
+use crate::digest::digest_of;
 use crate::dispatch::{Directory, Follower, Pass};
+use crate::followed::Followed;
 use crate::local::Local;
-use crate::protocol::{Answer, Key, Order, Page, Refusal, Report, Request, Response, WatchId};
+use crate::protocol::{
+    Answer, Following, Key, Order, Page, Refusal, Report, Request, Response, WatchId,
+};
 use crate::watch::Watch;
 
 /// What one request may spend on new watches: some milliseconds either way.
@@ -25,11 +30,12 @@ const SCAN_STEP: u32 = 256;
 #[derive(Default)]
 pub struct Responder {
     digest: Option<u64>,
-    plan: Option<Arc<Plan>>,
+    spans: Option<Arc<Spans>>,
     /// The watches that have reported on `version`.
     open: Directory,
     /// The watches that have been shown only some of the entries so far.
     opening: Directory,
+    followed: Followed,
     version: u64,
     interest: Interest,
 }
@@ -38,9 +44,8 @@ pub struct Responder {
 #[derive(Default)]
 struct Errands {
     opened: BTreeSet<WatchId>,
-    has_closed: bool,
-    /// The groups whose parts each watch wants now.
-    wanted: BTreeMap<WatchId, Set<Key>>,
+    /// Those that were closed, or opened again.
+    closed: BTreeSet<WatchId>,
 }
 
 impl Responder {
@@ -65,19 +70,27 @@ impl Responder {
             return Err(Refusal::Spoiled(error.clone()));
         }
         let view = &**reading.view();
-        self.plan = request.plan.or(self.plan.take());
-        let plan = self.plan.clone();
+        if let Some(plan) = request.plan {
+            let keys = Vec::from_iter(view.keys[..view.group_keys].iter().map(Expr::as_column));
+            self.spans = Some(Arc::new(Spans::new(&plan, &keys)));
+        }
+        let spans = self.spans.clone();
         let local = Local {
             reading,
             view,
             version,
-            plan: plan.as_deref(),
+            spans: spans.as_deref(),
         };
         let errands = self.obey(local, request.orders)?;
+        self.followed.close(&errands.closed);
+        let mut wanted = BTreeMap::new();
+        for following in &request.following {
+            self.follow(local, following, &mut wanted)?;
+        }
 
         let mut roused = Vec::new();
         self.catch_up(local, &mut roused);
-        if errands.has_closed || !errands.opened.is_empty() {
+        if !errands.closed.is_empty() {
             self.restate_interest(local);
         }
         if request.page.below.is_none() {
@@ -85,17 +98,16 @@ impl Responder {
         }
         let rest = self.scan(local, request.page, &mut roused);
 
-        let report = |id| Some((id, self.watch(id)?.report(local)?));
+        let report = |id| {
+            let watch = self.open.get_mut(id).or_else(|| self.opening.get_mut(id))?;
+            Some((id, watch.report(local, &mut self.followed)?))
+        };
         let mut reports: Vec<_> = roused.into_iter().filter_map(report).collect();
-        for (id, keys) in errands.wanted {
+        for (id, keys) in wanted {
             let report = self.parts(local, keys);
             reports.extend((report.len() > 0).then_some((id, report)));
         }
         Ok(Answer { reports, rest })
-    }
-
-    fn watch(&mut self, id: WatchId) -> Option<&mut Watch> {
-        self.open.get_mut(id).or_else(|| self.opening.get_mut(id))
     }
 
     fn obey(
@@ -105,42 +117,57 @@ impl Responder {
     ) -> Result<Errands, Refusal> {
         let mut errands = Errands::default();
         for (id, order) in orders {
-            match (order, self.watch(id)) {
-                (Order::Open { search, .. }, _) if !search.suits(local.view) => {
+            if matches!(order, Order::Open { .. } | Order::Close) {
+                self.open.remove(id);
+                self.opening.remove(id);
+                errands.opened.remove(&id);
+                errands.closed.insert(id);
+            }
+            match order {
+                Order::Open { search, .. } if !search.suits(local.view) => {
                     return Err(Refusal::Unsuitable);
                 }
-                (Order::Follow(key), _) if key.len() != local.view.group_keys => {
-                    return Err(Refusal::Unsuitable);
-                }
-                (Order::Open { search, depth, cut }, _) => {
-                    self.close(id);
+                Order::Open { search, depth, cut } => {
                     let cut = cut.map(Arc::unwrap_or_clone);
-                    let cells = local.plan.map_or(1, Plan::cells);
-                    self.opening.add(id, Watch::new(search, depth, cut, cells));
+                    let cells = local.spans.map_or(1, Spans::cells);
+                    self.opening.add(Watch::new(id, search, depth, cut, cells));
                     errands.opened.insert(id);
                 }
-                (Order::Close, _) => {
-                    self.close(id);
-                    errands.opened.remove(&id);
-                    errands.has_closed = true;
-                }
-                (Order::Follow(key), watch) => {
-                    if let Some(watch) = watch {
-                        watch.follow(key.clone());
+                Order::Close => {}
+                Order::Release(key) => drop(self.followed.remove_whole(id, &key)),
+                Order::Tighten(cut) => {
+                    if let Some(watch) = self.open.get_mut(id) {
+                        watch.tighten(Arc::unwrap_or_clone(cut));
                     }
-                    errands.wanted.entry(id).or_default().insert(key);
                 }
-                (Order::Unfollow(key), Some(watch)) => watch.unfollow(&key),
-                (Order::Tighten(cut), Some(watch)) => watch.tighten(Arc::unwrap_or_clone(cut)),
-                (Order::Unfollow(_) | Order::Tighten(_), None) => {}
             }
         }
         Ok(errands)
     }
 
-    fn close(&mut self, id: WatchId) {
-        self.open.remove(id);
-        self.opening.remove(id);
+    /// Adds to `wanted` those of the newly followed groups that this cell may have a part of.
+    fn follow(
+        &mut self,
+        local: Local<'_>,
+        Following { ended, begun, keys }: &Following,
+        wanted: &mut BTreeMap<WatchId, Set<Key>>,
+    ) -> Result<(), Refusal> {
+        let width = local.view.group_keys;
+        if keys.len() != begun.len() * width {
+            return Err(Refusal::Unsuitable);
+        }
+        for &(id, digest) in ended {
+            self.followed.remove_spanning(id, digest);
+        }
+        let keys = Vec::from_iter((0..begun.len()).map(|at| &keys[at * width..][..width]));
+        for ((&id, &key), may_be_here) in begun.iter().zip(&keys).zip(local.reading.may_have(&keys))
+        {
+            self.followed.add_spanning(id, digest_of(key));
+            if may_be_here {
+                wanted.entry(id).or_default().insert(key.into());
+            }
+        }
+        Ok(())
     }
 
     /// Shows the watches that were open already what has changed since.
@@ -152,7 +179,7 @@ impl Responder {
         if self.open.is_empty() {
             self.interest = Interest::default();
         } else {
-            let pass = &mut Pass::new(local, &mut self.open, roused);
+            let pass = &mut Pass::new(local, &mut self.open, &mut self.followed, roused);
             local
                 .reading
                 .observe_changes(since, &mut self.interest, pass);
@@ -179,8 +206,8 @@ impl Responder {
                 continue;
             };
             let (fixed, mut alone) = (watch.fixed().to_vec(), Directory::default());
-            alone.add(id, watch);
-            let pass = &mut Pass::new(local, &mut alone, roused);
+            alone.add(watch);
+            let pass = &mut Pass::new(local, &mut alone, &mut self.followed, roused);
             let rows = (local.reading).observe_slice(&fixed, most, &mut self.interest, pass);
             most = most.saturating_sub(rows.unwrap_or(0));
             match rows {
@@ -196,7 +223,8 @@ impl Responder {
             return None;
         }
         let first = local.reading.ids().min(page.below.unwrap_or(u32::MAX));
-        let (mut below, mut pass) = (first, Pass::new(local, &mut self.opening, roused));
+        let mut pass = Pass::new(local, &mut self.opening, &mut self.followed, roused);
+        let mut below = first;
         while below > 0 {
             let ids = below.saturating_sub(SCAN_STEP)..below;
             below = ids.start;

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use skewproof_query::{Selection, SqlError, View};
 
-use crate::held::narrow;
+use crate::changes::{Bag, Changes};
 use crate::links::{Broken, Links};
 use crate::protocol::WatchId;
-use crate::subscription::{Audience, Changes};
+use crate::subscription::Audience;
 use crate::tracker::{Progress, Tracker};
 use crate::window::has_window;
 use crate::{Cells, Map, Subscription, Unavailable};
@@ -25,6 +25,8 @@ const LINGER_VERSIONS: u64 = 100;
 struct Shared {
     tracker: Tracker,
     audience: Audience,
+    /// The rows last published, if the selection has a window.
+    window: Bag,
     is_open: bool,
     /// The version from which it may be closed for want of readers.
     kept_until: u64,
@@ -38,26 +40,24 @@ impl Shared {
     }
 
     fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
-        if !self.has_news {
-            self.audience.publish_changes(version, &Changes::default());
-            return Ok(Progress::Settled);
+        let mut changes = Changes::new();
+        if self.has_news {
+            if self.tracker.step(version, links)? == Progress::Waiting {
+                return Ok(Progress::Waiting);
+            }
+            self.has_news = false;
+            changes = match has_window(&self.tracker.selection) {
+                true => self.window.replace(&self.tracker.rows()?),
+                // Every held row is in the result, so their changes are its changes.
+                false => (self.tracker.held.changes.replace(changes)).unwrap_or_default(),
+            };
         }
-        if self.tracker.step(version, links)? == Progress::Waiting {
-            return Ok(Progress::Waiting);
+        let mut rows = None;
+        if self.audience.awaits_rows(version) {
+            let all = self.tracker.rows()?.into_iter();
+            rows = Some(all.map(|(row, copies)| (row.clone(), copies)).collect());
         }
-        self.has_news = false;
-        if let Some(changes) = &mut self.tracker.held.changes {
-            self.audience
-                .publish_changes(version, &std::mem::take(changes));
-        } else {
-            let window = self.tracker.rows().into_iter();
-            let rows = window.map(|(row, copies)| Ok((row.values.clone(), narrow(copies)?)));
-            self.audience
-                .publish_rows(version, rows.collect::<Result<_, SqlError>>()?);
-            // Without a window every held row is in the result, so their changes are its changes.
-            self.tracker.held.changes =
-                (!has_window(&self.tracker.selection)).then(Changes::default);
-        }
+        self.audience.publish(version, changes, rows);
         Ok(Progress::Settled)
     }
 }
@@ -107,6 +107,7 @@ impl Standing {
         let new = || Shared {
             tracker: Tracker::new(id, selection),
             audience: Audience::default(),
+            window: Bag::default(),
             is_open: false,
             kept_until: 0,
             has_news: false,

@@ -1,21 +1,22 @@
 //! Hands versions to readers without ever waiting for one.
 //!
-//! Each reader has an inbox that holds at most one update. A version that finds the last one
-//! unread is merged into it, and changes that cancel are dropped. So an inbox never holds more
-//! rows than the result last read and the current result together.
+//! Publishing a version only hands over its list of changes. The first reader to take it nets and
+//! sorts it, and writes it out, for all the readers that keep up. So a large update costs the other
+//! selections little.
 //!
-//! Readers that keep up all get the very same update, so it is sorted and written out only once.
+//! Each reader has an inbox of a few updates. Older ones are merged, and changes that cancel are
+//! dropped, which leaves no more rows than the result last read and a later result together.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
-use hashbrown::hash_map::Entry;
 use skewproof_query::{Row, SqlError};
 use tokio::sync::Notify;
 
-use crate::Map;
+use crate::changes::{Bag, Changes, net};
 
-/// A larger update is left for each reader to sort, so that other selections need not wait.
-const MOST_SHARED_CHANGES: usize = 4096;
+/// The updates that wait in an inbox as they are, for the reader itself to merge.
+const MOST_UNMERGED: usize = 4;
 
 /// The step from the version last read (or from no rows, the first time) to `version`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,90 +28,62 @@ pub struct Update {
 }
 
 /// An update that other readers may have been given too.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct SharedUpdate {
-    /// The update itself.
-    pub update: Update,
+    version: u64,
+    /// Taken to make `update`.
+    listed: Mutex<Changes>,
+    update: OnceLock<Update>,
     /// Its lines of COPY text, once the first of its readers has made them.
     pub text: OnceLock<Vec<u8>>,
 }
 
 impl SharedUpdate {
     fn new(version: u64, changes: Changes) -> Arc<Self> {
-        let mut changes: Vec<_> = changes.0.into_iter().collect();
-        changes.sort_unstable_by(|a, b| (a.1 > 0, &a.0).cmp(&(b.1 > 0, &b.0)));
         Arc::new(Self {
-            update: Update { version, changes },
+            version,
+            listed: Mutex::new(changes),
+            update: OnceLock::new(),
             text: OnceLock::new(),
         })
     }
-}
 
-/// Net changes to a bag of rows.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Changes(Map<Row, i64>);
-
-impl Changes {
-    pub fn add(&mut self, row: Row, copies: i64) {
-        match self.0.entry(row) {
-            Entry::Occupied(mut entry) => match entry.get().saturating_add(copies) {
-                0 => drop(entry.remove()),
-                sum => *entry.get_mut() = sum,
-            },
-            Entry::Vacant(entry) if copies != 0 => drop(entry.insert(copies)),
-            Entry::Vacant(_) => {}
-        }
+    /// The update itself.
+    pub fn update(&self) -> &Update {
+        self.update.get_or_init(|| Update {
+            version: self.version,
+            changes: net(std::mem::take(&mut lock(&self.listed))),
+        })
     }
 
-    fn add_all(&mut self, other: &Self, sign: i64) {
-        for (row, copies) in &other.0 {
-            self.add(row.clone(), copies * sign);
-        }
-    }
-
-    /// Becomes `rows`, and returns what that changed.
-    pub fn replace(&mut self, rows: Self) -> Self {
-        let mut changes = rows.clone();
-        changes.add_all(self, -1);
-        *self = rows;
-        changes
-    }
-
-    /// Applies `changes`.
-    pub fn apply(&mut self, changes: &Self) {
-        self.add_all(changes, 1);
+    /// The same, copied only if another reader has it too.
+    fn into_update(mut self: Arc<Self>) -> Update {
+        self.update();
+        let own = Arc::get_mut(&mut self).and_then(|own| own.update.take());
+        own.unwrap_or_else(|| self.update().clone())
     }
 }
 
-impl FromIterator<(Row, i64)> for Changes {
-    fn from_iter<I: IntoIterator<Item = (Row, i64)>>(rows: I) -> Self {
-        let mut changes = Self::default();
-        rows.into_iter()
-            .for_each(|(row, copies)| changes.add(row, copies));
-        changes
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[derive(Debug, Default)]
 struct Unread {
-    /// While there is one, `version` and `changes` are empty.
-    shared: Option<Arc<SharedUpdate>>,
-    version: Option<u64>,
-    changes: Changes,
+    /// The updates before `latest`.
+    merged: Bag,
+    latest: VecDeque<Arc<SharedUpdate>>,
     end: Option<SqlError>,
 }
 
 impl Unread {
-    fn is_empty(&self) -> bool {
-        self.shared.is_none() && self.version.is_none() && self.changes.0.is_empty()
-    }
-
-    fn merge(&mut self, changes: &Changes) {
-        if let Some(shared) = self.shared.take() {
-            self.version = Some(shared.update.version);
-            self.changes = shared.update.changes.iter().cloned().collect();
+    fn add(&mut self, update: Arc<SharedUpdate>) {
+        if self.latest.len() == MOST_UNMERGED
+            && let Some(oldest) = self.latest.pop_front()
+        {
+            self.merged.apply(&oldest.update().changes);
         }
-        self.changes.apply(changes);
+        self.latest.push_back(update);
     }
 }
 
@@ -120,12 +93,6 @@ struct Inbox {
     filled: Notify,
 }
 
-impl Inbox {
-    fn unread(&self) -> MutexGuard<'_, Unread> {
-        self.unread.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 /// A reader's end of a standing query. Dropping it unsubscribes.
 #[derive(Debug)]
 pub struct Subscription(Arc<Inbox>);
@@ -133,7 +100,7 @@ pub struct Subscription(Arc<Inbox>);
 impl Subscription {
     /// Waits for a later version than the last one returned. An error is final. Cancel-safe.
     pub async fn next(&mut self) -> Result<Update, SqlError> {
-        Ok(Arc::unwrap_or_clone(self.next_shared().await?).update)
+        Ok(self.next_shared().await?.into_update())
     }
 
     /// The same, without making a copy.
@@ -147,15 +114,20 @@ impl Subscription {
     }
 
     fn take(&self) -> Result<Option<Arc<SharedUpdate>>, SqlError> {
-        let mut unread = self.0.unread();
-        if let Some(shared) = unread.shared.take() {
-            return Ok(Some(shared));
-        }
-        let Some(version) = unread.version.take() else {
+        let mut unread = lock(&self.0.unread);
+        let Some(last) = unread.latest.pop_back() else {
             return unread.end.clone().map_or(Ok(None), Err);
         };
-        let changes = std::mem::take(&mut unread.changes);
+        if unread.latest.is_empty() && unread.merged.is_empty() {
+            return Ok(Some(last));
+        }
+        let merged = std::mem::take(&mut unread.merged);
+        let earlier = std::mem::take(&mut unread.latest);
         drop(unread);
+        let (version, mut changes) = (last.version, merged.rows());
+        for update in earlier.into_iter().chain([last]) {
+            changes.extend(update.into_update().changes);
+        }
         Ok(Some(SharedUpdate::new(version, changes)))
     }
 }
@@ -168,11 +140,10 @@ struct Reader {
     has_snapshot: bool,
 }
 
-/// The readers of one result, and that result as they were last told it.
+/// The readers of one result.
 #[derive(Debug, Default)]
 pub(crate) struct Audience {
     readers: Vec<Reader>,
-    rows: Changes,
 }
 
 impl Audience {
@@ -198,47 +169,34 @@ impl Audience {
             .retain(|reader| Arc::strong_count(&reader.inbox) > 1);
     }
 
-    /// Publishes a version, given its whole result.
-    pub fn publish_rows(&mut self, version: u64, rows: Changes) {
-        let changes = self.rows.replace(rows);
-        self.deliver(version, &changes);
+    /// Whether publishing this version needs the whole result, for a new reader.
+    pub fn awaits_rows(&self, version: u64) -> bool {
+        let mut readers = self.readers.iter();
+        readers.any(|reader| !reader.has_snapshot && version >= reader.next_version)
     }
 
-    /// Publishes a version, given how it differs from the last.
-    pub fn publish_changes(&mut self, version: u64, changes: &Changes) {
-        self.rows.apply(changes);
-        self.deliver(version, changes);
-    }
-
-    fn deliver(&mut self, version: u64, changes: &Changes) {
+    /// Publishes a version, given how it differs from the last, and its rows if they are awaited.
+    pub fn publish(&mut self, version: u64, changes: Changes, rows: Option<Changes>) {
         self.forget_leavers();
-        let mut shared = None;
+        let changes = SharedUpdate::new(version, changes);
+        let rows = rows.map(|rows| SharedUpdate::new(version, rows));
         for reader in &mut self.readers {
-            let is_due = version >= reader.next_version;
-            let mut unread = reader.inbox.unread();
-            let keeps_up = is_due && reader.has_snapshot && unread.is_empty();
-            if keeps_up && changes.0.len() <= MOST_SHARED_CHANGES {
-                let new = || SharedUpdate::new(version, changes.clone());
-                unread.shared = Some(shared.get_or_insert_with(new).clone());
-            } else if reader.has_snapshot {
-                unread.merge(changes);
-            } else if is_due {
-                unread.changes = self.rows.clone();
-                reader.has_snapshot = true;
-            }
-            if is_due {
-                unread.version = unread.shared.is_none().then_some(version);
-                reader.next_version = version.saturating_add(1);
-                drop(unread);
-                reader.inbox.filled.notify_one();
-            }
+            let update = match &rows {
+                _ if version < reader.next_version => continue,
+                _ if reader.has_snapshot => &changes,
+                Some(rows) => rows,
+                None => continue,
+            };
+            (reader.has_snapshot, reader.next_version) = (true, version.saturating_add(1));
+            lock(&reader.inbox.unread).add(update.clone());
+            reader.inbox.filled.notify_one();
         }
     }
 
     /// Ends every subscription, after the update that it has not read yet.
     pub fn close(&mut self, error: &SqlError) {
         for reader in self.readers.drain(..) {
-            reader.inbox.unread().end = Some(error.clone());
+            lock(&reader.inbox.unread).end = Some(error.clone());
             reader.inbox.filled.notify_one();
         }
     }
@@ -255,27 +213,31 @@ impl Drop for Audience {
 
 /// Subscriptions to rows that are computed elsewhere, such as a system table's.
 #[derive(Debug, Default)]
-pub struct Feed(Audience);
+pub struct Feed {
+    audience: Audience,
+    rows: Bag,
+}
 
 impl Feed {
     /// A subscription that starts with the next version published, from `not_before` on.
     pub fn subscribe(&mut self, not_before: u64) -> Subscription {
-        self.0.join(not_before)
+        self.audience.join(not_before)
     }
 
     /// Publishes a version, given the copies of each row to add to the last.
     pub fn publish(&mut self, version: u64, changes: Vec<(Row, i64)>) {
-        self.0
-            .publish_changes(version, &changes.into_iter().collect());
+        self.rows.apply(&changes);
+        let rows = self.audience.awaits_rows(version).then(|| self.rows.rows());
+        self.audience.publish(version, changes, rows);
     }
 
     /// Whether nobody is subscribed.
     pub fn is_idle(&self) -> bool {
-        self.0.is_empty()
+        self.audience.is_empty()
     }
 
     /// Ends every subscription with `error`.
     pub fn close(&mut self, error: SqlError) {
-        self.0.close(&error);
+        self.audience.close(&error);
     }
 }

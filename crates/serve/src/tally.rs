@@ -35,9 +35,9 @@ impl Ceilings {
         threshold.max(0.0) / (f64::from(precision) * span as f64)
     }
 
-    /// Whether an announced ceiling already allows for this score.
-    pub fn covers(&self, id: u32, score: f64) -> bool {
-        self.0.get(&id).is_some_and(|&ceiling| score <= ceiling)
+    /// The ceiling that has been announced, or zero.
+    pub fn of(&self, id: u32) -> f64 {
+        self.0.get(&id).copied().unwrap_or(0.0)
     }
 
     /// Puts the ceiling above `score`, and returns how far it rose.
@@ -45,6 +45,30 @@ impl Ceilings {
         let slack = f64::from(precision).recip();
         let ceiling = (score * (1.0 + 2.0 * slack)).max(threshold * slack / LOWEST_CEILINGS);
         ceiling - self.0.insert(id, ceiling).unwrap_or(0.0)
+    }
+}
+
+/// For each entry by its id, a score under which it is known to be no news. That stays true, since
+/// cuts and ceilings only rise, and a group's span is fixed for the life of a cell.
+///
+/// A score is kept as the top half of an `f32`, so it is rounded down by less than 1%.
+#[derive(Debug, Default)]
+pub(crate) struct Silence(Vec<u16>);
+
+impl Silence {
+    pub fn make_room(&mut self, ids: u32) {
+        self.0.resize(self.0.len().max(ids as usize), 0);
+    }
+
+    #[inline]
+    pub fn under(&self, id: u32) -> f64 {
+        f32::from_bits(u32::from(self.0[id as usize]) << 16).into()
+    }
+
+    /// `score` must be positive.
+    pub fn note(&mut self, id: u32, score: f64) {
+        let lower = (score as f32).next_down().max(0.0);
+        self.0[id as usize] = (lower.to_bits() >> 16) as u16;
     }
 }
 

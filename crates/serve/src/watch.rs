@@ -11,12 +11,13 @@ use skewproof_join::{Entry, Ranking, Scorer};
 use skewproof_query::Value;
 
 use crate::Set;
-use crate::digest::{Keys, digest_of};
+use crate::digest::digest_of;
+use crate::followed::Followed;
 use crate::local::{Local, Marks, Stride};
-use crate::protocol::{Key, Report};
+use crate::protocol::{Key, Report, WatchId};
 use crate::rank::{self, Place, Rank, makes};
 use crate::search::{Found, Parts, Search};
-use crate::tally::Ceilings;
+use crate::tally::{Ceilings, Silence};
 
 /// A group put forward for the cut.
 struct Candidate {
@@ -27,6 +28,7 @@ struct Candidate {
 }
 
 pub(crate) struct Watch {
+    pub id: WatchId,
     search: Arc<Search>,
     pub ranking: Option<Ranking>,
     /// The ranking as prepared for one version.
@@ -40,9 +42,9 @@ pub(crate) struct Watch {
     /// The tally's precision. A tally needs a cut, so without one parts nominate for now.
     precision: Option<u8>,
     ceilings: Ceilings,
+    silence: Silence,
     /// The most cells that a group may span.
     cells: usize,
-    followed: Keys,
 
     // The report being made.
     /// Whether there may be anything in it.
@@ -51,12 +53,18 @@ pub(crate) struct Watch {
     candidates: Vec<Candidate>,
     /// Groups that changed, in a view where each has many entries.
     touched: Set<Key>,
-    known: Vec<(usize, u64)>,
 }
 
 impl Watch {
-    pub fn new(search: Arc<Search>, depth: usize, cut: Option<Rank>, cells: usize) -> Self {
+    pub fn new(
+        id: WatchId,
+        search: Arc<Search>,
+        depth: usize,
+        cut: Option<Rank>,
+        cells: usize,
+    ) -> Self {
         let mut watch = Self {
+            id,
             ranking: search.ranking(),
             depth: depth.max(1),
             precision: match search.parts {
@@ -68,14 +76,13 @@ impl Watch {
             least_score: f64::NEG_INFINITY,
             least_news: f64::NEG_INFINITY,
             ceilings: Ceilings::default(),
+            silence: Silence::default(),
             cells,
-            followed: Keys::default(),
             scorer: None,
             is_roused: false,
             report: Report::default(),
             candidates: Vec::new(),
             touched: Set::default(),
-            known: Vec::new(),
         };
         cut.into_iter().for_each(|cut| watch.tighten(cut));
         watch
@@ -83,14 +90,6 @@ impl Watch {
 
     pub fn fixed(&self) -> &[(usize, Value)] {
         &self.search.fixed
-    }
-
-    pub fn follow(&mut self, key: Key) {
-        self.followed.insert(key);
-    }
-
-    pub fn unfollow(&mut self, key: &Key) {
-        self.followed.remove(key);
     }
 
     pub fn tighten(&mut self, cut: Rank) {
@@ -130,7 +129,7 @@ impl Watch {
         self.report.len()
     }
 
-    /// Sets `wanted` for each row that could matter, whatever its sides turn out to be. `scores`
+    /// Sets `wanted` for each row that could be news, whatever its sides turn out to be. `scores`
     /// only saves an allocation.
     pub fn sift(
         &mut self,
@@ -146,40 +145,61 @@ impl Watch {
                 scores.resize(wanted.len(), f64::INFINITY);
             }
         }
-        let rows = scores.iter().zip(stride.digests).zip(wanted);
-        for (position, ((&score, &digest), wanted)) in rows.enumerate() {
-            if self.may_matter(digest, score) {
+        if self.precision.is_some() && self.least_news > 0.0 {
+            self.hush(local, stride, scores);
+        }
+        for (position, (&score, wanted)) in scores.iter().zip(wanted).enumerate() {
+            if score >= self.least_news {
                 *wanted = *wanted || self.wants_at(local, stride, position, score);
             }
         }
     }
 
-    /// The same for one row, which may have the fixed keys.
+    /// Lowers the scores of the rows that a tally needs no word of. Its floor is so low that most
+    /// rows are above it, and finding each one's span and ceiling every time would be dear.
+    fn hush(&mut self, local: &Local<'_>, stride: &Stride<'_>, scores: &mut [f64]) {
+        let ids = stride.outlines.ids();
+        self.silence.make_room(local.reading.ids());
+        for (score, &id) in scores.iter_mut().zip(ids) {
+            let is_silent = *score < self.silence.under(id).max(self.least_news);
+            *score = std::hint::select_unpredictable(is_silent, f64::NEG_INFINITY, *score);
+        }
+        for (at, (&score, &id)) in scores.iter().zip(ids).enumerate() {
+            if score > f64::NEG_INFINITY {
+                let span = self.span(
+                    local,
+                    &stride.marks(at, &|key| stride.fingerprints[key][at]),
+                );
+                self.silence.note(id, self.silent_under(id, span));
+            }
+        }
+    }
+
+    /// A score under which an entry is no news, now or later.
+    fn silent_under(&self, id: u32, span: usize) -> f64 {
+        let covered = |precision| {
+            Ceilings::floor(self.least_score, precision, span).max(self.ceilings.of(id))
+        };
+        let part = self.precision.filter(|_| span > 1).map(covered);
+        part.map_or(self.least_score, |part| part.min(self.least_score))
+    }
+
+    /// The same as [`Watch::sift`] for one row, which may have the fixed keys.
     #[inline]
     pub fn wants(&mut self, local: &Local<'_>, stride: &Stride<'_>, position: usize) -> bool {
         let score = match self.scorer(local) {
             Some(scorer) => stride.outlines.best_score(position, scorer),
             None => f64::INFINITY,
         };
-        self.may_matter(stride.digests[position], score)
-            && self.wants_at(local, stride, position, score)
-    }
-
-    /// Rules out nearly all that [`Watch::matters`] does, and at less cost.
-    #[inline(always)]
-    fn may_matter(&self, digest: u64, score: f64) -> bool {
-        score >= self.least_news || self.followed.may_contain(digest)
+        score >= self.least_news && self.wants_at(local, stride, position, score)
     }
 
     #[inline(never)]
-    fn wants_at(&mut self, local: &Local<'_>, stride: &Stride<'_>, at: usize, score: f64) -> bool {
-        let marks = Marks {
-            id: stride.outlines.ids()[at],
-            digest: stride.digests[at],
-            fingerprint: &|key| stride.fingerprints[key][at],
-        };
+    fn wants_at(&self, local: &Local<'_>, stride: &Stride<'_>, at: usize, score: f64) -> bool {
+        let fingerprint = |key: usize| stride.fingerprints[key][at];
+        let marks = stride.marks(at, &fingerprint);
         let key = (0..local.view.group_keys).map(|key| stride.outlines.key_value(at, key));
-        self.matters(local, &marks, score)
+        self.is_news(local, &marks, score)
             && (self.search.key_filter.is_empty() || self.search.admits(&Vec::from_iter(key)))
     }
 
@@ -191,13 +211,15 @@ impl Watch {
         entry: Entry<'_>,
         key: &[Value],
         marks: &Marks<'_>,
+        followed: &mut Followed,
     ) -> bool {
+        let is_followed = followed.may_have_for(self.id, marks.digest);
         let unranked = (f64::INFINITY, f64::INFINITY);
         let (score, ceiling) = self
             .scorer(local)
             .map_or(unranked, |scorer| entry.score_and_ceiling(scorer));
         let is_fixed = |(index, value): &(usize, Value)| key[*index] == *value;
-        if !(self.matters(local, marks, ceiling)
+        if !((is_followed || self.is_news(local, marks, ceiling))
             && self.fixed().iter().all(is_fixed)
             && self.search.admits(key))
         {
@@ -206,25 +228,22 @@ impl Watch {
         if local.has_distinct() {
             self.is_roused = true;
             self.touched.get_or_insert_with(key, |key| Key::from(key));
-        } else if score == ceiling || self.matters(local, marks, score) {
+        } else if is_followed || score == ceiling || self.is_news(local, marks, score) {
             self.is_roused = true;
             let group = Group::new(&[], entry.partial());
-            self.judge(*local, Key::from(key), marks, group);
+            self.judge(*local, Key::from(key), marks, group, followed);
         }
         !self.wants_everything(*local)
     }
 
-    /// Whether the gateway might have to be told of this group, if it scored this or less.
-    fn matters(&mut self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
-        (score >= self.least_news && self.is_news(local, marks, score))
-            || self.followed.may_contain(marks.digest)
-    }
-
-    fn is_news(&mut self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
+    /// Whether the gateway might have to be told of a group that it does not follow, if that scored
+    /// this or less.
+    fn is_news(&self, local: &Local<'_>, marks: &Marks<'_>, score: f64) -> bool {
         match (self.search.parts, self.precision) {
+            _ if score < self.least_news => false,
             _ if score >= self.least_score => true,
             (Parts::Streamed, _) => self.span(local, marks) > 1,
-            (_, Some(precision)) if score > 0.0 && !self.ceilings.covers(marks.id, score) => {
+            (_, Some(precision)) if score > self.ceilings.of(marks.id) => {
                 let span = self.span(local, marks);
                 span > 1 && score > Ceilings::floor(self.least_score, precision, span)
             }
@@ -232,27 +251,41 @@ impl Watch {
         }
     }
 
-    fn span(&mut self, local: &Local<'_>, marks: &Marks<'_>) -> usize {
+    fn span(&self, local: &Local<'_>, marks: &Marks<'_>) -> usize {
         match self.search.parts {
             Parts::Absent => 1,
             _ if self.search.sends_only_parts() => usize::MAX,
-            _ => local.span(marks, &mut self.known),
+            _ => local.span(marks),
         }
     }
 
-    fn judge(&mut self, local: Local<'_>, key: Key, marks: &Marks<'_>, group: Group) {
+    fn judge(
+        &mut self,
+        local: Local<'_>,
+        key: Key,
+        marks: &Marks<'_>,
+        group: Group,
+        followed: &mut Followed,
+    ) {
         match self.span(&local, marks) {
-            1 => self.judge_whole(local, key, &group),
+            1 => self.judge_whole(local, key, &group, followed),
             _ if self.search.parts == Parts::Streamed => self.report.parts.push((key, group)),
-            span => self.judge_part(local, key, marks.id, group, span),
+            span => {
+                let rank = self.search.rank_part(local.view, &key, &group);
+                let is_followed = followed.may_have_for(self.id, marks.digest);
+                if is_followed {
+                    self.report.parts.push((key.clone(), group));
+                }
+                self.judge_part(key, marks.id, rank, span, is_followed);
+            }
         }
     }
 
-    fn judge_whole(&mut self, local: Local<'_>, key: Key, group: &Group) {
+    fn judge_whole(&mut self, local: Local<'_>, key: Key, group: &Group, followed: &mut Followed) {
         let outcome = self.search.finish(local.view, &key, group);
         match outcome {
-            Ok(None) if !self.followed.remove(&key) => {}
-            Ok(Some(mut row)) if self.search.is_limited && !self.followed.contains(&key) => {
+            Ok(None) if !followed.remove_whole(self.id, &key) => {}
+            Ok(Some(mut row)) if self.search.is_limited && !followed.has_whole(self.id, &key) => {
                 let rank = std::mem::take(&mut row.rank);
                 self.put_forward(Candidate {
                     key,
@@ -262,22 +295,17 @@ impl Watch {
             }
             _ => {
                 if self.search.is_volatile && matches!(outcome, Ok(Some(_))) {
-                    self.followed.insert(key.clone());
+                    followed.add_whole(self.id, &key);
                 }
                 self.report.rows.push((key, outcome));
             }
         }
     }
 
-    fn judge_part(&mut self, local: Local<'_>, key: Key, id: u32, part: Group, span: usize) {
-        let rank = self.search.rank_part(local.view, &key, &part);
-        let is_followed = self.followed.contains(&key);
-        if is_followed {
-            self.report.parts.push((key.clone(), part));
-        }
+    fn judge_part(&mut self, key: Key, id: u32, rank: Rank, span: usize, is_followed: bool) {
         if let Some((precision, score)) = self.precision.zip(self.search.tallied_score(&rank)) {
             let floor = Ceilings::floor(self.least_score, precision, span);
-            if score > floor && !self.ceilings.covers(id, score) {
+            if score > floor.max(self.ceilings.of(id)) {
                 let rise = self.ceilings.raise(id, score, self.least_score, precision);
                 self.report.rises.push((key, rise));
             }
@@ -322,7 +350,7 @@ impl Watch {
     }
 
     /// Ends the look at this version, and gives the news if there is any.
-    pub fn report(&mut self, local: Local<'_>) -> Option<Report> {
+    pub fn report(&mut self, local: Local<'_>, followed: &mut Followed) -> Option<Report> {
         self.is_roused = false;
         if !self.touched.is_empty() {
             for (key, (id, group)) in local.groups(std::mem::take(&mut self.touched)) {
@@ -331,13 +359,13 @@ impl Watch {
                     digest: digest_of(&key),
                     fingerprint: &|index| key[index].fingerprint(),
                 };
-                self.judge(local, key.clone(), &marks, group);
+                self.judge(local, key.clone(), &marks, group, followed);
             }
         }
         self.keep_best_candidates();
         for Candidate { key, rank, row } in self.candidates.drain(..) {
             if let Some(row) = row {
-                self.followed.insert(key.clone());
+                followed.add_whole(self.id, &key);
                 self.report
                     .rows
                     .push((key, Ok(Some(Found { rank, ..row }))));

@@ -18,7 +18,7 @@ pub use score::{Ranked, Ranking};
 
 use crate::Cell;
 use crate::plan::Relation;
-use crate::storage::{Factor, LOOKAHEAD, Mark, Row};
+use crate::storage::{Factor, LOOKAHEAD, Mark, NO_ROW, Row, STRIDE};
 use crate::word::{Word, fits};
 
 /// A cell's share of the view at one version: an [`Entry`] for each value of [`View::keys`].
@@ -62,6 +62,29 @@ impl<'a> Reading<'a> {
         if let Some(fixed) = self.resolve(pairs(fixed)) {
             self.visit(self.matching(&self.slice(&fixed), &fixed), visit);
         }
+    }
+
+    /// For each of these values of the view's first keys, `false` if it surely has no entry.
+    /// It looks for them all at once, so that their cache misses overlap.
+    pub fn may_have(&self, keys: &[&[Value]]) -> Vec<bool> {
+        let program = &self.cell.program;
+        let source = |column: &usize| program.key_columns.iter().position(|held| held == column);
+        let sources = Option::<Vec<_>>::from_iter(program.factors[0].columns.iter().map(source));
+        let is_given = |source: &usize| keys.iter().all(|key| *source < key.len());
+        let Some(sources) = sources.filter(|sources| sources.iter().all(is_given)) else {
+            return vec![true; keys.len()];
+        };
+        let (mut words, mut found) = (Vec::new(), vec![NO_ROW; keys.len()]);
+        for (keys, found) in keys.chunks(STRIDE).zip(found.chunks_mut(STRIDE)) {
+            words.clear();
+            for key in keys {
+                // Any word will do for a value that the cell has never seen.
+                let word = |&at: &usize| self.word(at, &key[at]).map_or(0, |(_, word)| word);
+                words.extend(sources.iter().map(word));
+            }
+            self.factor(0).table.find_all(&words, found);
+        }
+        found.into_iter().map(|row| row != NO_ROW).collect()
     }
 
     /// Every [`Entry::id`] is under this.
@@ -110,16 +133,14 @@ impl<'a> Reading<'a> {
         &self,
         fixed: impl Iterator<Item = (usize, &'v Value)>,
     ) -> Option<Vec<(usize, Word)>> {
-        let word = |(key, value): (usize, &Value)| {
-            let column = *self.cell.program.key_columns.get(key)?;
-            Some((
-                column,
-                self.cell
-                    .dictionary
-                    .find(&as_type(value, self.relation(0).types[column])?)?,
-            ))
-        };
-        fixed.map(word).collect()
+        fixed.map(|(key, value)| self.word(key, value)).collect()
+    }
+
+    /// A key's column in the spine, and the word that stands for `value` there.
+    fn word(&self, key: usize, value: &Value) -> Option<(usize, Word)> {
+        let column = *self.cell.program.key_columns.get(key)?;
+        let value = as_type(value, self.relation(0).types[column])?;
+        Some((column, self.cell.dictionary.find(&value)?))
     }
 
     /// Rows of the spine that include all that match.

@@ -9,9 +9,10 @@
 //!   count has left its band, or a score is held there. Otherwise only the entries that the
 //!   observer asked to be reminded of are.
 
-use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
 use skewproof_query::Value;
 
 use super::score::{Measure, band};
@@ -36,10 +37,22 @@ pub struct Interest {
     pub is_total: bool,
     /// An entry is shown whenever its ceiling under one of these may have risen.
     pub rankings: Vec<Ranking>,
-    /// A side, one of its rows, and a row of the spine under that.
-    reminders: BTreeSet<(u32, u32, u32)>,
+    /// By a side and one of its rows, some rows of the spine under that. They may repeat.
+    reminders: HashMap<(u32, u32), Vec<u32>, FixedState>,
     /// For rows of the spine: no less than the product of the tops of their sides' bands.
     scales: Vec<f32>,
+}
+
+impl Interest {
+    fn remind(&mut self, side: u32, number: u32, id: u32) {
+        let ids = self.reminders.entry((side, number)).or_default();
+        if ids.len() == ids.capacity() {
+            ids.sort_unstable();
+            ids.dedup();
+            ids.reserve(ids.len());
+        }
+        ids.push(id);
+    }
 }
 
 impl<'a> Reading<'a> {
@@ -131,13 +144,9 @@ impl<'a> Reading<'a> {
                 keys.extend_from_slice(&new.words[..place.words]);
                 tops.push((before, after));
             }
-            let under = (side as u32, number, 0)..=(side as u32, number, u32::MAX);
-            let reminded = interest.reminders.extract_if(under, |_| true);
-            rows.extend(
-                reminded
-                    .map(|(_, _, row)| row)
-                    .filter(|&row| row < self.ids()),
-            );
+            if let Some(reminded) = interest.reminders.remove(&(side as u32, number)) {
+                rows.extend(reminded.into_iter().filter(|&row| row < self.ids()));
+            }
         }
         let (lookup, ids) = (self.factor(0).table.lookup(lookup), self.ids());
         lookup.walk_all(&keys, tops.len(), |key, row| {
@@ -209,10 +218,9 @@ impl<'a> Reading<'a> {
                 *scale = round_up(tops.product());
             }
             if observer.see(entry) {
-                let sides = (0..).zip(entry.parts).skip(1);
-                interest
-                    .reminders
-                    .extend(sides.map(|(side, (number, _))| (side, *number, entry.id())));
+                for (side, (number, _)) in (0..).zip(entry.parts).skip(1) {
+                    interest.remind(side, *number, entry.id());
+                }
             }
             ControlFlow::Continue(())
         });

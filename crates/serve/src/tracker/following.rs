@@ -85,7 +85,7 @@ impl Tracker {
             if !self.held.contains(&key) {
                 let cells =
                     cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
-                links.send(&cells, self.id, &Order::Follow(key.clone()));
+                links.follow(cells, self.id, &key);
                 self.held.touch(key);
                 self.followed += 1;
             }
@@ -110,8 +110,10 @@ impl Tracker {
                     return true;
                 }
                 let nominates = |rank: Rank| rank <= *cut && search.tallied_score(&rank).is_none();
-                let cells = match source {
-                    Source::Whole(cell) => vec![*cell],
+                match source {
+                    Source::Whole(cell) => {
+                        links.send(&[*cell], self.id, &Order::Release(key.clone()));
+                    }
                     Source::Parts(_)
                         if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
                     {
@@ -126,10 +128,10 @@ impl Tracker {
                     }
                     Source::Parts(_) => {
                         self.followed = self.followed.saturating_sub(1);
-                        cells_meeting(view, links.plan(), key.iter().enumerate())
+                        let cells = cells_meeting(view, links.plan(), key.iter().enumerate());
+                        links.unfollow(cells, self.id, key);
                     }
-                };
-                links.send(&cells, self.id, &Order::Unfollow(key.clone()));
+                }
                 false
             });
     }

@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use skewproof_aggregate::Count;
 use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_query::{Expr, Selection, Shape, SqlError};
+use skewproof_query::{Expr, Row, Selection, Shape, SqlError};
 
 use crate::compile::compile;
-use crate::held::Held;
+use crate::held::{Held, narrow};
 use crate::links::Links;
 use crate::protocol::{Key, Order, Report, WatchId};
 use crate::rank::{Rank, makes};
@@ -132,7 +132,7 @@ impl Tracker {
             parts,
             ..self.compiled.clone()
         });
-        self.held = Held::default();
+        self.held.clear();
         if self.selection.view.shape == Shape::Total {
             self.held.touch(Key::from([]));
         }
@@ -172,16 +172,20 @@ impl Tracker {
             .into_iter()
             .filter(|(key, _)| key.len() == width)
         {
-            self.held.set_part(cell, key, part);
+            if self.search.parts == Parts::Streamed || self.held.contains(&key) {
+                self.held.set_part(cell, key, part);
+            } else {
+                // The cell takes this group for one that is followed, and so does not nominate it.
+                let rank = self.search.rank_part(&self.selection.view, &key, &part);
+                self.nominate(key, rank);
+            }
         }
         for (key, rank) in report
             .nominees
             .into_iter()
             .filter(|(key, _)| key.len() == width)
         {
-            if self.nominees.get(&key).is_none_or(|best| rank < *best) {
-                self.nominees.insert(key, rank);
-            }
+            self.nominate(key, rank);
         }
         let bar = self.bar();
         for (key, rise) in report
@@ -190,6 +194,12 @@ impl Tracker {
             .filter(|(key, _)| key.len() == width)
         {
             self.tally.add(key, rise, bar);
+        }
+    }
+
+    fn nominate(&mut self, key: Key, rank: Rank) {
+        if self.nominees.get(&key).is_none_or(|best| rank < *best) {
+            self.nominees.insert(key, rank);
         }
     }
 
@@ -252,8 +262,10 @@ impl Tracker {
     }
 
     /// The settled result, in order, with the copies of each row.
-    pub fn rows(&self) -> Vec<(&Found, Count)> {
+    pub fn rows(&self) -> Result<Vec<(&Row, i64)>, SqlError> {
         let cut = self.cut.as_ref().filter(|_| self.search.is_limited);
-        window(&self.selection, self.held.ranked(cut))
+        let rows = window(&self.selection, self.held.ranked(cut)).into_iter();
+        rows.map(|(row, copies)| Ok((&row.values, narrow(copies)?)))
+            .collect()
     }
 }

@@ -41,7 +41,7 @@ impl Tracker {
                 continue;
             }
             if is_followed {
-                links.send(&cells, self.id, &Order::Follow(key.clone()));
+                links.follow(cells, self.id, &key);
             }
             if let Source::Parts(parts) = self.held.touch(key) {
                 parts.retain(|(cell, _)| !replaced[*cell]);

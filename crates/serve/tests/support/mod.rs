@@ -56,6 +56,19 @@ pub struct Kept {
     cells: Vec<CellIndex>,
 }
 
+/// An alias, and its encoded rows for each cell.
+pub type Parcels = (usize, Vec<Vec<u8>>);
+
+/// Inserts their rows into some consecutive cells, from the `first`.
+pub fn deliver(parcels: &[Parcels], first: CellIndex, cells: &mut [Cell]) {
+    for (index, cell) in (first..).zip(cells) {
+        for (alias, rows) in parcels {
+            let inputs = cell.program().decode(*alias, &rows[index]);
+            cell.insert(&inputs.expect("just encoded"));
+        }
+    }
+}
+
 pub struct Grid {
     program: Arc<Program>,
     pub graph: JoinGraph,
@@ -134,9 +147,13 @@ impl Grid {
 
     /// Gives each cell its rows, except those that it has `kept`.
     pub fn restore(&mut self, stream: &str, batch: &RecordBatch, kept: &Kept) {
+        deliver(&self.route(stream, batch, kept), 0, &mut self.cells);
+    }
+
+    pub fn route(&self, stream: &str, batch: &RecordBatch, kept: &Kept) -> Vec<Parcels> {
         let routes =
             [&self.plan, &kept.plan].map(|plan| (Routes::new(&self.graph, plan), plan.cells()));
-        for (inputs, fingerprints) in self.project(stream, batch) {
+        let route = |(inputs, fingerprints): (Inputs, Vec<Vec<u64>>)| {
             let [mut rows, had] = routes.each_ref().map(|(routes, cells)| {
                 let mut rows = vec![Vec::new(); *cells];
                 routes.route(inputs.alias(), inputs.len(), &fingerprints, &mut rows);
@@ -145,17 +162,14 @@ impl Grid {
             for &cell in &kept.cells {
                 rows[cell].retain(|row| had[cell].binary_search(row).is_err());
             }
-            for (cell, rows) in self.cells.iter_mut().zip(rows) {
+            let encode = |rows: &Vec<u32>| {
                 let mut bytes = Vec::new();
-                inputs.encode(&rows, &mut bytes);
-                cell.insert(
-                    &self
-                        .program
-                        .decode(inputs.alias(), &bytes)
-                        .expect("just encoded"),
-                );
-            }
-        }
+                inputs.encode(rows, &mut bytes);
+                bytes
+            };
+            (inputs.alias(), rows.iter().map(encode).collect())
+        };
+        self.project(stream, batch).into_iter().map(route).collect()
     }
 
     /// Ends a version, and keeps only this many before it readable.

@@ -49,7 +49,7 @@ pub(super) async fn changes(
     loop {
         socket.flush().await?;
         let shared = subscription.next_shared().await?;
-        let Update { version, changes } = &shared.update;
+        let Update { version, changes } = shared.update();
         let lines = || {
             let copies = changes
                 .iter()
