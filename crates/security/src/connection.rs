@@ -8,16 +8,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use rustls::ServerConnection;
-use tokio::io::{AsyncRead, AsyncWrite, Empty, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either::{self, Left, Right};
 
 use crate::tls::NODE_NAME;
+use crate::wire::{BlockingWire, Wire};
 use crate::{Acceptor, NodeTls};
 
 /// TLS over a socket, which is taken out while the connection is parked.
-type Tls = Box<TlsStream<Either<TcpStream, Empty>>>;
+type Tls = Box<TlsStream<Wire>>;
 
 /// An open connection.
 pub struct Connection(Either<TcpStream, Tls>);
@@ -26,13 +27,15 @@ pub struct Connection(Either<TcpStream, Tls>);
 pub struct Parked {
     socket: std::net::TcpStream,
     tls: Option<Tls>,
+    /// What was read from the socket, and not yet by TLS.
+    ahead: Vec<u8>,
 }
 
 /// An accepted connection, for a thread of its own.
 pub struct Blocking {
     /// Bytes written to it directly bypass TLS.
     pub socket: Arc<std::net::TcpStream>,
-    tls: Option<ServerConnection>,
+    tls: Option<(ServerConnection, BlockingWire)>,
 }
 
 impl Connection {
@@ -41,7 +44,7 @@ impl Connection {
     }
 
     pub(crate) async fn accept(socket: TcpStream, tls: &Acceptor) -> io::Result<Self> {
-        let stream = tls.accept(Left(socket)).await?;
+        let stream = tls.accept(Wire::new(socket)).await?;
         Ok(Self(Right(Box::new(stream.into()))))
     }
 
@@ -51,7 +54,7 @@ impl Connection {
         let Some(tls) = tls else {
             return Ok(Self::plain(socket));
         };
-        let stream = tls.connector.connect(NODE_NAME, Left(socket)).await?;
+        let stream = tls.connector.connect(NODE_NAME, Wire::new(socket)).await?;
         Ok(Self(Right(Box::new(stream.into()))))
     }
 
@@ -59,29 +62,23 @@ impl Connection {
     pub fn socket(&self) -> io::Result<&TcpStream> {
         match &self.0 {
             Left(socket) => Ok(socket),
-            Right(tls) => match tls.get_ref().0 {
-                Left(socket) => Ok(socket),
-                Right(_) => Err(io::ErrorKind::NotConnected.into()),
-            },
+            Right(tls) => tls.get_ref().0.socket(),
         }
     }
 
     /// Takes it off its runtime.
     pub fn park(self) -> io::Result<Parked> {
-        let (socket, tls) = match self.0 {
-            Left(socket) => (socket, None),
-            Right(mut tls) => match std::mem::replace(tls.get_mut().0, Right(tokio::io::empty())) {
-                Left(socket) => (socket, Some(tls)),
-                Right(_) => return Err(io::ErrorKind::NotConnected.into()),
-            },
+        let ((socket, ahead), tls) = match self.0 {
+            Left(socket) => ((socket, Vec::new()), None),
+            Right(mut tls) => (tls.get_mut().0.detach()?, Some(tls)),
         };
         let socket = socket.into_std()?;
-        Ok(Parked { socket, tls })
+        Ok(Parked { socket, tls, ahead })
     }
 
     /// Fails unless it came from a [`Listener`](crate::Listener).
     pub fn into_blocking(self) -> io::Result<Blocking> {
-        let Parked { socket, tls } = self.park()?;
+        let Parked { socket, tls, ahead } = self.park()?;
         socket.set_nonblocking(false)?;
         let tls = match tls.map(|tls| *tls) {
             None => None,
@@ -89,6 +86,7 @@ impl Connection {
             Some(TlsStream::Client(_)) => return Err(io::ErrorKind::Unsupported.into()),
         };
         let socket = Arc::new(socket);
+        let tls = tls.map(|tls| (tls, BlockingWire::new(socket.clone(), ahead)));
         Ok(Blocking { socket, tls })
     }
 }
@@ -97,7 +95,8 @@ impl Parked {
     /// Whether the peer has neither written to it nor closed it.
     pub fn is_quiet(&self) -> bool {
         let peeked = self.socket.peek(&mut [0]);
-        peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        self.ahead.is_empty()
+            && peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
     }
 
     /// Puts it on the current runtime.
@@ -106,7 +105,7 @@ impl Parked {
         let Some(mut tls) = self.tls else {
             return Ok(Connection::plain(socket));
         };
-        *tls.get_mut().0 = Left(socket);
+        *tls.get_mut().0 = Wire::resume(socket, self.ahead);
         Ok(Connection(Right(tls)))
     }
 }
@@ -120,10 +119,9 @@ impl Blocking {
 
 impl Read for Blocking {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut socket = &*self.socket;
         match &mut self.tls {
-            Some(tls) => rustls::Stream::new(tls, &mut socket).read(buffer),
-            None => socket.read(buffer),
+            Some((tls, wire)) => rustls::Stream::new(tls, wire).read(buffer),
+            None => (&*self.socket).read(buffer),
         }
     }
 }
@@ -132,7 +130,7 @@ impl Write for Blocking {
     /// Holds nothing back.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let mut socket = &*self.socket;
-        let Some(tls) = &mut self.tls else {
+        let Some((tls, _)) = &mut self.tls else {
             return socket.write(bytes);
         };
         let taken = tls.writer().write(bytes)?;

@@ -13,6 +13,7 @@ mod scram;
 mod secret;
 mod tls;
 mod users;
+mod wire;
 
 pub use connection::{Blocking, Connection, Parked};
 pub use credentials::{Credentials, Gate};

@@ -7,7 +7,8 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result};
 use rustls::client::Resumption;
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -20,6 +21,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 /// Every node's certificate has this name. Nodes trust each other equally, so they check for it
 /// and not for a host's name, and one certificate can serve machines that come and go.
 pub(crate) const NODE_NAME: &str = "skewproof-node.invalid";
+/// A rustls server picks P-384 whenever it is offered, in whatever order. That takes a second round
+/// trip and many times the work, and the certificates are P-256 anyway. So our own clients never offer it.
+const NODE_GROUPS: &[&dyn SupportedKxGroup] = &[X25519];
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Identity {
@@ -47,17 +51,18 @@ impl NodeTls {
     pub(crate) fn new(roots: RootCertStore, identity: &Identity) -> Result<Self> {
         let (roots, Identity { chain, key }) = (Arc::new(roots), identity);
         let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider(NODE_GROUPS))
+                .build()?;
         let (own, issuers) = chain.split_first().context("there is no certificate")?;
         verifier.verify_client_cert(own, issuers, UnixTime::now())?;
 
-        let mut server = ServerConfig::builder_with_provider(node_provider())
+        let mut server = ServerConfig::builder_with_provider(provider(NODE_GROUPS))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
         // Senders take any unasked byte from a receiver for the end of the connection.
         server.send_tls13_tickets = 0;
-        let mut client = ClientConfig::builder_with_provider(node_provider())
+        let mut client = ClientConfig::builder_with_provider(provider(NODE_GROUPS))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
@@ -77,7 +82,7 @@ impl fmt::Debug for NodeTls {
 
 impl Acceptor {
     pub(crate) fn for_clients(Identity { chain, key }: &Identity) -> Result<Self> {
-        let config = ServerConfig::builder_with_provider(provider())
+        let config = ServerConfig::builder_with_provider(provider(&[X25519, SECP256R1, SECP384R1]))
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -97,7 +102,7 @@ impl Connector {
     /// Trusts the authorities in a PEM file.
     pub fn trusting(authorities: &Path) -> Result<Self> {
         let roots = read_roots(authorities)?;
-        let config = ClientConfig::builder_with_provider(provider())
+        let config = ClientConfig::builder_with_provider(provider(&[X25519, SECP256R1]))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         Ok(Self(Arc::new(config.with_no_client_auth()).into()))
@@ -133,18 +138,9 @@ pub(crate) fn read_roots(path: &Path) -> Result<RootCertStore> {
     deprecated,
     reason = "ring has no post-quantum key exchange, but it is small and quick to build"
 )]
-fn provider() -> Arc<CryptoProvider> {
-    use ring::kx_group::{SECP256R1, SECP384R1, X25519};
+fn provider(groups: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
-        // The library would start with P-384, which is by far the slowest.
-        kx_groups: vec![X25519, SECP256R1, SECP384R1],
+        kx_groups: groups.to_vec(),
         ..ring::default_provider()
     })
-}
-
-/// Nodes agree on keys by X25519 alone. Given the choice, the library spends most of a handshake on P-384.
-fn node_provider() -> Arc<CryptoProvider> {
-    let mut provider = Arc::unwrap_or_clone(provider());
-    provider.kx_groups.truncate(1);
-    Arc::new(provider)
 }
