@@ -262,3 +262,25 @@ async fn power_loss_under_load_loses_nothing_acknowledged() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_reply_to_a_cancelled_append_reaches_no_other_caller() {
+    let dir = TempDir::new().unwrap();
+    let server = Server::start(dir.path());
+    let log = server.open().await;
+    let mut reader = log.read(INPUT, 0).await.unwrap();
+    for number in (0..200).step_by(2) {
+        let append = async {
+            log.append(INPUT, numbered(number, 100)).await.unwrap();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            entry = next(&mut reader) => assert_eq!(number_of(&entry.unwrap()), number),
+            () = append => {}
+        }
+        let offset = log.append(INPUT, numbered(number + 1, 100)).await;
+        assert_eq!(offset, Ok(Some(number + 1)));
+        next(&mut reader).await.unwrap();
+    }
+}

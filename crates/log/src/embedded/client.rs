@@ -1,8 +1,9 @@
 //! The embedded log as its users see it: a pool of connections for each topic.
 //!
-//! A request is sent at most once. A connection goes back to its pool only after a whole reply, so
-//! cancelling a request just closes it. Nothing is spawned, and idle connections belong to no
-//! runtime, so threads with runtimes of their own can share a client.
+//! A request is sent at most once. A connection is used again only after a whole reply. If its
+//! caller stops waiting, as one does that has read its own entry back, the next caller reads that reply
+//! and drops it. Nothing is spawned, and idle connections belong to no runtime, so threads with runtimes
+//! of their own can share a client.
 
 use std::{io, ops::Range, sync::Mutex, time::Duration};
 
@@ -24,6 +25,7 @@ use super::{
 use crate::{Log, LogError, PATIENCE, Partition, Reader, Topic, check_size, lock};
 
 const CONNECTIONS_PER_TOPIC: usize = 64;
+const MOST_ABANDONED: usize = 8;
 pub const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 
 /// How to reach the server.
@@ -42,6 +44,38 @@ pub struct Client {
 struct Pool {
     slots: Semaphore,
     idle: Mutex<Vec<Parked>>,
+    /// Each has sent a whole request, and has had no byte of the reply read.
+    abandoned: Mutex<Vec<Parked>>,
+}
+
+/// A connection that awaits a reply, and goes among its pool's abandoned ones if this is dropped.
+struct Awaiting<'a> {
+    socket: Option<Connection>,
+    pool: &'a Pool,
+}
+
+impl Awaiting<'_> {
+    async fn reply(mut self) -> io::Result<(Connection, Reply)> {
+        let first = match &mut self.socket {
+            Some(socket) => socket.read_u8().await,
+            None => Err(io::ErrorKind::NotConnected.into()),
+        };
+        let mut socket = self.socket.take().ok_or(io::ErrorKind::NotConnected)?;
+        let reply = receive(&mut AsyncReadExt::chain(&[first?][..], &mut socket)).await?;
+        Ok((socket, reply))
+    }
+}
+
+impl Drop for Awaiting<'_> {
+    fn drop(&mut self) {
+        if let Some(Ok(parked)) = self.socket.take().map(Connection::park) {
+            let mut abandoned = lock(&self.pool.abandoned);
+            if abandoned.len() == MOST_ABANDONED {
+                abandoned.remove(0);
+            }
+            abandoned.push(parked);
+        }
+    }
 }
 
 impl Client {
@@ -58,6 +92,7 @@ impl Client {
             pools: Topic::ALL.map(|_| Pool {
                 slots: Semaphore::new(CONNECTIONS_PER_TOPIC),
                 idle: Mutex::default(),
+                abandoned: Mutex::default(),
             }),
         })
     }
@@ -66,6 +101,7 @@ impl Client {
         let pool = &self.pools[topic as usize];
         patiently(&self.server.address, async {
             let _slot = pool.slots.acquire().await;
+            pool.reclaim().await;
             let mut socket = match pool.take_open() {
                 Some(socket) => socket.resume()?,
                 None => self.dial().await?,
@@ -74,7 +110,8 @@ impl Client {
             let mut message = Buf::chain(request.as_slice(), entry);
             socket.write_all_buf(&mut message).await?;
             socket.flush().await?;
-            let reply = receive(&mut socket).await?;
+            let socket = Some(socket);
+            let (socket, reply) = Awaiting { socket, pool }.reply().await?;
             lock(&pool.idle).extend(socket.park());
             Ok(reply)
         })
@@ -95,6 +132,18 @@ impl Client {
 }
 
 impl Pool {
+    /// Makes an abandoned connection idle, if its reply has come.
+    async fn reclaim(&self) {
+        let answered = lock(&self.abandoned)
+            .extract_if(.., |parked| !parked.is_quiet())
+            .next();
+        if let Some(Ok(mut socket)) = answered.map(Parked::resume)
+            && let Ok(Ok(_)) = timeout(RECONNECT_PAUSE, receive(&mut socket)).await
+        {
+            lock(&self.idle).extend(socket.park());
+        }
+    }
+
     /// An idle connection that the server has not closed.
     fn take_open(&self) -> Option<Parked> {
         std::iter::from_fn(|| lock(&self.idle).pop()).find(Parked::is_quiet)
