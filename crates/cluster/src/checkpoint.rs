@@ -19,7 +19,7 @@ use skewproof_log::{Log, LogError, Partition, Reader};
 
 use crate::control::{CellId, Position, ViewId};
 use crate::greatest::Greatest;
-use crate::reading::{next_entry, pause_for_log, verify};
+use crate::reading::{Summed, next_entry, pause_for_log, verify};
 use crate::{Version, wire};
 
 /// Reading past this many unwanted bytes costs about as much as opening a new reader.
@@ -87,9 +87,11 @@ pub struct LaneState {
 
 impl LaneState {
     /// Moves the position past `entry`. The filter is left to the caller.
-    pub fn pass(&mut self, entry: &[u8]) {
-        self.position = self.position.after(entry);
-        self.last_entry = crc32fast::hash(entry);
+    pub fn pass(&mut self, entry: &Summed) {
+        self.position = self
+            .position
+            .after_summed(entry.checksum, entry.bytes.len());
+        self.last_entry = entry.checksum;
     }
 }
 

@@ -11,6 +11,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
 use serde::{Deserialize, Serialize};
+use skewproof_input::{Fresh, Malformed};
 use skewproof_query::{Catalog, Row, Value, View};
 
 /// For each stream with records in the prefix, the greatest value of each column that could be a
@@ -20,20 +21,27 @@ pub struct Greatest(BTreeMap<u64, Row>);
 
 impl Greatest {
     /// Takes in fresh records. `catalog` may be too old to have their stream.
-    pub fn note(&mut self, batches: &[(u64, RecordBatch)], catalog: &Catalog) {
-        for (id, batch) in batches {
+    pub fn note(&mut self, fresh: &Fresh, catalog: &Catalog) -> Result<(), Malformed> {
+        let may_be_trimmed = |id: u64| {
             let mut streams = catalog.streams();
-            if streams.any(|stream| stream.id == *id && stream.retention_micros.is_none()) {
-                continue;
+            !streams.any(|stream| stream.id == id && stream.retention_micros.is_none())
+        };
+        if !fresh.streams().any(|(id, _)| may_be_trimmed(id)) {
+            return Ok(());
+        }
+        let note = |id, batch: RecordBatch| {
+            if !may_be_trimmed(id) {
+                return;
             }
-            let known = self.0.entry(*id).or_default();
+            let known = self.0.entry(id).or_default();
             known.resize(batch.num_columns(), Value::Null);
             for (known, column) in known.iter_mut().zip(batch.columns()) {
                 if let Some(value) = greatest(column).filter(|v| known.is_null() || *v > *known) {
                     *known = value;
                 }
             }
-        }
+        };
+        fresh.decode(|id, _| may_be_trimmed(id), note)
     }
 
     /// A stream whose records in the prefix `view` may still keep at `time_micros`.

@@ -76,6 +76,12 @@ pub async fn verify(log: &dyn Log, error: LogError, known_end: u64) -> LogError 
     LogError::Unavailable(error.to_string())
 }
 
+/// An input entry and its CRC-32.
+pub struct Summed {
+    pub bytes: Bytes,
+    pub checksum: u32,
+}
+
 /// Reads an input partition in order, through any outage of the log.
 pub struct InputReader {
     log: Arc<dyn Log>,
@@ -107,7 +113,7 @@ impl InputReader {
     }
 
     /// Fails only if the log has lost the entry.
-    pub async fn next(&mut self, known_end: impl Fn() -> u64) -> Result<Bytes, LogError> {
+    pub async fn next(&mut self, known_end: impl Fn() -> u64) -> Result<Summed, LogError> {
         loop {
             let error = match self.try_next(&known_end).await {
                 Ok(Some(entry)) => return Ok(entry),
@@ -129,7 +135,7 @@ impl InputReader {
 
     /// A partition that lost its tail may have grown again, which no later checksum would show. So a
     /// new reader starts with the entry before, and this gives `None` if that has changed.
-    async fn try_next(&mut self, known_end: impl Fn() -> u64) -> Result<Option<Bytes>, LogError> {
+    async fn try_next(&mut self, known_end: impl Fn() -> u64) -> Result<Option<Summed>, LogError> {
         let (log, partition, offset) = (&*self.log, self.partition, self.next_offset);
         let known_end = || known_end().max(offset);
         let mut reader = match (self.reader.take(), self.last_entry) {
@@ -146,9 +152,10 @@ impl InputReader {
         };
         let entry = next_entry(log, partition, &mut *reader, known_end).await?;
         self.next_offset += 1;
-        self.last_entry = Some(crc32fast::hash(&entry.bytes));
+        let (checksum, bytes) = (crc32fast::hash(&entry.bytes), entry.bytes);
+        self.last_entry = Some(checksum);
         self.reader = Some(reader);
-        Ok(Some(entry.bytes))
+        Ok(Some(Summed { bytes, checksum }))
     }
 }
 

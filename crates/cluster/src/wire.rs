@@ -16,7 +16,10 @@ pub enum Unreadable {
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(&(FORMAT, value))
+    let value = (FORMAT, value);
+    // Measuring first costs less than growing, which copies a frame twice over.
+    postcard::experimental::serialized_size(&value)
+        .and_then(|size| postcard::to_io(&value, Vec::with_capacity(size)))
         .expect("our types have lengths known in advance, and a Vec takes every write")
         .into()
 }

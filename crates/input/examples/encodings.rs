@@ -98,7 +98,10 @@ fn main() -> Result<()> {
             };
             measure(name, &entries, |requests| write_ipc(requests, codec), read)?;
         }
-        let read = |bytes: &[u8]| Ok(Seen::default().admit(bytes).map(drop)?);
+        let read = |bytes: &[u8]| {
+            let fresh = Seen::default().admit(bytes.to_vec().into())?;
+            Ok(fresh.decode(|_, _| true, |_, _| {})?)
+        };
         measure(
             "ours",
             &entries,

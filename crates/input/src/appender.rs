@@ -28,7 +28,11 @@ const INLINE_BYTES: usize = 512 << 10;
 const MAX_APPENDS: usize = 4;
 /// The least time between a partition's entries, unless they are full. It bounds the fsyncs that
 /// a gateway causes, and gives compression enough rows to work on.
-const ENTRY_SPACING: Duration = Duration::from_millis(5);
+const LEAST_SPACING: Duration = Duration::from_millis(5);
+/// Each entry costs the log and its readers some hundreds of microseconds, whatever it holds. So a
+/// busy partition waits a millisecond more for each this many bytes in its last, up to a limit.
+const BYTES_A_MILLISECOND: usize = 64 << 10;
+const MOST_SPACING: Duration = Duration::from_millis(20);
 /// A request that has queued for longer than this is refused: the log is not keeping up.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
@@ -135,12 +139,8 @@ async fn write_partition(
 ) {
     let entries = futures::stream::unfold((queue, Instant::now()), |(mut queue, due)| async move {
         let (records, tickets) = gather(&mut queue, due).await?;
-        let full = tickets
-            .iter()
-            .map(|ticket| ticket.room.num_permits())
-            .sum::<usize>()
-            >= FULL_ENTRY_BYTES;
-        let due = Instant::now() + if full { Duration::ZERO } else { ENTRY_SPACING };
+        let bytes = tickets.iter().map(|ticket| ticket.room.num_permits());
+        let due = Instant::now() + spacing(bytes.sum());
         Some(((records, tickets), (queue, due)))
     });
     let log = &log;
@@ -151,6 +151,15 @@ async fn write_partition(
         }
     };
     entries.for_each_concurrent(MAX_APPENDS, write).await;
+}
+
+/// How long to gather after an entry of this many bytes.
+fn spacing(bytes: usize) -> Duration {
+    if bytes >= FULL_ENTRY_BYTES {
+        return Duration::ZERO;
+    }
+    let extra = Duration::from_millis((bytes / BYTES_A_MILLISECOND) as u64);
+    MOST_SPACING.min(LEAST_SPACING + extra)
 }
 
 /// The requests for the next entry, taken no sooner than `due`. `None` once the queue has closed.

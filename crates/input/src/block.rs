@@ -22,9 +22,9 @@ thread_local! {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Block {
-    Raw(Bytes),
-    Zstd { length: usize, frame: Bytes },
+pub enum Block<B> {
+    Raw(B),
+    Zstd { length: usize, frame: B },
 }
 
 /// The memory that reading one entry may still take.
@@ -42,7 +42,7 @@ impl Allowance {
     }
 }
 
-impl Block {
+impl Block<Bytes> {
     pub fn new(bytes: &[u8]) -> Self {
         let length = bytes.len();
         let frame = (length >= MIN_COMPRESSED_BYTES)
@@ -56,11 +56,13 @@ impl Block {
             _ => Self::Raw(Bytes::copy_from_slice(bytes)),
         }
     }
+}
 
+impl Block<&[u8]> {
     /// The original bytes.
     pub fn expand(&self, allowance: &mut Allowance) -> Result<Buffer, Malformed> {
         match self {
-            Self::Raw(bytes) => Ok(Buffer::from(&bytes[..])),
+            Self::Raw(bytes) => Ok(Buffer::from(*bytes)),
             Self::Zstd { length, frame } => {
                 allowance.spend(*length)?;
                 let mut bytes = MutableBuffer::from_len_zeroed(*length);

@@ -4,47 +4,49 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder,
-    Decimal128Array, PrimitiveArray, StringArray,
+    Decimal128Array, NullArray, PrimitiveArray, StringArray,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Field, Float64Type, Int32Type, Int64Type, TimeUnit,
     TimestampMicrosecondType,
 };
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::block::{Allowance, Block};
 use crate::words::Words;
 
+/// Its bytes, `B`, are its own when it is written, and the entry's when it is read.
 #[derive(Serialize, Deserialize)]
-pub struct Column {
-    name: String,
+pub struct Column<'a, B> {
+    name: &'a str,
     nullable: bool,
     /// A bit for each row, clear where it is NULL. Absent if none is.
-    validity: Option<Block>,
-    values: Values,
+    validity: Option<Block<B>>,
+    values: Values<B>,
 }
 
 /// Booleans and texts have a value for every row, and the others only for rows that are not NULL.
 #[derive(Serialize, Deserialize)]
-enum Values {
-    Boolean(Block),
+enum Values<B> {
+    Boolean(Block<B>),
     Text {
-        lengths: Words,
-        text: Block,
+        lengths: Words<B>,
+        text: Block<B>,
     },
-    Int(Words),
-    BigInt(Words),
-    Double(Words),
-    Date(Words),
-    Timestamp(Words),
+    Int(Words<B>),
+    BigInt(Words<B>),
+    Double(Words<B>),
+    Date(Words<B>),
+    Timestamp(Words<B>),
     /// The digits are `low + (high << 64)`, both signed, so `high` is mostly zero.
     Decimal {
         precision: u8,
         scale: i8,
-        low: Words,
-        high: Words,
+        low: Words<B>,
+        high: Words<B>,
     },
 }
 
@@ -66,9 +68,9 @@ fn text_of(strings: &StringArray) -> &[u8] {
     &strings.values()[offsets[0] as usize..offsets[strings.len()] as usize]
 }
 
-impl Column {
+impl<'a> Column<'a, Bytes> {
     /// Encodes `parts`, which all have the type of `field`, one after another.
-    pub fn encode(field: &Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
+    pub fn encode(field: &'a Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
         let validity = parts.iter().any(|part| part.null_count() > 0).then(|| {
             let mut bits = BooleanBufferBuilder::new(0);
             for part in parts {
@@ -81,11 +83,19 @@ impl Column {
         });
         let values = Values::encode(field.data_type(), parts)?;
         Ok(Self {
-            name: field.name().clone(),
+            name: field.name(),
             nullable: field.is_nullable(),
             validity,
             values,
         })
+    }
+}
+
+impl Column<'_, &[u8]> {
+    /// Stands in for the column at no cost, so that those after it keep their places.
+    pub fn pass_over(self, rows: usize) -> (Field, ArrayRef) {
+        let field = Field::new(self.name, DataType::Null, true);
+        (field, Arc::new(NullArray::new(rows)))
     }
 
     pub fn decode(
@@ -107,7 +117,7 @@ impl Column {
     }
 }
 
-impl Values {
+impl Values<Bytes> {
     fn encode(data_type: &DataType, parts: &[&dyn Array]) -> Result<Self, Malformed> {
         Ok(match *data_type {
             DataType::Boolean => {
@@ -151,7 +161,9 @@ impl Values {
             _ => return Err(Malformed(format!("no stream has a column of {data_type}"))),
         })
     }
+}
 
+impl Values<&[u8]> {
     fn decode(&self, mut rows: Rows) -> Result<ArrayRef, Malformed> {
         match self {
             Self::Boolean(block) => Ok(Arc::new(BooleanArray::new(
@@ -193,7 +205,10 @@ impl Values {
 }
 
 /// The values that are not NULL.
-fn words<T: ArrowPrimitiveType>(parts: &[&dyn Array], word: impl Fn(T::Native) -> i64) -> Words {
+fn words<T: ArrowPrimitiveType>(
+    parts: &[&dyn Array],
+    word: impl Fn(T::Native) -> i64,
+) -> Words<Bytes> {
     let mut words = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
     for part in parts {
         let values = part.as_primitive::<T>().values();
@@ -214,7 +229,7 @@ struct Rows<'a> {
 
 impl Rows<'_> {
     /// A word for every row, zero where it is NULL.
-    fn words(&mut self, words: &Words) -> Result<Vec<i64>, Malformed> {
+    fn words(&mut self, words: &Words<&[u8]>) -> Result<Vec<i64>, Malformed> {
         let Some(nulls) = &self.nulls else {
             return words.decode(self.count, self.allowance);
         };
@@ -229,7 +244,7 @@ impl Rows<'_> {
 
     fn array<T: ArrowPrimitiveType>(
         mut self,
-        words: &Words,
+        words: &Words<&[u8]>,
         value: impl Fn(i64) -> T::Native,
     ) -> Result<ArrayRef, Malformed> {
         let values: Vec<_> = self.words(words)?.into_iter().map(value).collect();
@@ -240,7 +255,11 @@ impl Rows<'_> {
     }
 }
 
-fn bits(block: &Block, rows: usize, allowance: &mut Allowance) -> Result<BooleanBuffer, Malformed> {
+fn bits(
+    block: &Block<&[u8]>,
+    rows: usize,
+    allowance: &mut Allowance,
+) -> Result<BooleanBuffer, Malformed> {
     let bytes = block.expand(allowance)?;
     expect_length(bytes.len(), rows.div_ceil(8))?;
     Ok(BooleanBuffer::new(bytes, 0, rows))

@@ -2,14 +2,13 @@
 //!
 //! ```text
 //! format version   one byte
-//! manifest         a block: for each stream, who sent which numbers, in the order of the rows
-//! columns          for each stream of the manifest, its columns
+//! manifest         a block: for each section, who sent which numbers, in the order of the rows
+//! columns          for each section of the manifest, its columns
 //! ```
 //!
 //! Both parts are postcard. The manifest comes first so that duplicates can be tracked without
 //! reading any record. An entry names its own columns, so reading it needs no catalog.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -22,11 +21,14 @@ use crate::block::{Allowance, Block};
 use crate::column::Column;
 use crate::{Malformed, Records, SEQUENCE_LIMIT};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// More than fit in an entry, and few enough that no size computed from it overflows.
 const MAX_ROWS: usize = 1 << 28;
+/// A section takes no further request once it has this many rows, so that it is packed and
+/// unpacked within a core's own cache.
+const FULL_SECTION_ROWS: usize = 12 << 10;
 
-/// One stream's part of an entry.
+/// Some of an entry's requests for one stream.
 #[derive(Serialize, Deserialize)]
 pub struct Section {
     pub stream: u64,
@@ -67,12 +69,8 @@ impl Section {
 
 /// Packs requests into one compressed entry. Those for one stream keep their order.
 pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
-    let mut streams = BTreeMap::<u64, Vec<&Records>>::new();
-    for request in requests {
-        streams.entry(request.stream).or_default().push(request);
-    }
     let (mut manifest, mut columns) = (Vec::new(), Vec::new());
-    for (stream, requests) in streams {
+    for requests in sections(requests) {
         let runs = requests.iter().map(|request| Run {
             producer: request.producer.clone(),
             sequence: request.sequence,
@@ -80,7 +78,7 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
             rows: request.batch.num_rows().try_into().unwrap_or(u32::MAX),
         });
         let section = Section {
-            stream,
+            stream: requests[0].stream,
             runs: runs.collect(),
         };
         section.check()?;
@@ -89,17 +87,38 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
     }
     let manifest = Block::new(&postcard::to_stdvec(&manifest).map_err(Malformed::new)?);
     let entry = (FORMAT_VERSION, manifest, columns);
-    let mut bytes = vec![0; serialized_size(&entry).map_err(Malformed::new)?];
-    postcard::to_slice(&entry, &mut bytes).map_err(Malformed::new)?;
-    Ok(bytes.into())
+    let bytes = Vec::with_capacity(serialized_size(&entry).map_err(Malformed::new)?);
+    Ok(postcard::to_io(&entry, bytes)
+        .map_err(Malformed::new)?
+        .into())
+}
+
+/// The requests of each section. None is empty.
+fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
+    let mut sorted = Vec::from_iter(requests);
+    sorted.sort_by_key(|request| request.stream);
+    let (mut sections, mut rows) = (Vec::<Vec<&Records>>::new(), 0);
+    for request in sorted {
+        match sections.last_mut() {
+            Some(open) if open[0].stream == request.stream && rows < FULL_SECTION_ROWS => {
+                open.push(request)
+            }
+            _ => {
+                sections.push(vec![request]);
+                rows = 0;
+            }
+        }
+        rows += request.batch.num_rows();
+    }
+    sections
 }
 
 /// The requests that an entry was packed from, duplicates and all.
 pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
-    let entry = Entry::open(entry)?;
+    let entry = Entry::open(Bytes::copy_from_slice(entry))?;
     let mut requests = Vec::new();
-    for (section, batch) in entry.sections.iter().zip(entry.batches()?) {
-        let mut first_row = 0;
+    for (section, batch) in entry.sections.iter().zip(entry.batches(|_, _| true)?) {
+        let (batch, mut first_row) = (batch?, 0);
         for run in &section.runs {
             requests.push(Records {
                 stream: section.stream,
@@ -114,7 +133,7 @@ pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
     Ok(requests)
 }
 
-fn encode_columns(requests: &[&Records]) -> Result<Vec<Column>, Malformed> {
+fn encode_columns<'a>(requests: &[&'a Records]) -> Result<Vec<Column<'a, Bytes>>, Malformed> {
     let schema = requests[0].batch.schema_ref();
     if requests
         .iter()
@@ -124,7 +143,7 @@ fn encode_columns(requests: &[&Records]) -> Result<Vec<Column>, Malformed> {
             "one stream's batches differ in their columns",
         ));
     }
-    let encode = |(index, field): (usize, &Arc<_>)| {
+    let encode = |(index, field): (usize, &'a Arc<_>)| {
         let parts = requests
             .iter()
             .map(|request| request.batch.column(index).as_ref());
@@ -134,42 +153,54 @@ fn encode_columns(requests: &[&Records]) -> Result<Vec<Column>, Malformed> {
 }
 
 /// An entry whose manifest has been read and checked.
-pub struct Entry<'a> {
+pub struct Entry {
     pub sections: Vec<Section>,
-    columns: &'a [u8],
+    columns: Bytes,
 }
 
-impl<'a> Entry<'a> {
-    pub fn open(bytes: &'a [u8]) -> Result<Self, Malformed> {
-        let Some((&FORMAT_VERSION, bytes)) = bytes.split_first() else {
+impl Entry {
+    pub fn open(entry: Bytes) -> Result<Self, Malformed> {
+        let Some((&FORMAT_VERSION, bytes)) = entry.split_first() else {
             return Err(Malformed::new("unknown format version"));
         };
         let (manifest, columns) =
-            postcard::take_from_bytes::<Block>(bytes).map_err(Malformed::new)?;
+            postcard::take_from_bytes::<Block<&[u8]>>(bytes).map_err(Malformed::new)?;
         let manifest = manifest.expand(&mut Allowance::new())?;
         let sections: Vec<Section> = postcard::from_bytes(&manifest).map_err(Malformed::new)?;
         sections.iter().try_for_each(Section::check)?;
+        let columns = entry.slice_ref(columns);
         Ok(Self { sections, columns })
     }
 
-    /// Each section's records.
-    pub fn batches(&self) -> Result<Vec<RecordBatch>, Malformed> {
-        let columns: Vec<Vec<Column>> =
-            postcard::from_bytes(self.columns).map_err(Malformed::new)?;
+    pub fn bytes(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// Each section's records, decoded when they are asked for. A column that `is_wanted` refuses,
+    /// by stream and index, has no values.
+    pub fn batches(
+        &self,
+        is_wanted: impl Fn(u64, usize) -> bool,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch, Malformed>>, Malformed> {
+        let columns: Vec<Vec<Column<&[u8]>>> =
+            postcard::from_bytes(&self.columns).map_err(Malformed::new)?;
         if columns.len() != self.sections.len() {
             return Err(Malformed::new("the manifest does not match the columns"));
         }
         let mut allowance = Allowance::new();
-        let decode = |(section, columns): (&Section, Vec<Column>)| {
+        let decode = move |(section, columns): (&Section, Vec<Column<&[u8]>>)| {
             let rows = section.rows();
-            let decoded = columns
-                .into_iter()
-                .map(|column| column.decode(rows, &mut allowance));
+            let decoded = columns.into_iter().enumerate().map(|(index, column)| {
+                match is_wanted(section.stream, index) {
+                    true => column.decode(rows, &mut allowance),
+                    false => Ok(column.pass_over(rows)),
+                }
+            });
             let (fields, arrays): (Vec<_>, Vec<_>) = decoded.collect::<Result<_, _>>()?;
             let options = RecordBatchOptions::new().with_row_count(Some(rows));
             RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
                 .map_err(Malformed::new)
         };
-        self.sections.iter().zip(columns).map(decode).collect()
+        Ok(self.sections.iter().zip(columns).map(decode))
     }
 }

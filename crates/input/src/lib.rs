@@ -7,8 +7,10 @@ mod appender;
 mod block;
 mod column;
 mod entry;
+mod fresh;
 mod packed;
 mod seen;
+mod vectors;
 mod words;
 
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use arrow::array::RecordBatch;
 
 pub use appender::{Appender, Refusal};
 pub use entry::{pack, unpack};
+pub use fresh::Fresh;
 pub use seen::{Progress, Seen};
 
 /// The largest [`Records::bytes`] that is sure to fit in one entry of the log.

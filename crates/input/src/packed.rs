@@ -1,42 +1,30 @@
 //! Words that each take the same number of bits.
 //!
-//! Eight words of `n` bits fill `n` bytes. So they are packed eight at a time, by code that is compiled
-//! for each width and so has no shift or place left to work out.
+//! They are dealt in turn to eight lanes, and each lane is a stream of bits, lowest first. The lanes'
+//! 64-bit chunks alternate in the bytes. All lanes shift by the same amounts, so one vector instruction
+//! serves several. Words that do not fill a round of 64 for each lane follow in a single lane.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
 use crate::block::Allowance;
+use crate::vectors::vectorised;
 
-const GROUP: usize = 8;
-/// The most that is read or written from the start of a group.
-const WINDOW_BYTES: usize = 8 * GROUP;
+const LANES: usize = 8;
+/// After this many words, each lane has filled its last chunk, whatever the width.
+const ROUND: usize = 64 * LANES;
+/// How many leading words may show that all 64 bits are needed.
+const SAMPLE: usize = 16;
 
-/// The instances of a function for the widths from 1 to 64.
-macro_rules! by_width {
-    ($function:ident) => { by_width!($function, 0 8 16 24 32 40 48 56) };
-    ($function:ident, $($from:literal)*) => {
-        [$(
-            $function::<{ $from + 1 }>, $function::<{ $from + 2 }>,
-            $function::<{ $from + 3 }>, $function::<{ $from + 4 }>,
-            $function::<{ $from + 5 }>, $function::<{ $from + 6 }>,
-            $function::<{ $from + 7 }>, $function::<{ $from + 8 }>,
-        )*]
-    };
-}
+type Chunk = [u8; 8];
 
-type Pack = fn(&[i64], Frame, &mut [u8]);
-type Unpack = fn(&Packed, usize, &mut Vec<i64>);
-static PACK: [Pack; 64] = by_width!(pack);
-static UNPACK: [Unpack; 64] = by_width!(unpack);
-
-/// Each word is `base + (n << shift)`, where the `n`s take `bits` each, lowest bit first.
+/// Each word is `base + (n << shift)`, where the `n`s take `bits` each.
 #[derive(Serialize, Deserialize)]
-pub struct Packed {
+pub struct Packed<B> {
     frame: Frame,
-    /// Padded to whole words.
-    bytes: Bytes,
+    /// Padded to whole chunks.
+    bytes: B,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,7 +37,7 @@ pub struct Frame {
 impl Frame {
     /// One that holds all of `words`. If the first few need nearly every bit, the rest are not read.
     pub fn around(words: &[i64]) -> Self {
-        match Self::narrowest(&words[..words.len().min(2 * GROUP)]).bits {
+        match Self::narrowest(&words[..words.len().min(SAMPLE)]).bits {
             63.. => Self {
                 base: 0,
                 shift: 0,
@@ -61,16 +49,14 @@ impl Frame {
 
     fn narrowest(words: &[i64]) -> Self {
         let first = words.first().copied().unwrap_or(0);
-        let (mut least, mut greatest, mut differing) = (first, first, 0);
-        for &word in words {
-            differing |= word ^ first;
-            // One test that is easy to predict beats a minimum and a maximum, which the compiler
-            // would put in vectors that cannot compare 64 bits.
-            if word.wrapping_sub(least) as u64 > greatest.wrapping_sub(least) as u64 {
-                std::hint::cold_path();
+        let (least, greatest, differing) = vectorised!({
+            let (mut least, mut greatest, mut differing) = (first, first, 0);
+            for &word in words {
                 (least, greatest) = (word.min(least), word.max(greatest));
+                differing |= word ^ first;
             }
-        }
+            (least, greatest, differing)
+        });
         let shift = (differing.trailing_zeros() % 64) as u8;
         Self {
             base: least,
@@ -88,83 +74,99 @@ pub fn bits_in(number: u64) -> u8 {
     (u64::BITS - number.leading_zeros()) as u8
 }
 
-impl Packed {
+impl Packed<Bytes> {
     pub fn encode(words: &[i64], frame: Frame) -> Self {
-        let length = frame.bytes(words.len());
-        let mut bytes = vec![0; length + WINDOW_BYTES];
+        let mut chunks: Vec<Chunk> = Vec::with_capacity(frame.bytes(words.len()) / 8);
+        let (rounds, rest) = words.split_at(words.len() / ROUND * ROUND);
         if frame.bits > 0 {
-            PACK[usize::from(frame.bits) - 1](words, frame, &mut bytes);
+            vectorised!({
+                pack::<LANES>(rounds, frame, &mut chunks);
+                pack::<1>(rest, frame, &mut chunks);
+            });
         }
-        bytes.truncate(length);
         Self {
             frame,
-            bytes: bytes.into(),
+            bytes: chunks.into_flattened().into(),
         }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes.len()
     }
+}
 
+impl Packed<&[u8]> {
     pub fn decode(&self, count: usize, allowance: &mut Allowance) -> Result<Vec<i64>, Malformed> {
         allowance.spend(count.saturating_mul(8))?;
-        let Frame { base, shift, bits } = self.frame;
-        if bits > 64 || shift >= 64 || self.bytes.len() != self.frame.bytes(count) {
+        let frame @ Frame { shift, bits, .. } = self.frame;
+        if bits > 64 || shift >= 64 || self.bytes.len() != frame.bytes(count) {
             return Err(Malformed::new("packed words do not fit their frame"));
         }
         // A caller that stored steps adds one more word.
-        let mut words = Vec::with_capacity(count + GROUP);
+        let mut words = Vec::with_capacity(count + 1);
+        let in_rounds = count / ROUND * ROUND;
+        let (rounds, rest) = self.bytes.split_at(frame.bytes(in_rounds));
         match bits {
-            0 => words.resize(count, base),
-            _ => UNPACK[usize::from(bits) - 1](self, count, &mut words),
+            0 => words.resize(count, frame.base),
+            _ => vectorised!({
+                unpack::<LANES>(rounds, in_rounds, frame, &mut words);
+                unpack::<1>(rest, count - in_rounds, frame, &mut words);
+            }),
         }
         Ok(words)
     }
 }
 
-fn pack<const BITS: usize>(words: &[i64], frame: Frame, bytes: &mut [u8]) {
-    let (groups, rest) = words.as_chunks::<GROUP>();
-    let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(frame.base));
-    for index in 0..words.len().div_ceil(GROUP) {
-        let mut chunks = [0u64; GROUP + 1];
-        for (at, word) in groups.get(index).unwrap_or(&last).iter().enumerate() {
-            let number = word.wrapping_sub(frame.base) as u64 >> frame.shift;
-            let (chunk, used) = (at * BITS / 64, at * BITS % 64);
-            chunks[chunk] |= number << used;
-            if used + BITS > 64 {
-                chunks[chunk + 1] |= number >> (64 - used);
-            }
+#[inline(always)]
+fn pack<const N: usize>(words: &[i64], frame: Frame, chunks: &mut Vec<Chunk>) {
+    let bits = u32::from(frame.bits);
+    let (mut open, mut used) = ([0; N], 0);
+    for group in words.as_chunks::<N>().0 {
+        let numbers: [u64; N] =
+            each(|lane| group[lane].wrapping_sub(frame.base) as u64 >> frame.shift);
+        open = each(|lane| open[lane] | numbers[lane] << used);
+        if used + bits >= 64 {
+            chunks.extend(each::<_, N>(|lane| open[lane].to_le_bytes()));
+            open = each(|lane| numbers[lane] >> 1 >> (63 - used));
         }
-        // The next group overwrites what this one does not need of its last chunk.
-        let window = &mut bytes[index * BITS..][..BITS.next_multiple_of(8)];
-        for (place, chunk) in window.as_chunks_mut().0.iter_mut().zip(chunks) {
-            *place = chunk.to_le_bytes();
-        }
+        used = (used + bits) % 64;
+    }
+    if used > 0 {
+        chunks.extend(open.map(u64::to_le_bytes));
     }
 }
 
-fn unpack<const BITS: usize>(packed: &Packed, count: usize, words: &mut Vec<i64>) {
-    let (Frame { base, shift, .. }, bytes) = (packed.frame, &packed.bytes[..]);
-    let mut padded = [0; WINDOW_BYTES];
-    for index in 0..count.div_ceil(GROUP) {
-        let rest = &bytes[index * BITS..];
-        let window: &[u8; WINDOW_BYTES] = rest.first_chunk().unwrap_or_else(|| {
-            padded[..rest.len()].copy_from_slice(rest);
-            &padded
-        });
-        let chunks = window.as_chunks().0;
-        let mut group = [0; GROUP];
-        for (at, word) in group.iter_mut().enumerate() {
-            let (chunk, used) = (at * BITS / 64, at * BITS % 64);
-            let mut number = u64::from_le_bytes(chunks[chunk]) >> used;
-            if used + BITS > 64 {
-                number |= u64::from_le_bytes(chunks[chunk + 1]) << (64 - used);
-            }
-            *word = base.wrapping_add(((number & u64::MAX >> (64 - BITS)) << shift) as i64);
-        }
-        words.extend_from_slice(&group);
+#[inline(always)]
+fn unpack<const N: usize>(bytes: &[u8], count: usize, frame: Frame, words: &mut Vec<i64>) {
+    let (chunks, bits) = (
+        bytes.as_chunks().0.as_chunks::<N>().0,
+        usize::from(frame.bits),
+    );
+    let mask = u64::MAX >> (64 - bits);
+    for first_bit in (0..count / N).map(|group| group * bits) {
+        // If a number has no second chunk, it needs none, and the mask removes what stands in.
+        let low = &chunks[first_bit / 64];
+        let high = chunks.get(first_bit / 64 + 1).unwrap_or(low);
+        let used = first_bit % 64;
+        words.extend(each::<_, N>(|lane| {
+            let [low, high] = [
+                u64::from_le_bytes(low[lane]),
+                u64::from_le_bytes(high[lane]),
+            ];
+            let number = (low >> used | high << 1 << (63 - used)) & mask;
+            frame.base.wrapping_add((number << frame.shift) as i64)
+        }));
     }
-    words.truncate(count);
+}
+
+/// As `std::array::from_fn`, but sure to be compiled with its caller's instructions.
+#[inline(always)]
+fn each<T: Copy + Default, const N: usize>(value: impl Fn(usize) -> T) -> [T; N] {
+    let mut values = [T::default(); N];
+    for (lane, slot) in values.iter_mut().enumerate() {
+        *slot = value(lane);
+    }
+    values
 }
 
 #[cfg(test)]
@@ -172,27 +174,30 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_width_is_stored_lowest_bit_first() {
-        for (bits, count) in (0..=64).flat_map(|bits| (0..20).map(move |count| (bits, count))) {
-            let scattered = |n: u64| (n + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let numbers = (0..count).map(|n| scattered(n).unbounded_shr(64 - u32::from(bits)));
-            let words: Vec<_> = numbers
-                .clone()
-                .map(|n| (n as i64).wrapping_sub(5))
-                .collect();
+    fn every_width_is_stored_as_described() {
+        let counts = || (0..20).chain([ROUND - 1, ROUND, 2 * ROUND + 9]);
+        for (bits, count) in (0..=64).flat_map(|bits| counts().map(move |count| (bits, count))) {
+            let scattered = |n: usize| (n as u64 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let number = |n| scattered(n).unbounded_shr(64 - u32::from(bits));
+            let words = Vec::from_iter((0..count).map(|n| (number(n) as i64).wrapping_sub(5)));
             let frame = Frame {
                 base: -5,
                 shift: 0,
                 bits,
             };
-            let mut expected = vec![0; frame.bytes(words.len())];
-            let each_bit = numbers.flat_map(|n| (0..bits).map(move |bit| (n >> bit) as u8 & 1));
-            for (at, bit) in each_bit.enumerate() {
-                expected[at / 8] |= bit << (at % 8);
+            let (bits, mut expected) = (usize::from(bits), vec![0; frame.bytes(count)]);
+            for (n, bit) in (0..count).flat_map(|n| (0..bits).map(move |bit| (n, bit))) {
+                let in_lane = n / LANES * bits + bit;
+                let at = match n < count / ROUND * ROUND {
+                    true => (in_lane / 64 * LANES + n % LANES) * 64 + in_lane % 64,
+                    false => n * bits + bit,
+                };
+                expected[at / 8] |= ((number(n) >> bit) as u8 & 1) << (at % 8);
             }
-            let packed = Packed::encode(&words, frame);
-            assert_eq!(packed.bytes, expected, "{count} words of {bits} bits");
-            assert_eq!(packed.decode(words.len(), &mut Allowance::new()), Ok(words));
+            let bytes = &Packed::encode(&words, frame).bytes[..];
+            assert_eq!(bytes, expected, "{count} words of {bits} bits");
+            let packed = Packed { frame, bytes };
+            assert_eq!(packed.decode(count, &mut Allowance::new()), Ok(words));
         }
     }
 }

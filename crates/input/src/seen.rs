@@ -6,13 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::Malformed;
 use crate::entry::{Entry, Section};
+use crate::{Fresh, Malformed};
 
 /// The sequence numbers that a partition has held so far. Cloning it is O(1).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,30 +33,12 @@ pub struct Progress {
 }
 
 impl Seen {
-    /// The entry's records that have not been seen before, by stream. An error changes nothing.
-    pub fn admit(&mut self, entry: &[u8]) -> Result<Vec<(u64, RecordBatch)>, Malformed> {
+    /// The entry's records that have not been seen before. An error changes nothing.
+    pub fn admit(&mut self, entry: Bytes) -> Result<Fresh, Malformed> {
         let entry = Entry::open(entry)?;
-        let mut admitted = Vec::new();
-        for (section, batch) in entry.sections.iter().zip(entry.batches()?) {
-            let fresh = self.note(section);
-            let slices = fresh.iter().map(|rows| batch.slice(rows.start, rows.len()));
-            let slices: Vec<_> = slices.collect();
-            // Joining the slices only saves later work, so they stay apart if it fails.
-            let joined = (slices.len() > 1).then(|| concat_batches(batch.schema_ref(), &slices));
-            let batches = joined
-                .and_then(Result::ok)
-                .map_or(slices, |batch| vec![batch]);
-            admitted.extend(batches.into_iter().map(|batch| (section.stream, batch)));
-        }
-        Ok(admitted)
-    }
-
-    /// Has the effect of [`Seen::admit`] without decoding any record.
-    pub fn skip(&mut self, entry: &[u8]) -> Result<(), Malformed> {
-        for section in &Entry::open(entry)?.sections {
-            self.note(section);
-        }
-        Ok(())
+        let sections = entry.sections.iter();
+        let rows = sections.map(|section| self.note(section)).collect();
+        Ok(Fresh { entry, rows })
     }
 
     /// Every producer's progress, ordered by stream and name.

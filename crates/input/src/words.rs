@@ -5,8 +5,7 @@
 //! of a dictionary. This is both smaller and many times faster than a general compressor: see
 //! `journal/input-format.md`.
 
-use std::hint::select_unpredictable;
-
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Malformed;
@@ -19,25 +18,26 @@ const SAMPLE: usize = 64;
 const NARROW_BITS: u8 = 6;
 /// Keeps the search for repeats within a core's own cache.
 const MOST_SLOT_BITS: u8 = 16;
+const RUN: usize = 1 << u8::BITS;
 
 #[derive(Serialize, Deserialize)]
-pub struct Words {
+pub struct Words<B> {
     /// If present, this is the first word, and the layout holds the step to each later one.
     first: Option<i64>,
-    layout: Layout,
+    layout: Layout<B>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Layout {
-    Plain(Packed),
+enum Layout<B> {
+    Plain(Packed<B>),
     Dictionary {
         entries: usize,
-        values: Packed,
-        keys: Packed,
+        values: Packed<B>,
+        keys: Packed<B>,
     },
 }
 
-impl Words {
+impl Words<Bytes> {
     pub fn encode(words: &[i64]) -> Self {
         let frame = Frame::around(words);
         if creeps(words, frame) {
@@ -56,7 +56,9 @@ impl Words {
             layout: Layout::encode(words, frame),
         }
     }
+}
 
+impl Words<&[u8]> {
     pub fn decode(&self, count: usize, allowance: &mut Allowance) -> Result<Vec<i64>, Malformed> {
         let Some(mut word) = self.first else {
             return self.layout.decode(count, allowance);
@@ -80,7 +82,7 @@ fn creeps(words: &[i64], frame: Frame) -> bool {
     frame.bits > NARROW_BITS && words.windows(2).take(SAMPLE).filter(small).count() > SAMPLE * 3 / 4
 }
 
-impl Layout {
+impl Layout<Bytes> {
     fn encode(words: &[i64], frame: Frame) -> Self {
         let dictionary = (frame.bits > NARROW_BITS)
             .then(|| Self::dictionary(words, frame))
@@ -111,7 +113,9 @@ impl Layout {
             Self::Dictionary { values, keys, .. } => values.bytes() + keys.bytes(),
         }
     }
+}
 
+impl Layout<&[u8]> {
     fn decode(&self, count: usize, allowance: &mut Allowance) -> Result<Vec<i64>, Malformed> {
         match self {
             Self::Plain(packed) => packed.decode(count, allowance),
@@ -141,24 +145,33 @@ fn distinct(words: &[i64]) -> Option<(Vec<i64>, Vec<i64>)> {
 }
 
 /// A dictionary, and each word's key. A slot remembers only its last word, so no input can make this
-/// slow; a word that was pushed out is just entered again. Hits and misses alternate at random, so
-/// they take the same steps.
+/// slow; a word that was pushed out is just entered again.
 fn keyed(words: &[i64]) -> (Vec<i64>, Vec<i64>) {
-    let bits = (bits_in(words.len() as u64) + 2).min(MOST_SLOT_BITS);
+    let bits = (bits_in(words.len() as u64) + 1).min(MOST_SLOT_BITS);
+    let place =
+        |word: i64| ((word as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize;
     let mut slots = vec![0u32; 1 << bits];
     // An empty slot points at the first word, which is as good a guess as any.
-    let mut values = vec![words.first().copied().unwrap_or(0); words.len() + 1];
-    let mut entries = words.len().min(1);
-    let key = |&word: &i64| {
-        let hash = (word as u64 ^ word as u64 >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let slot = &mut slots[(hash >> (64 - bits)) as usize];
-        let is_known = values[*slot as usize] == word;
-        values[entries] = word;
-        *slot = select_unpredictable(is_known, *slot, entries as u32);
-        entries += usize::from(!is_known);
-        i64::from(*slot)
-    };
-    let keys = words.iter().map(key).collect();
-    values.truncate(entries);
+    let mut values = Vec::with_capacity(words.len());
+    values.extend(words.first());
+    let mut keys = Vec::with_capacity(words.len());
+    // Looking a run of words up before entering any lets the processor do many at once.
+    for run in words.chunks(RUN) {
+        let (first, mut missed, mut misses) = (keys.len(), [0u8; RUN], 0);
+        keys.extend(run.iter().map(|&word| i64::from(slots[place(word)])));
+        let keys = &mut keys[first..];
+        for (at, (&key, &word)) in keys.iter().zip(run).enumerate() {
+            missed[misses % RUN] = at as u8;
+            misses += usize::from(values[key as usize] != word);
+        }
+        for at in missed[..misses].iter().copied().map(usize::from) {
+            let slot = &mut slots[place(run[at])];
+            if values[*slot as usize] != run[at] {
+                *slot = values.len() as u32;
+                values.push(run[at]);
+            }
+            keys[at] = i64::from(*slot);
+        }
+    }
     (values, keys)
 }

@@ -63,7 +63,7 @@ async fn saved(log: &MemoryLog) -> anyhow::Result<(u64, Vec<usize>)> {
     let entries = log.bounds(Partition::input(0)).await?.end;
     let (mut reader, mut seen) = (log.read(Partition::input(0), 0).await?, Seen::default());
     for _ in 0..entries {
-        seen.skip(&reader.next().await?.bytes)?;
+        seen.admit(reader.next().await?.bytes)?;
     }
     let producers = seen
         .producers()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::concat_batches;
 use proptest::prelude::*;
-use skewproof_input::{Records, SEQUENCE_LIMIT, Seen, pack, partition_of};
+use skewproof_input::{Fresh, Malformed, Records, SEQUENCE_LIMIT, Seen, pack, partition_of};
 
 /// A record of every type for each number, so that a number stands for its record.
 fn batch(numbers: impl Iterator<Item = u64> + Clone) -> RecordBatch {
@@ -80,21 +80,36 @@ fn records(stream: u64, producer: &str, numbers: Range<u64>) -> Records {
     }
 }
 
+fn admit(seen: &mut Seen, entry: &[u8]) -> Result<Vec<(u64, RecordBatch)>, Malformed> {
+    decode(&seen.admit(entry.to_vec().into())?, |_| true)
+}
+
+fn decode(
+    fresh: &Fresh,
+    is_wanted: fn(usize) -> bool,
+) -> Result<Vec<(u64, RecordBatch)>, Malformed> {
+    let mut batches = Vec::new();
+    fresh.decode(
+        |_, column| is_wanted(column),
+        |stream, batch| batches.push((stream, batch)),
+    )?;
+    Ok(batches)
+}
+
 proptest! {
     #[test]
     fn each_number_enters_once(
         entries in prop::collection::vec(prop::collection::vec((0..2u64, 0..2usize, 0..150u64, 0..30u64), 1..6), 1..12),
     ) {
-        let (mut seen, mut skipped, mut held) = (Seen::default(), Seen::default(), BTreeSet::new());
+        let (mut seen, mut held) = (Seen::default(), BTreeSet::new());
         for requests in entries {
             let requests: Vec<_> = requests.into_iter().map(|(s, p, n, rows)| (s, ["a", "b"][p], n..n + rows)).collect();
             let entry = pack(&requests.iter().map(|(s, p, n)| records(*s, p, n.clone())).collect::<Vec<_>>()).unwrap();
             let earlier = seen.clone();
-            let admitted = seen.admit(&entry).unwrap();
+            let admitted = admit(&mut seen, &entry).unwrap();
             let (before, mut moved) = (earlier.producers(), seen.producers());
             moved.retain(|progress| !before.contains(progress));
             prop_assert_eq!(seen.producers_since(&earlier), moved);
-            skipped.skip(&entry).unwrap();
             for stream in 0..2 {
                 let sent = requests.iter().filter(|request| request.0 == stream);
                 let sent = sent.flat_map(|(_, producer, numbers)| numbers.clone().map(move |n| (*producer, n)));
@@ -115,7 +130,6 @@ proptest! {
             listed.extend(numbers.map(|n| (progress.stream, progress.producer.to_string(), n)));
         }
         prop_assert_eq!(listed, held);
-        prop_assert_eq!(&skipped, &seen);
         prop_assert_eq!(postcard::from_bytes::<Seen>(&postcard::to_stdvec(&seen).unwrap()).unwrap(), seen);
     }
 
@@ -137,7 +151,7 @@ proptest! {
             ("bits", Arc::new(values.iter().map(|&n| f64::from_bits(n as u64)).collect::<Float64Array>())),
         ]).unwrap();
         let entry = pack(&[Records { stream: 1, producer: "p".into(), sequence: 0, skipped: 0, batch: batch.clone() }]).unwrap();
-        prop_assert_eq!(Seen::default().admit(&entry).unwrap(), [(1, batch)]);
+        prop_assert_eq!(admit(&mut Seen::default(), &entry).unwrap(), [(1, batch)]);
     }
 }
 
@@ -155,8 +169,9 @@ proptest! {
         }
         entry.truncate(cut.map_or(usize::MAX, |cut| cut.index(entry.len())));
         let mut seen = Seen::default();
-        match seen.admit(&entry) {
-            Ok(admitted) => {
+        match seen.admit(entry.into()) {
+            Ok(fresh) => {
+                let admitted = decode(&fresh, |_| true).unwrap_or_default();
                 for column in admitted.iter().flat_map(|(_, batch)| batch.columns()) {
                     column.to_data().validate_full().unwrap();
                 }
@@ -164,6 +179,34 @@ proptest! {
             Err(_) => prop_assert_eq!(seen, Seen::default()),
         }
     }
+}
+
+#[test]
+fn a_column_that_is_not_wanted_keeps_its_place_and_has_no_values() {
+    let entry = pack(&[records(1, "a", 0..5), records(1, "a", 3..9)]).unwrap();
+    let fresh = Seen::default().admit(entry).unwrap();
+    let decoded = decode(&fresh, |column| column % 2 == 1).unwrap();
+    let (whole, found) = (batch(0..9), &decoded[0].1);
+    assert_eq!((fresh.records(), found.num_rows()), (9, 9));
+    for (index, expected) in whole.columns().iter().enumerate() {
+        match index % 2 {
+            1 => assert_eq!(found.column(index), expected),
+            _ => assert!(found.column(index).data_type().is_null()),
+        }
+    }
+}
+
+#[test]
+fn a_long_entry_is_decoded_in_parts_that_keep_their_order_and_drop_repeats() {
+    let overlapping = (0..10).map(|n| records(1, "a", n * 4000..n * 4000 + 5000));
+    let entry = pack(&Vec::from_iter(overlapping)).unwrap();
+    let parts = admit(&mut Seen::default(), &entry).unwrap();
+    assert!(parts.len() > 1);
+    let (expected, parts) = (batch(0..41_000), parts.iter().map(|(_, batch)| batch));
+    assert_eq!(
+        concat_batches(expected.schema_ref(), parts).unwrap(),
+        expected
+    );
 }
 
 #[test]
@@ -186,11 +229,11 @@ fn skipped_numbers_close_a_gap_and_admit_nothing_later() {
         }])
     };
     let mut seen = Seen::default();
-    let admitted = seen.admit(&skipping(5, 5..7).unwrap()).unwrap();
+    let admitted = admit(&mut seen, &skipping(5, 5..7).unwrap()).unwrap();
     assert_eq!(admitted, [(1, batch(5..7))]);
-    assert_eq!(seen.admit(&skipping(4, 9..9).unwrap()).unwrap(), []);
+    assert_eq!(admit(&mut seen, &skipping(4, 9..9).unwrap()).unwrap(), []);
     assert_eq!(seen.producers()[0].next_sequence, 9);
-    let admitted = seen.admit(&skipping(0, 0..10).unwrap()).unwrap();
+    let admitted = admit(&mut seen, &skipping(0, 0..10).unwrap()).unwrap();
     assert_eq!(admitted, [(1, batch(9..10))]);
     assert!(skipping(6, 5..7).is_err());
 }

@@ -6,7 +6,7 @@ use skewproof_query::{SqlError, Type, Value, Variable};
 
 use crate::plan::Relation;
 use crate::storage::Rows;
-use crate::word::{Boxes, NULL, SIGN, Word, is_plain};
+use crate::word::{Boxes, NULL, SIGN, are_plain};
 
 /// Rows of one alias: values for its variables, with the count and aggregates of their records.
 ///
@@ -57,20 +57,21 @@ impl Inputs {
         let mut prints = Vec::with_capacity(self.len());
         if let Ok(column) = self.relation.keys.binary_search(&variable) {
             let ty = self.relation.types[column];
-            let print = |word: Word| match self.boxes.get(word) {
-                Some(value) => value.fingerprint(),
-                None => self.boxes.value(word, ty).fingerprint(),
-            };
-            let is_integer = matches!(ty, Type::Int | Type::BigInt);
+            let is_integer = matches!(ty, Type::Int | Type::BigInt | Type::Date | Type::Timestamp);
             for batch in self.rows.batches() {
                 let words = (batch.words.chunks_exact(batch.width.words)).map(|row| row[column]);
-                prints.extend(words.map(|word| {
-                    if is_integer && is_plain(word) {
-                        Value::Int((word ^ SIGN).cast_signed()).fingerprint()
-                    } else {
-                        print(word)
+                let first = prints.len();
+                // An integer is its own fingerprint. The others are put right afterwards.
+                prints.extend(words.map(|word| word ^ SIGN));
+                let words = prints[first..].iter().map(|print| print ^ SIGN);
+                if !(is_integer && are_plain(words)) {
+                    for print in &mut prints[first..] {
+                        *print = match self.boxes.get(*print ^ SIGN) {
+                            Some(value) => value.fingerprint(),
+                            None => self.boxes.value(*print ^ SIGN, ty).fingerprint(),
+                        };
                     }
-                }));
+                }
             }
         }
         prints.resize(self.len(), Value::Null.fingerprint());

@@ -13,11 +13,12 @@
 //! | `word`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
-//! | `graph`, `project`, `inputs`, `wire` | the router's side |
+//! | `graph`, `project`, `combiner`, `inputs`, `wire` | the router's side |
 //! | `cell`, `delta`, `page` | the worker's side |
 //! | `read` | lookups, changes, and scores for ranking |
 
 mod cell;
+mod combiner;
 mod delta;
 mod graph;
 mod inputs;
@@ -36,5 +37,6 @@ pub use graph::{join_graph, routed_by};
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;
+pub use project::Projector;
 pub use read::{Entry, Interest, Observer, Outlines, Ranked, Ranking, Reading, Scorer};
 pub use wire::Malformed;

@@ -1,54 +1,117 @@
 //! From records to [`Inputs`]: filter, evaluate, drop what cannot join, and combine equal keys.
 //!
 //! Combining is what flattens a hot key that no plan could split: however many records share it,
-//! a router sends one row for it in each version.
+//! a router sends a row or a few for it in each version.
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type};
 use skewproof_aggregate::ExactSum;
-use skewproof_query::{Evaluated, SqlError, Value};
+use skewproof_query::{Evaluated, Expr, SqlError, Value};
 
+use crate::combiner::Combiner;
 use crate::payload::{add_to_sum, argument, failure_value, keep_least};
 use crate::plan::Relation;
-use crate::storage::{Block, STRIDE, Table};
+use crate::storage::{Block, STRIDE};
 use crate::word::{self, Dictionary, NULL, Word};
 use crate::{Inputs, Program};
-
-/// Past this many records, the index grows as keys turn up: most of them may be repeats.
-const RESERVED_KEYS: usize = 1 << 16;
 
 /// Expressions are evaluated on this many records at once, so that their results stay in cache.
 const SLICE_RECORDS: usize = 8192;
 
 impl Program {
-    /// What the view needs from some records of an alias's stream, with one row for each key.
+    /// What the view needs from some records of an alias's stream, with equal keys mostly combined.
     pub fn project(&self, alias: usize, batches: &[RecordBatch]) -> Inputs {
-        let relation = &self.relations[alias];
-        let shape = relation.delta_shape();
-        let mut table = Table::new(&shape);
-        table.reserve(
-            batches
-                .iter()
-                .map(RecordBatch::num_rows)
-                .sum::<usize>()
-                .min(RESERVED_KEYS)
-                * 3
-                / 2,
-        );
-        let (mut dictionary, mut block, mut failure) =
-            (Dictionary::default(), Block::new(shape.width), None);
-        for batch in batches.iter().flat_map(slices) {
-            let columns = Columns::evaluate(self, alias, &batch, &mut failure);
-            for records in columns.kept.chunks(STRIDE) {
-                columns.fill(relation, records, &mut block, &mut dictionary);
-                table.combine(block.batch(), &relation.layout, dictionary.boxes());
-            }
+        let records = batches.iter().map(RecordBatch::num_rows).sum();
+        let mut projector = Projector::new(self, alias, records, usize::MAX);
+        for batch in batches {
+            projector.push(batch, drop);
         }
+        projector.finish()
+    }
+
+    /// The columns of an alias's stream that a projection reads, in no order and with repeats.
+    pub fn columns_read(&self, alias: usize) -> impl Iterator<Item = usize> {
+        let definition = &self.view.aliases[alias];
+        let bindings = definition.bindings.iter().map(|(_, binding)| binding);
+        let arguments = self.arguments(alias).map(|(_, argument)| argument);
+        let expressions = definition.filter.iter().chain(bindings).chain(arguments);
+        expressions.flat_map(Expr::columns)
+    }
+
+    /// The arguments of an alias's aggregates, each with its index in the view.
+    fn arguments(&self, alias: usize) -> impl Iterator<Item = (usize, &Expr)> {
+        let layout = &self.relations[alias].layout;
+        let extremes = layout.extremes.iter();
+        let extremes = extremes.filter_map(|extreme| extreme.aggregate);
+        let aggregates = layout.counters.iter().copied().chain(extremes);
+        aggregates.filter_map(|index| Some((index, argument(&self.view, index)?)))
+    }
+}
+
+/// Projects an alias's records a batch at a time, and hands the rows on in portions.
+///
+/// A portion that fits the processor's cache is routed and encoded much faster than a whole version.
+/// A key then has a row in each portion, so one is let grow for as long as combining halves it.
+pub struct Projector<'a> {
+    program: &'a Program,
+    alias: usize,
+    portion_rows: usize,
+    /// Records still to come.
+    expected: usize,
+    /// Records in `combiner`.
+    combined: usize,
+    combiner: Combiner,
+    dictionary: Dictionary,
+    failure: Option<SqlError>,
+    block: Block,
+}
+
+impl<'a> Projector<'a> {
+    /// For about `records` records, in portions of about `portion_rows` rows.
+    pub fn new(program: &'a Program, alias: usize, records: usize, portion_rows: usize) -> Self {
+        let shape = program.relations[alias].delta_shape();
+        Self {
+            program,
+            alias,
+            portion_rows,
+            expected: records,
+            combined: 0,
+            combiner: Combiner::new(shape.width, shape.keys, records.min(portion_rows), records),
+            dictionary: Dictionary::default(),
+            failure: None,
+            block: Block::new(shape.width),
+        }
+    }
+
+    /// Takes records, and gives `full` each portion that they complete.
+    pub fn push(&mut self, batch: &RecordBatch, mut full: impl FnMut(Inputs)) {
+        let relation = &self.program.relations[self.alias];
+        for batch in slices(batch) {
+            let columns = Columns::evaluate(self.program, self.alias, &batch, &mut self.failure);
+            for records in columns.kept.chunks(STRIDE) {
+                let rows = self.combiner.rows.len() as usize;
+                if rows >= self.portion_rows && rows > self.combined / 2 {
+                    let next =
+                        Self::new(self.program, self.alias, self.expected, self.portion_rows);
+                    full(std::mem::replace(self, next).finish());
+                }
+                columns.fill(relation, records, &mut self.block, &mut self.dictionary);
+                let boxes = self.dictionary.boxes();
+                (self.combiner).add(self.block.batch(), &relation.layout, boxes);
+                self.combined += records.len();
+            }
+            self.expected = self.expected.saturating_sub(batch.num_rows());
+        }
+    }
+
+    /// The last portion, which may be empty.
+    pub fn finish(self) -> Inputs {
+        let relation = &self.program.relations[self.alias];
         Inputs {
-            boxes: dictionary.into_boxes(),
-            failure,
-            ..Inputs::new(relation, alias, table.rows)
+            boxes: self.dictionary.into_boxes(),
+            failure: self.failure,
+            ..Inputs::new(relation, self.alias, self.combiner.rows)
         }
     }
 }
@@ -74,7 +137,7 @@ impl Columns {
         batch: &RecordBatch,
         failure: &mut Option<SqlError>,
     ) -> Self {
-        let (view, layout) = (&*program.view, &program.relations[alias].layout);
+        let view = &*program.view;
         let mut kept = BooleanBuffer::new_set(batch.num_rows());
         if let Some(filter) = &view.aliases[alias].filter {
             let Evaluated { values, failures } = filter.eval_batch(batch);
@@ -101,15 +164,14 @@ impl Columns {
                 drop_nulls(&mut kept, values);
             }
         }
-        let extremes = layout
-            .extremes
-            .iter()
-            .filter_map(|extreme| extreme.aggregate);
-        let aggregates = layout.counters.iter().copied().chain(extremes);
-        let arguments =
-            aggregates.filter_map(|index| Some((index, argument(view, index)?.eval_batch(batch))));
-        let mut records = Vec::with_capacity(kept.count_set_bits());
-        records.extend(kept.set_indices_u32());
+        let arguments = program.arguments(alias);
+        let arguments = arguments.map(|(index, argument)| (index, argument.eval_batch(batch)));
+        let count = kept.count_set_bits();
+        let mut records = Vec::with_capacity(count);
+        match count == batch.num_rows() {
+            true => records.extend(0..batch.num_rows() as u32),
+            false => records.extend(kept.set_indices_u32()),
+        }
         Self {
             kept: records,
             keys,

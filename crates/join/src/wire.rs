@@ -20,7 +20,7 @@ use skewproof_query::{Type, Value};
 use crate::payload::keep_least;
 use crate::plan::Relation;
 use crate::storage::{Rows, STRIDE, prefetch};
-use crate::word::{SIGN, Word, fits, is_plain, plain_words};
+use crate::word::{SIGN, Word, are_plain, fits, plain_words};
 use crate::{Inputs, Program};
 
 const VALUES: u8 = 9;
@@ -38,29 +38,28 @@ impl Inputs {
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
         let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
         let len = stored().count();
-        let width = self.rows.width().words;
-        out.reserve(len * width * size_of::<Word>() + 32);
         put(out, &(len as u32));
         put(out, &self.failure.as_ref().filter(|_| len < rows.len()));
         if len == 0 {
             return;
         }
-        let mut gathered = Vec::with_capacity(len);
-        for row in stored() {
-            self.rows.prefetch(row);
-            gathered.push(self.rows.words(row));
-        }
-        for (column, ty) in column_types(&self.relation).enumerate() {
-            let words = gathered.iter().map(|row| row[column]);
-            let Some(ty) = ty else {
-                put_column(out, words, |count| count);
-                continue;
-            };
-            let start = out.len();
-            if !is_plain(put_column(out, words.clone(), zigzag)) {
-                out.truncate(start);
-                out.push(VALUES);
-                words.for_each(|word| put(out, &self.boxes.value(word, ty)));
+        let columns = match self.rows.width().words {
+            2 => self.transpose(stored(), len, 2),
+            3 => self.transpose(stored(), len, 3),
+            4 => self.transpose(stored(), len, 4),
+            5 => self.transpose(stored(), len, 5),
+            6 => self.transpose(stored(), len, 6),
+            width => self.transpose(stored(), len, width),
+        };
+        out.reserve(size_of_val(&columns[..]) + 32);
+        for (words, ty) in columns.chunks_exact(len).zip(column_types(&self.relation)) {
+            match ty {
+                None => put_column(out, words, |count| count),
+                Some(_) if are_plain(words.iter().copied()) => put_column(out, words, zigzag),
+                Some(ty) => {
+                    out.push(VALUES);
+                    (words.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
+                }
             }
         }
         if !self.relation.layout.sums.is_empty() {
@@ -68,6 +67,18 @@ impl Inputs {
                 .flat_map(|row| self.rows.get(row).sums)
                 .for_each(|sum| put(out, sum));
         }
+    }
+
+    /// The words of `len` rows, a column after another. Passes over those can use vectors.
+    #[inline(always)]
+    fn transpose(&self, rows: impl Iterator<Item = u32>, len: usize, width: usize) -> Vec<Word> {
+        let mut columns = vec![0; len * width];
+        for (at, row) in rows.enumerate() {
+            for (column, &word) in self.rows.words(row)[..width].iter().enumerate() {
+                columns[column * len + at] = word;
+            }
+        }
+        columns
     }
 }
 
@@ -154,32 +165,47 @@ fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
         .chain(extremes)
 }
 
-/// Writes each word's number in as many bytes as the greatest needs, and returns the least word.
+/// Writes each word's number in as many bytes as the greatest needs.
 #[inline(always)]
-fn put_column(
-    out: &mut Vec<u8>,
-    words: impl ExactSizeIterator<Item = Word> + Clone,
-    number: impl Fn(Word) -> u64,
-) -> Word {
-    let mut bits = 1;
-    for word in words.clone() {
-        bits |= number(word);
-        if bits >> 56 != 0 {
-            break;
-        }
-    }
-    let size = bits.ilog2() as usize / 8 + 1;
+fn put_column(out: &mut Vec<u8>, words: &[Word], number: impl Fn(Word) -> u64) {
+    let size = |words: &[Word]| {
+        let bits = words.iter().fold(1, |bits, &word| bits | number(word));
+        bits.ilog2() as usize / 8 + 1
+    };
+    // The first few often show that all eight are needed.
+    let size = match size(&words[..words.len().min(4)]) {
+        8 => 8,
+        _ => size(words),
+    };
     out.push(size as u8);
-    let (mut at, end) = (out.len(), out.len() + words.len() * size);
-    // Each number is written whole, and the next one overwrites what was not needed.
-    out.resize(end + 8, 0);
-    let (bytes, mut least) = (&mut out[..], Word::MAX);
-    for word in words {
-        bytes[at..at + 8].copy_from_slice(&number(word).to_le_bytes());
-        (at, least) = (at + size, least.min(word));
+    let bytes = words.iter().map(|&word| number(word).to_le_bytes());
+    match size {
+        1 => put_numbers::<1>(out, bytes),
+        2 => put_numbers::<2>(out, bytes),
+        3 => put_numbers::<3>(out, bytes),
+        4 => put_numbers::<4>(out, bytes),
+        5 => put_numbers::<5>(out, bytes),
+        6 => put_numbers::<6>(out, bytes),
+        7 => put_numbers::<7>(out, bytes),
+        _ => put_numbers::<8>(out, bytes),
     }
-    out.truncate(end);
-    least
+}
+
+#[inline(always)]
+fn put_numbers<const SIZE: usize>(
+    out: &mut Vec<u8>,
+    numbers: impl ExactSizeIterator<Item = [u8; 8]>,
+) {
+    let start = out.len();
+    out.resize(start + numbers.len() * SIZE, 0);
+    for (place, number) in out[start..]
+        .as_chunks_mut::<SIZE>()
+        .0
+        .iter_mut()
+        .zip(numbers)
+    {
+        place.copy_from_slice(&number[..SIZE]);
+    }
 }
 
 fn take_column(

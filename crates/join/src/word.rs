@@ -27,6 +27,12 @@ pub(crate) fn is_plain(word: Word) -> bool {
     word >> 32 != 0
 }
 
+/// Whether all are, by steps that the compiler can do in vectors.
+#[inline]
+pub(crate) fn are_plain(words: impl Iterator<Item = Word>) -> bool {
+    words.fold(0, |borrows, word| borrows | (word >> 32).wrapping_sub(1)) & SIGN == 0
+}
+
 #[inline]
 pub(crate) fn is_boxed(word: Word) -> bool {
     word != NULL && !is_plain(word)
@@ -47,13 +53,12 @@ pub(crate) fn of_int(int: i64) -> Word {
 #[inline]
 pub(crate) fn of_double(double: f64) -> Word {
     let size = double.abs().to_bits().cast_signed();
-    of_int(if double.is_nan() {
-        INFINITY + 1
-    } else if double < 0.0 {
-        -size
-    } else {
-        size
-    })
+    if size > INFINITY {
+        std::hint::cold_path();
+        return of_int(INFINITY + 1);
+    }
+    let sign = double.to_bits().cast_signed() >> 63;
+    of_int((size ^ sign) - sign)
 }
 
 /// The plain words that stand for values of a type.

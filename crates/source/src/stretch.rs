@@ -236,10 +236,13 @@ mod tests {
                 }
                 let Sorted { bad, good } = stretch.take(stream, rejects)?;
                 for request in bad.into_iter().chain(good.into_iter().rev()) {
-                    for (id, batch) in seen.admit(&pack(&[request])?)? {
-                        let offsets = batch.column(1).as_primitive::<Int64Type>();
-                        saved[usize::from(id == rejects.id)].extend(offsets.iter().flatten());
-                    }
+                    seen.admit(pack(&[request])?)?.decode(
+                        |_, _| true,
+                        |id, batch| {
+                            let offsets = batch.column(1).as_primitive::<Int64Type>();
+                            saved[usize::from(id == rejects.id)].extend(offsets.iter().flatten());
+                        },
+                    )?;
                 }
             }
             saved.iter_mut().for_each(|offsets| offsets.sort_unstable());

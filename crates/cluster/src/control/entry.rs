@@ -137,9 +137,20 @@ impl Position {
     /// The prefix that is longer by `entry`.
     #[must_use]
     pub fn after(self, entry: &[u8]) -> Self {
+        self.after_summed(crc32fast::hash(entry), entry.len())
+    }
+
+    /// The same for an entry with this CRC-32 and length, which need not be read again.
+    #[must_use]
+    pub fn after_summed(self, checksum: u32, length: usize) -> Self {
+        let mut whole = crc32fast::Hasher::new_with_initial(self.checksum);
+        whole.combine(&crc32fast::Hasher::new_with_initial_len(
+            checksum,
+            length as u64,
+        ));
         Self {
             offset: self.offset + 1,
-            checksum: extend_checksum(self.checksum, entry),
+            checksum: whole.finalize(),
         }
     }
 }

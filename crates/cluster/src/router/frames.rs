@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Traffic};
+use skewproof_input::Malformed;
 use skewproof_join::Program;
 
-use super::lane::{Batches, Closed};
+use super::lane::Closed;
+use super::projection::project;
 use super::recent::{Recent, Routed};
 use crate::Version;
 use crate::control::{Cut, Deployment, GridId, Layout, Placement, ViewId, WorkerId};
@@ -26,22 +27,6 @@ struct CompiledView {
     graph: JoinGraph,
     traffic: Traffic,
     routes: BTreeMap<GridId, Routes>,
-}
-
-/// The combined inputs that `batches` give each alias of a view.
-pub fn project<'a>(program: &'a Program, batches: &'a Batches) -> impl Iterator<Item = Routable> {
-    let view = program.view();
-    view.aliases
-        .iter()
-        .enumerate()
-        .filter_map(move |(alias, definition)| {
-            let own = batches
-                .iter()
-                .filter(|(stream, _)| *stream == definition.stream.id);
-            let own: Vec<RecordBatch> = own.map(|(_, batch)| batch.clone()).collect();
-            let inputs = (!own.is_empty()).then(|| program.project(alias, &own))?;
-            (!inputs.is_empty()).then(|| Routable::new(view, inputs))
-        })
 }
 
 impl Framer {
@@ -69,7 +54,12 @@ impl Framer {
     }
 
     /// A frame for every worker that is due one. `layout` must be the one last adopted.
-    pub fn frames(&mut self, layout: &Layout, cut: &Cut, lanes: &[Closed]) -> Vec<Frame> {
+    pub fn frames(
+        &mut self,
+        layout: &Layout,
+        cut: &Cut,
+        lanes: &[Closed],
+    ) -> Result<Vec<Frame>, Malformed> {
         let due = layout
             .workers
             .iter()
@@ -87,34 +77,33 @@ impl Framer {
                     .collect(),
             })
             .collect();
-        for (view, deployment) in self.views.values_mut().zip(layout.views.values()) {
-            let fed = fed_cells(deployment, cut.version);
-            for (lane, closed) in lanes.iter().enumerate() {
-                let Closed {
-                    partition,
-                    input,
-                    batches,
-                } = closed;
-                let grid = deployment
-                    .grid_at(cut.version)
-                    .filter(|_| !closed.is_empty());
-                let id = deployment.view.id;
-                let mut routed =
-                    grid.map(|grid| Routed::new(id, grid, cut.version, *partition, input.clone()));
-                view.route(batches, &fed, |index, worker, section| {
-                    if let Some((routed, grid)) = routed.as_mut().zip(grid) {
-                        routed.note(grid, index, &section);
-                    }
+        let programs = Vec::from_iter(self.views.values().map(|view| view.program.clone()));
+        let deployments = layout.views.values();
+        let fed = deployments.clone().map(|it| fed_cells(it, cut.version));
+        let mut views: Vec<_> = self.views.values_mut().zip(fed).collect();
+        for (lane, closed) in lanes.iter().enumerate() {
+            let mut to_keep = vec![Vec::new(); views.len()];
+            let route = |number: usize, routable| {
+                let (view, fed) = &mut views[number];
+                view.route(&routable, fed, |index, worker, section| {
+                    to_keep[number].push((index, section.clone()));
                     if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.worker) {
                         frames[at].lanes[lane].1.push(section);
                     }
                 });
-                if let Some(routed) = routed {
-                    self.recent.keep(routed);
+            };
+            project(&programs, &closed.entries, layout.workers.len(), route)?;
+            for (deployment, sections) in deployments.clone().zip(to_keep) {
+                if let Some(grid) = deployment
+                    .grid_at(cut.version)
+                    .filter(|_| !closed.is_empty())
+                {
+                    let view = deployment.view.id;
+                    (self.recent).keep(Routed::new(view, grid, cut.version, closed, sections));
                 }
             }
         }
-        frames
+        Ok(frames)
     }
 
     /// Whether some view's traffic should be reported before its time.
@@ -168,44 +157,42 @@ fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
 impl CompiledView {
     fn route(
         &mut self,
-        batches: &Batches,
+        routable: &Routable,
         fed: &FedCells,
         mut send: impl FnMut(CellIndex, WorkerId, Section),
     ) {
-        for routable in project(&self.program, batches) {
-            let Routable {
-                inputs,
-                fingerprints,
-            } = &routable;
-            let label = |row, variable| inputs.value(row, variable).to_string();
-            self.traffic
-                .observe(inputs.alias(), inputs.len(), fingerprints, &label);
-            let mut send = |split: &Split<'_>, cells: &[(usize, Placement)], amendment| {
-                for (index, cell) in cells {
-                    if let Some(rows) = split.encode(*index) {
-                        let section = Section {
-                            cell: cell.id,
-                            amendment,
-                            alias: split.alias(),
-                            rows,
-                        };
-                        send(*index, cell.worker, section);
-                    }
+        let Routable {
+            inputs,
+            fingerprints,
+        } = routable;
+        let label = |row, variable| inputs.value(row, variable).to_string();
+        self.traffic
+            .observe(inputs.alias(), inputs.len(), fingerprints, &label);
+        let mut send = |split: &Split<'_>, cells: &[(usize, Placement)], amendment| {
+            for (index, cell) in cells {
+                if let Some(rows) = split.encode(*index) {
+                    let section = Section {
+                        cell: cell.id,
+                        amendment,
+                        alias: split.alias(),
+                        rows,
+                    };
+                    send(*index, cell.worker, section);
                 }
-            };
-            // A plan has a greater id than the one that it amends, and so comes after it.
-            let mut splits = BTreeMap::new();
-            for ((plan, time), fed) in fed {
-                let split = routable.split(fed.size, &self.routes[plan]);
-                let split = split.in_range(self.program.view(), *time);
-                send(&split, &fed.whole, None);
-                if let Some((earlier, cells)) = &fed.amended
-                    && let Some(had) = splits.get(earlier)
-                {
-                    send(&split.clone().without(had), cells, Some(*plan));
-                }
-                splits.insert(*plan, split);
             }
+        };
+        // A plan has a greater id than the one that it amends, and so comes after it.
+        let mut splits = BTreeMap::new();
+        for ((plan, time), fed) in fed {
+            let split = routable.split(fed.size, &self.routes[plan]);
+            let split = split.in_range(self.program.view(), *time);
+            send(&split, &fed.whole, None);
+            if let Some((earlier, cells)) = &fed.amended
+                && let Some(had) = splits.get(earlier)
+            {
+                send(&split.clone().without(had), cells, Some(*plan));
+            }
+            splits.insert(*plan, split);
         }
     }
 }

@@ -9,12 +9,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
+use skewproof_input::Malformed;
 use skewproof_join::Program;
 use skewproof_log::{Log, LogError};
 use tokio::time::Instant;
 
-use super::frames::project;
-use super::lane::Batches;
+use super::projection::project;
 use super::recent::{Recent, Routed};
 use crate::Version;
 use crate::checkpoint::{Blob, BlobReader, LaneState, Manifest, PageName, Pages};
@@ -217,23 +217,22 @@ impl History {
             Start::Birth(position) => InputReader::at(self.log.clone(), partition, position.offset),
             _ => InputReader::new(self.log.clone(), partition, &state),
         };
-        let program = self.program.clone();
+        let unreadable = |why: Malformed| Fault::Unreadable(why.to_string());
         while state.position.offset < to.offset {
-            let (mut batches, mut records) = (Batches::new(), 0);
+            let (mut entries, mut records) = (Vec::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(Fault::Missing)?;
                 state.pass(&entry);
-                let fresh = state.seen.admit(&entry);
-                let fresh = fresh.map_err(|why| Fault::Unreadable(why.to_string()))?;
-                records += fresh
-                    .iter()
-                    .map(|(_, batch)| batch.num_rows())
-                    .sum::<usize>();
-                batches.extend(fresh);
+                let fresh = state.seen.admit(entry.bytes).map_err(unreadable)?;
+                records += fresh.records();
+                entries.push(fresh);
                 self.pace.step().await;
             }
-            for routable in project(&program, &batches) {
+            let (mut portions, cells) = (Vec::new(), self.courier.cells());
+            let keep = |_, routable| portions.push(routable);
+            project(&[&self.program], &entries, cells, keep).map_err(unreadable)?;
+            for routable in portions {
                 self.route(routable).await;
             }
         }

@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
 use futures::stream::{self, LocalBoxStream, StreamExt};
 use skewproof_log::Log;
 
 use super::lane::Lane;
 use crate::checkpoint::{BlobReader, LaneState};
 use crate::control::{Control, ControlState};
-use crate::reading::InputReader;
+use crate::reading::{InputReader, Summed};
 use crate::{Node, Version};
 
 #[derive(Default)]
@@ -25,7 +24,7 @@ pub struct Intake {
 
 pub enum Arrival {
     Start(Version, LaneState),
-    Entry(Bytes),
+    Entry(Summed),
     Lost(String),
 }
 

@@ -6,26 +6,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use arrow::array::RecordBatch;
-use skewproof_input::{Malformed, Seen};
+use skewproof_input::{Fresh, Malformed, Seen};
 
 use crate::Version;
 use crate::checkpoint::LaneState;
 use crate::control::{ControlState, Cut, Position};
+use crate::reading::Summed;
 
 /// These bound a lane's memory, and with it the size of a version.
 const MOST_UNCUT_RECORDS: usize = 256 << 10;
 const MOST_UNCUT_BYTES: usize = 64 << 20;
 const MOST_UNCUT_ENTRIES: usize = 1024;
 
-/// Fresh records, each batch with its stream's id.
-pub type Batches = Vec<(u64, RecordBatch)>;
-
 /// One version's part of a partition.
 pub struct Closed {
     pub partition: u32,
     pub input: Range<Position>,
-    pub batches: Batches,
+    pub entries: Vec<Fresh>,
 }
 
 impl Closed {
@@ -48,9 +45,9 @@ pub struct Lane {
 /// An entry that has been read and is in no closed version.
 struct Uncut {
     after: LaneState,
-    batches: Batches,
+    /// Absent if every worker has applied it.
+    fresh: Option<Fresh>,
     records: usize,
-    bytes: usize,
 }
 
 /// The partition does not hold the prefix that a cut names.
@@ -111,37 +108,31 @@ impl Lane {
     pub fn has_room(&self) -> bool {
         self.uncut.len() < MOST_UNCUT_ENTRIES
             && self.uncut_records() < MOST_UNCUT_RECORDS
-            && self.uncut.iter().map(|entry| entry.bytes).sum::<usize>() < MOST_UNCUT_BYTES
+            && self
+                .uncut
+                .iter()
+                .flat_map(|entry| &entry.fresh)
+                .map(Fresh::bytes)
+                .sum::<usize>()
+                < MOST_UNCUT_BYTES
     }
 
     /// Takes the partition's next entry.
-    pub fn read(&mut self, entry: &[u8], control: &ControlState) -> Result<(), Malformed> {
+    pub fn read(&mut self, entry: Summed, control: &ControlState) -> Result<(), Malformed> {
         let mut after = self.newest().clone();
-        after.pass(entry);
+        after.pass(&entry);
+        let fresh = after.seen.admit(entry.bytes)?;
+        after.greatest.note(&fresh, &control.catalog)?;
         let is_applied = after.position.offset <= control.applied_offset(self.partition);
-        let mut streams = control.catalog.streams();
-        let mut batches = Batches::new();
-        if is_applied && streams.all(|stream| stream.retention_micros.is_none()) {
-            after.seen.skip(entry)?;
-        } else {
-            batches = after.seen.admit(entry)?;
-            after.greatest.note(&batches, &control.catalog);
-        }
         if is_applied {
             // Every worker has these records already; only the lane's own state needed them.
-            batches.clear();
             self.uncut.clear();
         }
-        let records = batches.iter().map(|(_, batch)| batch.num_rows()).sum();
-        let bytes = batches
-            .iter()
-            .map(|(_, batch)| batch.get_array_memory_size())
-            .sum();
+        let fresh = (!is_applied).then_some(fresh);
         self.uncut.push_back(Uncut {
             after,
-            batches,
-            records,
-            bytes,
+            records: fresh.as_ref().map_or(0, Fresh::records),
+            fresh,
         });
         Ok(())
     }
@@ -149,13 +140,13 @@ impl Lane {
     /// Moves to `cut`, which must be the ready one, and returns the records since the last.
     pub fn close(&mut self, cut: &Cut) -> Result<Closed, Diverged> {
         let (start, end) = (self.closed.position, cut.position(self.partition));
-        let mut records = Batches::new();
+        let mut records = Vec::new();
         while let Some(entry) = self
             .uncut
             .pop_front_if(|e| e.after.position.offset <= end.offset)
         {
             self.closed = entry.after;
-            records.extend(entry.batches);
+            records.extend(entry.fresh);
         }
         if self.closed.position != end {
             return Err(Diverged {
@@ -169,7 +160,7 @@ impl Lane {
         Ok(Closed {
             partition: self.partition,
             input: start..end,
-            batches: records,
+            entries: records,
         })
     }
 }

@@ -9,6 +9,7 @@ mod frames;
 mod history;
 mod intake;
 mod lane;
+mod projection;
 mod recent;
 mod window;
 
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use skewproof_input::Fresh;
 use skewproof_log::Log;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
@@ -122,7 +124,7 @@ impl Router {
                 }
             }
             let started = Instant::now();
-            while self.close_next_version() {
+            while self.close_next_version()? {
                 self.errands.pace.earn(started.elapsed());
                 self.answer_parked();
                 tokio::task::yield_now().await;
@@ -162,7 +164,7 @@ impl Router {
             }
             (Arrival::Entry(entry), Some(lane)) => {
                 let offset = lane.position().offset;
-                (lane.read(&entry, &self.state))
+                (lane.read(entry, &self.state))
                     .with_context(|| format!("entry {offset} of input partition {partition}"))?;
                 self.report_at = Some(self.quiet_until);
             }
@@ -211,7 +213,7 @@ impl Router {
     }
 
     /// Closes the oldest version that any lane is ready for, and sends its frames.
-    fn close_next_version(&mut self) -> bool {
+    fn close_next_version(&mut self) -> anyhow::Result<bool> {
         let state = self.state.clone();
         let ready = self
             .intake
@@ -219,10 +221,10 @@ impl Router {
             .values()
             .filter_map(|lane| lane.ready_cut(&state));
         let Some(cut) = ready.min_by_key(|cut| cut.version) else {
-            return false;
+            return Ok(false);
         };
         if state.halted.is_some() || self.errands.is_halting() {
-            return false;
+            return Ok(false);
         }
         let mut closed = Vec::new();
         for (partition, lane) in &mut self.intake.lanes {
@@ -236,7 +238,7 @@ impl Router {
                 Ok(records) => closed.push(records),
                 Err(diverged) => {
                     self.errands.halt(diverged.to_string());
-                    return false;
+                    return Ok(false);
                 }
             }
             if cut.round.is_some() {
@@ -244,15 +246,16 @@ impl Router {
             }
         }
         if cut.version > state.floor() {
-            self.send_frames(cut, &closed);
+            (self.send_frames(cut, &closed))
+                .with_context(|| format!("the input of version {}", cut.version))?;
         }
-        true
+        Ok(true)
     }
 
-    fn send_frames(&mut self, cut: &Cut, lanes: &[Closed]) {
+    fn send_frames(&mut self, cut: &Cut, lanes: &[Closed]) -> anyhow::Result<()> {
         let layout = &self.state.layout;
         let mut sent = BTreeMap::new();
-        for frame in self.framer.frames(layout, cut, lanes) {
+        for frame in self.framer.frames(layout, cut, lanes)? {
             let worker = frame.worker;
             let bytes = self.endpoint.seal(Notice::Frame(frame));
             self.endpoint
@@ -260,12 +263,13 @@ impl Router {
                 .send(&layout.workers[&worker].node.address, bytes.clone());
             sent.insert(worker, bytes);
         }
-        let batches = lanes.iter().flat_map(|lane| &lane.batches);
-        let records = batches.map(|(_, batch)| batch.num_rows()).sum();
+        let entries = lanes.iter().flat_map(|lane| &lane.entries);
+        let records = entries.map(Fresh::records).sum();
         self.window.send(cut.version, records, sent, Instant::now());
         if self.framer.has_urgent_traffic() {
             self.report_traffic();
         }
+        Ok(())
     }
 
     fn report_traffic(&mut self) {

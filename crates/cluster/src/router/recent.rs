@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use skewproof_hypercube::{CellIndex, Plan};
 
+use super::lane::Closed;
 use crate::Version;
 use crate::control::{Grid, GridId, Position, ViewId};
 use crate::message::Section;
@@ -38,33 +39,38 @@ pub struct Routed {
 }
 
 impl Routed {
+    /// Each section comes with its place in some grid. It is kept if it is for a cell of `grid` as that is now.
     pub fn new(
         view: ViewId,
         grid: &Grid,
         version: Version,
-        partition: u32,
-        input: Range<Position>,
+        closed: &Closed,
+        mut sections: Vec<(CellIndex, Section)>,
     ) -> Self {
+        sections.retain(|(index, section)| {
+            let cell = grid
+                .cells
+                .get(*index)
+                .filter(|cell| cell.id == section.cell);
+            cell.is_some() && section.amendment.is_none()
+        });
+        let rows = Vec::from_iter(sections.iter().map(|(_, section)| &section.rows[..]));
+        let listed = sections.iter().map(|(index, section)| {
+            (
+                *index as u32,
+                section.alias as u32,
+                section.rows.len() as u32,
+            )
+        });
         Self {
             view,
             version,
-            partition,
-            input,
+            partition: closed.partition,
+            input: closed.input.clone(),
             plan_id: grid.plan_id,
             plan: grid.plan.clone(),
-            sections: Vec::new(),
-            rows: Vec::new(),
-        }
-    }
-
-    /// Keeps a section for place `index` of some grid, if it is for a cell of `grid` as that is now.
-    pub fn note(&mut self, grid: &Grid, index: CellIndex, section: &Section) {
-        let cell = grid.cells.get(index).filter(|cell| cell.id == section.cell);
-        if cell.is_some() && section.amendment.is_none() {
-            let length = section.rows.len() as u32;
-            self.sections
-                .push((index as u32, section.alias as u32, length));
-            self.rows.extend_from_slice(&section.rows);
+            sections: listed.collect(),
+            rows: rows.concat(),
         }
     }
 
@@ -84,9 +90,7 @@ impl Routed {
 }
 
 impl Recent {
-    pub fn keep(&mut self, mut routed: Routed) {
-        routed.sections.shrink_to_fit();
-        routed.rows.shrink_to_fit();
+    pub fn keep(&mut self, routed: Routed) {
         self.bytes += routed.bytes();
         self.kept.push_back(Rc::new(routed));
         self.forget_through(0);
