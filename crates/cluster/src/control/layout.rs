@@ -101,6 +101,8 @@ pub enum Source {
         version: Version,
         /// Each manifest, and the aliases whose pages may hold rows for a new cell.
         manifests: Vec<(Blob, Vec<usize>)>,
+        /// This source takes one of several runs of those pages: which, and of how many.
+        share: (u8, u8),
     },
     /// One input partition, from a checkpoint or from its start.
     Replay {

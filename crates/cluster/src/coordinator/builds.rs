@@ -16,6 +16,9 @@ use crate::control::{
 use crate::message::Outcome;
 use crate::{Node, join_graph};
 
+/// The most routers that read one partition of a checkpoint. Each reads all its manifests.
+const MOST_SHARES: usize = 4;
+
 /// The changes that end `build`, if it is over.
 pub fn conclude(
     state: &ControlState,
@@ -284,13 +287,18 @@ fn from_log(
                     .push((*blob, aliases));
             }
         }
-        for (manifests, router) in by_partition.into_values().zip(routers.iter().cycle()) {
-            let (router, version) = ((*router).clone(), checkpoint.version);
-            sources.push(Source::Checkpoint {
-                router,
-                version,
-                manifests,
-            });
+        // A reader waits for the log and for the cell in turn, so spare routers take a share each.
+        let spare = state.layout.routers().div_ceil(by_partition.len().max(1));
+        let (shares, mut routers) = (spare.min(MOST_SHARES) as u8, routers.into_iter().cycle());
+        for manifests in by_partition.into_values() {
+            for (share, router) in (0..shares).zip(&mut routers) {
+                sources.push(Source::Checkpoint {
+                    router: router.clone(),
+                    version: checkpoint.version,
+                    manifests: manifests.clone(),
+                    share: (share, shares),
+                });
+            }
         }
     }
     Some(sources)

@@ -109,9 +109,12 @@ impl History {
         let (started, is_replay) = (Instant::now(), matches!(source, Source::Replay { .. }));
         let delivered = match source {
             Source::Checkpoint {
-                version, manifests, ..
+                version,
+                manifests,
+                share,
+                ..
             } => {
-                let restored = self.restore(manifests).await;
+                let restored = self.restore(manifests, share).await;
                 restored.map_err(|why| Fault::Checkpoint(version, why.to_string()))
             }
             Source::Replay {
@@ -143,7 +146,11 @@ impl History {
         Outcome::Failed(why)
     }
 
-    async fn restore(&mut self, mut manifests: Vec<(Blob, Vec<usize>)>) -> anyhow::Result<()> {
+    async fn restore(
+        &mut self,
+        mut manifests: Vec<(Blob, Vec<usize>)>,
+        (share, shares): (u8, u8),
+    ) -> anyhow::Result<()> {
         let log = self.log.clone();
         let mut reader = BlobReader::new(&*log);
         let mut wanted: BTreeMap<Blob, BTreeSet<PageName>> = BTreeMap::new();
@@ -157,7 +164,8 @@ impl History {
                 wanted.entry(blob).or_default().insert(name);
             }
         }
-        for (blob, mut names) in wanted {
+        let run = wanted.len().div_ceil(shares.max(1).into());
+        for (blob, mut names) in wanted.into_iter().skip(run * usize::from(share)).take(run) {
             let pages: Pages = reader.read(blob).await?;
             // The blob's other pages have been written again since, or are not needed.
             for ((alias, _), rows) in pages.into_iter().filter(|(name, _)| names.remove(name)) {
