@@ -114,10 +114,7 @@ impl Cell {
         };
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
-            let (table, boxes) = (&mut tables[node.sources[source].table], dictionary.boxes());
-            let rows = table.locate(change, found);
-            let pairs = rows.iter().copied().enumerate();
-            table.add(pairs, relation.place, change, &relation.layout, boxes);
+            let boxes = dictionary.boxes();
             match &node.star {
                 Some(star) => StarJoin {
                     program,
@@ -130,19 +127,26 @@ impl Cell {
                     buffers,
                     output: &mut output,
                 }
-                .run(source, rows),
-                None => DeltaJoin {
-                    program,
-                    node,
-                    tables,
-                    dictionary,
-                    meetings,
-                    relation: number,
-                    change,
-                    buffers,
-                    output: &mut output,
+                .run(source),
+                None => {
+                    let (table, at) = (
+                        node.sources[source].table,
+                        (relation.place, &relation.layout),
+                    );
+                    let rows = tables[table].absorb(change, at, boxes, None, found);
+                    DeltaJoin {
+                        program,
+                        node,
+                        tables,
+                        dictionary,
+                        meetings,
+                        relation: number,
+                        change,
+                        buffers,
+                        output: &mut output,
+                    }
+                    .run(source, rows)
                 }
-                .run(source, rows),
             }
         }
         match output {

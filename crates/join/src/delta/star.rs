@@ -4,7 +4,7 @@
 use super::{Buffers, Output};
 use crate::plan::{Node, Program, Star};
 use crate::product::Product;
-use crate::storage::{Batch, NO_ROW, Rows, STRIDE, Table, Width};
+use crate::storage::{Batch, NO_ROW, Onward, Rows, STRIDE, Table, Width};
 use crate::word::Boxes;
 
 pub(crate) struct StarJoin<'a, 'o> {
@@ -29,8 +29,10 @@ struct Pair {
 }
 
 impl StarJoin<'_, '_> {
-    /// `rows` are where the change was stored in its source's table.
-    pub fn run(&mut self, source: usize, rows: &[u32]) {
+    /// Stores the change in its source's table, and joins it.
+    pub fn run(&mut self, source: usize) {
+        let found = &mut [0; STRIDE];
+        let rows = self.store(source, found);
         let pairs = &mut [Pair::default(); STRIDE];
         if source == self.star.hub {
             self.link_spokes();
@@ -39,16 +41,16 @@ impl StarJoin<'_, '_> {
             }
             return self.join(source, &mut pairs[..rows.len()]);
         }
-        let (changed, mut chains) = (&self.node.sources[source], Vec::with_capacity(rows.len()));
-        let spoke = &self.tables[changed.table];
+        let (changed, mut chains) = (&self.node.sources[source], Vec::new());
+        let (spoke, mut len) = (&self.tables[changed.table], 0);
+        chains.resize(rows.len(), Default::default());
         for (change, &row) in (0..).zip(rows) {
             let chain = spoke.chain(row);
-            if chain.len > 0
-                && (changed.counts.len() == 1 || changed.is_full(spoke.rows.words(row)))
-            {
-                chains.push((change, chain));
-            }
+            let is_full = changed.counts.len() == 1 || changed.is_full(spoke.rows.words(row));
+            chains[len] = (change, chain);
+            len += usize::from(is_full & (chain.len > 0));
         }
+        chains.truncate(len);
         while !chains.is_empty() {
             let (hub, mut len) = (self.rows(self.star.hub), 0);
             (self.tables[changed.table].chains).advance(&mut chains, |change, row| {
@@ -58,6 +60,24 @@ impl StarJoin<'_, '_> {
             });
             self.join(source, &mut pairs[..len]);
         }
+    }
+
+    fn store<'f>(&mut self, source: usize, found: &'f mut [u32; STRIDE]) -> &'f [u32] {
+        let relation = &self.program.relations[self.relation];
+        let tables = [source, self.star.hub].map(|source| self.node.sources[source].table);
+        let (table, onward) = match (self.tables.get_disjoint_mut(tables), &*self.output) {
+            (Ok([spoke, hub]), _) => {
+                let (link, rows) = (spoke.first_child(), &hub.rows);
+                (spoke, Some(Onward { link, rows }))
+            }
+            (Err(_), Output::Factor(factor)) => {
+                let (link, rows) = (self.star.output, &factor.table.rows);
+                (&mut self.tables[tables[0]], Some(Onward { link, rows }))
+            }
+            (Err(_), Output::Change(_)) => (&mut self.tables[tables[0]], None),
+        };
+        let at = (relation.place, &relation.layout);
+        table.absorb(self.change, at, self.boxes, onward, found)
     }
 
     fn rows(&self, source: usize) -> &Rows {
@@ -111,7 +131,9 @@ impl StarJoin<'_, '_> {
         let mut pairs = keep(pairs, |pair| {
             let row = hub.words(pair.hub);
             pair.target = star.output.get(row);
-            if let Output::Factor(factor) = &self.output {
+            if changed != star.hub
+                && let Output::Factor(factor) = &self.output
+            {
                 factor.table.rows.prefetch(pair.target);
             }
             source.is_full(row)

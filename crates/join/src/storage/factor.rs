@@ -8,18 +8,14 @@
 //! Old records are dropped from the front. A pinned mark first takes those that it still needs,
 //! which are at most one for each row.
 
-use std::collections::VecDeque;
-
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use skewproof_aggregate::Count;
 
-use super::{Batch, Block, Row, STRIDE, Table, TableShape, Width, prefetch};
+use super::undo::{Copies, Undo};
+use super::{Batch, Row, STRIDE, Table, TableShape, Width, prefetch};
 use crate::payload::{Layout, with_form};
 use crate::word::{Boxes, Word};
-
-/// Undo records are allocated, and freed, this many at a time.
-const UNDO_PAGE: u64 = 256;
 
 /// The table at one sealed version.
 pub(crate) struct Mark {
@@ -27,7 +23,7 @@ pub(crate) struct Mark {
     /// Rows from this one on came later.
     pub rows: u32,
     /// How many undo records had ever been made.
-    records: u64,
+    pub(super) records: u64,
     kept: Option<Box<Kept>>,
 }
 
@@ -35,83 +31,7 @@ impl Mark {
     /// Whether a row, as it was at a later version, has changed since this one.
     #[inline]
     pub fn predates(&self, number: u32, row: Row<'_>) -> bool {
-        number >= self.rows || stamp(row) > self.records
-    }
-}
-
-/// Copies of rows, in the order they were made.
-struct Copies {
-    rows: Block,
-    numbers: Vec<u32>,
-}
-
-impl Copies {
-    fn new(width: Width) -> Self {
-        Self {
-            rows: Block::new(width),
-            numbers: Vec::new(),
-        }
-    }
-
-    #[inline(always)]
-    fn push(&mut self, number: u32, row: Row<'_>) {
-        self.rows.push(row);
-        self.numbers.push(number);
-    }
-
-    fn bytes(&self) -> usize {
-        self.rows.bytes() + self.numbers.capacity() * size_of::<u32>()
-    }
-}
-
-/// The undo records, numbered from the first ever made.
-#[derive(Default)]
-struct Undo {
-    pages: VecDeque<Copies>,
-    /// The records before `start` have been dropped.
-    start: u64,
-    end: u64,
-}
-
-impl Undo {
-    #[inline(always)]
-    fn push(&mut self, width: Width, number: u32, row: Row<'_>) {
-        if self.end.is_multiple_of(UNDO_PAGE) {
-            self.add_page(width);
-        }
-        if let Some(page) = self.pages.back_mut() {
-            page.push(number, row);
-        }
-        self.end += 1;
-    }
-
-    #[cold]
-    fn add_page(&mut self, width: Width) {
-        let mut page = Copies::new(width);
-        if self.end > 0 {
-            page.rows.reserve(UNDO_PAGE as usize);
-            page.numbers.reserve_exact(UNDO_PAGE as usize);
-        }
-        self.pages.push_back(page);
-    }
-
-    #[inline]
-    fn get(&self, record: u64) -> (u32, Row<'_>) {
-        let page = &self.pages[(record / UNDO_PAGE - self.start / UNDO_PAGE) as usize];
-        let position = (record % UNDO_PAGE) as usize;
-        (page.numbers[position], page.rows.row(position))
-    }
-
-    /// The records before `end` that hold a row as it was at a mark.
-    fn of<'a>(&'a self, mark: &'a Mark, end: u64) -> impl Iterator<Item = (u32, Row<'a>)> {
-        let records = (mark.records.max(self.start)..end).map(|record| self.get(record));
-        records.filter(|&(number, row)| !mark.predates(number, row))
-    }
-
-    fn drop_before(&mut self, start: u64) {
-        self.pages
-            .drain(..(start / UNDO_PAGE - self.start / UNDO_PAGE) as usize);
-        self.start = start;
+        (number >= self.rows) | (stamp(row) > self.records)
     }
 }
 
@@ -141,7 +61,7 @@ impl Factor {
                 ..shape.clone()
             }),
             width,
-            undo: Undo::default(),
+            undo: Undo::new(width),
             greatest_count: 0,
             sealed: Mark {
                 version: 0,
@@ -163,22 +83,16 @@ impl Factor {
     /// Adds the payloads of `batch` to some rows. Its keys are not read.
     pub fn add(&mut self, rows: &[u32], batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         let (key, mut greatest) = (self.table.key_width(), self.greatest_count);
-        with_form!(
-            layout.form_under(boxes),
-            |form| for (index, &number) in rows.iter().enumerate() {
-                let row = self.table.rows.get_mut(number);
-                let old = Row {
-                    words: row.words,
-                    sums: row.sums,
-                };
-                if !self.sealed.predates(number, old) {
-                    self.undo.push(self.width, number, old);
-                    row.words[self.width.words - 1] = self.undo.end;
-                }
-                let count = layout.add(form, row.after(key), batch.row(index).after(key), boxes);
+        let mut totals = self.table.rows.write(rows.iter().copied());
+        self.undo.save(&mut totals, rows, &self.sealed);
+        with_form!(layout.form_under(boxes), |form| {
+            let mut totals = totals.for_form(form);
+            for (index, &number) in rows.iter().enumerate() {
+                let (total, term) = (totals.get(number), batch.row(index));
+                let count = layout.add(form, total.after(key), term.after(key), boxes);
                 greatest = greatest.max(count);
             }
-        );
+        });
         self.greatest_count = greatest;
     }
 
@@ -188,7 +102,7 @@ impl Factor {
     }
 
     pub fn seal(&mut self, version: u64) {
-        let records = self.undo.end;
+        let records = self.undo.end();
         self.sealed = Mark {
             version,
             rows: self.table.rows.len(),
@@ -212,7 +126,7 @@ impl Factor {
             .get(pins)
             .unwrap_or(&self.sealed)
             .records
-            .max(self.undo.start);
+            .max(self.undo.start());
         for pin in &mut self.marks[..pins] {
             let mut kept = pin.kept.take();
             for (number, row) in self.undo.of(pin, start) {
@@ -275,14 +189,8 @@ impl Factor {
         if let Some(kept) = &old.kept {
             rows.extend(&kept.copies.numbers);
         }
-        let mut record = old.records.max(self.undo.start);
-        while record < new.records {
-            let page = (record / UNDO_PAGE - self.undo.start / UNDO_PAGE) as usize;
-            let len = (UNDO_PAGE - record % UNDO_PAGE).min(new.records - record);
-            rows.extend(
-                &self.undo.pages[page].numbers[(record % UNDO_PAGE) as usize..][..len as usize],
-            );
-            record += len;
+        for numbers in self.undo.numbers(old.records..new.records) {
+            rows.extend(numbers);
         }
         rows
     }
@@ -303,7 +211,7 @@ impl Factor {
         let pinned: usize = pins
             .map(|kept| kept.copies.bytes() + kept.positions.allocation_size())
             .sum();
-        self.table.bytes() + self.undo.pages.iter().map(Copies::bytes).sum::<usize>() + pinned
+        self.table.bytes() + self.undo.bytes() + pinned
     }
 }
 

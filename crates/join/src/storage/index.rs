@@ -34,7 +34,7 @@ pub(super) fn hash(key: &[Word]) -> u32 {
 /// Its lanes fill from the first.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Bucket {
+pub(super) struct Bucket {
     hashes: [u32; LANES],
     rows: [u32; LANES],
 }
@@ -47,9 +47,24 @@ impl Bucket {
         equal.to_bitmask()
     }
 
+    /// The first row with this hash, or [`NO_ROW`]. It does not branch, so many of these can wait
+    /// at once.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32) -> u32 {
+        let lanes = self.lanes(hash);
+        let row = self.rows[lanes.trailing_zeros() as usize % LANES];
+        std::hint::select_unpredictable(lanes == 0, NO_ROW, row)
+    }
+
+    /// Asks for the next bucket, if this one may have spilled into it.
+    #[inline(always)]
+    pub fn prefetch_spill(&self) {
+        prefetch(std::ptr::from_ref(self).wrapping_add(self.is_full().into()));
+    }
+
     #[inline(always)]
     fn is_full(&self) -> bool {
-        self.lanes(EMPTY) == 0
+        self.hashes[LANES - 1] != EMPTY
     }
 }
 
@@ -150,18 +165,11 @@ impl Index {
         prefetch(shard.buckets.as_ptr().wrapping_add(shard.home(hash)));
     }
 
-    /// The first row with this hash in its own bucket, or [`NO_ROW`], and whether one may be in the
-    /// next, which is then prefetched. It does not branch, so many of these can wait at once.
+    /// Where a search for this hash starts.
     #[inline(always)]
-    pub fn guess(&self, hash: u32) -> (u32, bool) {
+    pub fn home(&self, hash: u32) -> &Bucket {
         let shard = &self.shards[self.shard(hash)];
-        let held = &shard.buckets[shard.home(hash)];
-        let lanes = held.lanes(hash);
-        let may_have_spilled = lanes | held.lanes(EMPTY) == 0;
-        prefetch(std::ptr::from_ref(held).wrapping_add(may_have_spilled.into()));
-        let row = held.rows[lanes.trailing_zeros() as usize % LANES];
-        let row = std::hint::select_unpredictable(lanes == 0, NO_ROW, row);
-        (row, may_have_spilled)
+        &shard.buckets[shard.home(hash)]
     }
 
     #[inline(always)]

@@ -7,12 +7,15 @@ mod block;
 mod chains;
 mod factor;
 mod index;
+mod link;
 mod rows;
 mod table;
+mod undo;
 
 pub(crate) use block::{Batch, Block, Row, RowMut, Width};
 pub(crate) use chains::{Chain, Chains};
 pub(crate) use factor::{Factor, Mark};
+pub(crate) use link::{Link, Onward};
 pub(crate) use rows::{Rows, UNSEALED};
 pub(crate) use table::{Table, TableShape};
 
@@ -23,6 +26,45 @@ pub(crate) const STRIDE: usize = 256;
 
 /// In a pass over known rows, how far ahead to prefetch.
 pub(crate) const LOOKAHEAD: usize = 16;
+
+/// Compiles a call once for each of some widths, so that its loops over that many words unroll.
+macro_rules! unrolled {
+    ($width:expr, $($usual:literal)|*, |$known:ident| $call:expr) => {
+        match $width {
+            $($known @ $usual => $call,)*
+            $known => $call,
+        }
+    };
+}
+use unrolled;
+
+/// Some positions in a stride. They are picked without a branch.
+pub(crate) struct Picks {
+    positions: [u8; STRIDE],
+    len: usize,
+}
+
+impl Picks {
+    pub fn new() -> Self {
+        Self {
+            positions: [0; STRIDE],
+            len: 0,
+        }
+    }
+
+    #[inline(always)]
+    pub fn push_if(&mut self, position: usize, is_picked: bool) {
+        self.positions[self.len % STRIDE] = position as u8;
+        self.len += usize::from(is_picked);
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.positions[..self.len].iter().copied().map(usize::from)
+    }
+}
+
+const _: () = assert!(STRIDE <= 1 << u8::BITS);
 
 /// Asks for memory that is about to be used.
 #[inline(always)]

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use skewproof_aggregate::ExactSum;
 
 use super::{Batch, Block, NO_ROW, Row, RowMut, Width, prefetch};
+use crate::payload::Form;
 use crate::word::Word;
 
 const PAGE_ROWS: usize = 4096;
@@ -22,8 +23,41 @@ pub(crate) struct Rows {
     len: u32,
     words: Vec<Vec<Word>>,
     sums: Vec<Vec<ExactSum>>,
-    shared: Vec<Option<Arc<Block>>>,
-    changed_at: Vec<u64>,
+    /// With a version after which it has not changed.
+    shared: Vec<Option<(Arc<Block>, u64)>>,
+    shared_pages: usize,
+    /// The last version that changed any page.
+    changed_at: u64,
+}
+
+/// Some rows, ready to be written. A loop keeps all of this in registers.
+pub(crate) struct Writer<'a> {
+    width: Width,
+    words: &'a mut [Vec<Word>],
+    sums: &'a mut [Vec<ExactSum>],
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    pub fn get(&mut self, row: u32) -> RowMut<'_> {
+        let (page, position) = split(row);
+        RowMut {
+            words: &mut self.words[page][span(position, self.width.words)],
+            sums: match self.width.sums {
+                0 => &mut [],
+                sums => &mut self.sums[page][span(position, sums)],
+            },
+        }
+    }
+
+    /// Lets the compiler drop the code for sums from a loop over payloads that have no counters.
+    #[inline(always)]
+    pub fn for_form(mut self, form: Form) -> Self {
+        if form.counters == 0 {
+            self.width.sums = 0;
+        }
+        self
+    }
 }
 
 /// A row's page, and its position there.
@@ -34,6 +68,8 @@ fn split(row: u32) -> (usize, usize) {
 
 #[inline(always)]
 fn span(position: usize, width: usize) -> Range<usize> {
+    // A narrow width shows the compiler that this cannot overflow.
+    let width = width as u32 as usize;
     position * width..position * width + width
 }
 
@@ -45,7 +81,8 @@ impl Rows {
             words: Vec::new(),
             sums: Vec::new(),
             shared: Vec::new(),
-            changed_at: Vec::new(),
+            shared_pages: 0,
+            changed_at: UNSEALED,
         }
     }
 
@@ -110,7 +147,7 @@ impl Rows {
         } else if self.words[page].is_empty() {
             self.take_back(page);
         }
-        self.changed_at[page] = UNSEALED;
+        self.changed_at = UNSEALED;
         self.len += rows as u32;
         page
     }
@@ -120,12 +157,13 @@ impl Rows {
         self.words.push(block.words);
         self.sums.push(block.sums);
         self.shared.push(None);
-        self.changed_at.push(UNSEALED);
     }
 
     #[cold]
     fn take_back(&mut self, page: usize) {
-        if let Some(block) = self.shared[page].take().map(Arc::unwrap_or_clone) {
+        if let Some((block, _)) = self.shared[page].take() {
+            let block = Arc::unwrap_or_clone(block);
+            self.shared_pages -= 1;
             (self.words[page], self.sums[page]) = (block.words, block.sums);
         }
     }
@@ -149,7 +187,7 @@ impl Rows {
             words: &self.words[page],
             sums: &self.sums[page],
         };
-        self.shared[page].as_deref().map_or_else(own, Block::batch)
+        (self.shared[page].as_ref()).map_or_else(own, |(block, _)| block.batch())
     }
 
     #[inline(always)]
@@ -170,19 +208,31 @@ impl Rows {
         &self.page_words(page)[span(position, self.width.words)]
     }
 
+    /// Takes these rows' pages back from any snapshot. No other row may be written.
+    #[inline(always)]
+    pub fn write(&mut self, rows: impl IntoIterator<Item = u32>) -> Writer<'_> {
+        if self.shared_pages > 0 {
+            for (page, _) in rows.into_iter().map(split) {
+                if self.words[page].is_empty() {
+                    self.take_back(page);
+                }
+            }
+        }
+        self.changed_at = UNSEALED;
+        Writer {
+            width: self.width,
+            words: &mut self.words,
+            sums: &mut self.sums,
+        }
+    }
+
     #[inline(always)]
     pub fn get_mut(&mut self, row: u32) -> RowMut<'_> {
         let (page, position) = split(row);
-        if self.words[page].is_empty() {
-            self.take_back(page);
-        }
-        self.changed_at[page] = UNSEALED;
+        let Writer { width, words, sums } = self.write([row]);
         RowMut {
-            words: &mut self.words[page][span(position, self.width.words)],
-            sums: match self.width.sums {
-                0 => &mut [],
-                sums => &mut self.sums[page][span(position, sums)],
-            },
+            words: &mut words[page][span(position, width.words)],
+            sums: &mut sums[page][span(position, width.sums)],
         }
     }
 
@@ -196,7 +246,9 @@ impl Rows {
         let Width { words, sums } = self.width;
         let first = (self.page_words(page).as_ptr()).wrapping_add(position * words);
         prefetch(first);
-        prefetch(first.wrapping_add(words - 1));
+        if !matches!(words, 1 | 2 | 4 | 8) {
+            prefetch(first.wrapping_add(words - 1));
+        }
         if sums > 0 {
             prefetch((self.page(page).sums.as_ptr()).wrapping_add(position * sums));
         }
@@ -216,24 +268,30 @@ impl Rows {
         (0..self.words.len()).map(|page| self.page(page))
     }
 
-    /// Dates the pages written since the last seal.
+    /// Dates the changes made since the last seal.
     pub fn seal(&mut self, version: u64) {
-        for changed_at in &mut self.changed_at {
-            *changed_at = version.min(*changed_at);
+        if self.changed_at == UNSEALED {
+            self.changed_at = version;
+            for (_, changed_at) in self.shared.iter_mut().flatten() {
+                *changed_at = version.min(*changed_at);
+            }
         }
     }
 
-    /// Each page as it is now, with the version that last changed it.
+    /// Each page as it is now, with a version after which it has not changed. A page that has not
+    /// been written since the last call has the same version as then.
     pub fn share(&mut self) -> impl Iterator<Item = (Arc<Block>, u64)> {
         (0..self.words.len()).map(|page| {
             let shared = self.shared[page].get_or_insert_with(|| {
-                Arc::new(Block {
+                self.shared_pages += 1;
+                let block = Block {
                     width: self.width,
                     words: std::mem::take(&mut self.words[page]),
                     sums: std::mem::take(&mut self.sums[page]),
-                })
+                };
+                (Arc::new(block), self.changed_at)
             });
-            (Arc::clone(shared), self.changed_at[page])
+            shared.clone()
         })
     }
 
@@ -244,7 +302,7 @@ impl Rows {
             .shared
             .iter()
             .flatten()
-            .map(|block| block.bytes())
+            .map(|(block, _)| block.bytes())
             .sum();
         words * size_of::<Word>() + sums * size_of::<ExactSum>() + shared
     }

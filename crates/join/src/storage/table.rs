@@ -5,21 +5,11 @@
 //! parent that holds nothing else.
 
 use super::index::{Index, hash};
-use super::{Batch, Chain, Chains, NO_ROW, Rows, STRIDE, Width};
+use super::{
+    Batch, Chain, Chains, Link, NO_ROW, Onward, Picks, Rows, STRIDE, Width, prefetch, unrolled,
+};
 use crate::payload::{Layout, with_form};
 use crate::word::{Boxes, Word};
-
-/// Compiles a call once for each usual width of key, so that its loops over a key unroll.
-macro_rules! unrolled {
-    ($width:expr, |$known:ident| $call:expr) => {
-        match $width {
-            $known @ 1 => $call,
-            $known @ 2 => $call,
-            $known @ 3 => $call,
-            $known => $call,
-        }
-    };
-}
 
 #[derive(Clone)]
 pub(crate) struct TableShape {
@@ -145,34 +135,86 @@ impl Table {
     }
 
     fn locate_keys(&mut self, keys: Keys<'_>, found: &mut [u32]) {
-        let (before, hashes) = (self.rows.len(), &mut [0; STRIDE][..found.len()]);
-        let (missed, mut len) = (&mut [0; STRIDE], 0);
-        unrolled!(self.keys, |width| {
-            self.guess(keys, width, hashes, found);
-            if before > 0 {
-                // In place of no row, any will do: it cannot have the key.
-                for (index, &guess) in found.iter().enumerate() {
-                    let row = self.rows.words(guess.min(before - 1));
-                    missed[len % STRIDE] = index as u16;
-                    len += usize::from(!starts_with(row, keys.get(index, width)));
+        let mut wrong = Picks::new();
+        self.guess_or_put(keys, found);
+        unrolled!(self.keys, 1 | 2 | 3, |width| {
+            for (index, &guess) in found.iter().enumerate() {
+                if !starts_with(self.rows.words(guess), keys.get(index, width)) {
+                    wrong.push_if(index, true);
                 }
-            } else {
-                len = found.len();
-                missed
-                    .iter_mut()
-                    .zip(0..)
-                    .for_each(|(slot, index)| *slot = index);
-            }
-            for index in missed[..len].iter().copied().map(usize::from) {
-                let key = keys.get(index, width);
-                found[index] = self.find_or_put(hashes[index], key).unwrap_or_else(|| {
-                    self.rows.push_key(key);
-                    self.rows.len() - 1
-                });
             }
         });
-        if self.rows.len() > before {
-            for Lookup { columns, parent } in &mut self.lookups {
+        self.correct(keys, &wrong, found);
+    }
+
+    /// Adds the payloads of at most a stride of rows at `place` in the rows that have their keys,
+    /// and returns those rows.
+    pub fn absorb<'a>(
+        &mut self,
+        batch: Batch<'_>,
+        (place, layout): (Width, &Layout),
+        boxes: &Boxes,
+        onward: Option<Onward<'_>>,
+        found: &'a mut [u32; STRIDE],
+    ) -> &'a [u32] {
+        let (found, mut wrong) = (&mut found[..batch.len()], Picks::new());
+        self.guess_or_put(Keys::of(batch), found);
+        let rows = self.rows.write(found.iter().copied());
+        with_form!(layout.form_under(boxes), |form| {
+            let mut rows = rows.for_form(form);
+            unrolled!(self.keys, 1 | 2 | 3, |keys| {
+                for (index, &guess) in found.iter().enumerate() {
+                    let (total, term) = (rows.get(guess), batch.row(index));
+                    if !starts_with(total.words, &term.words[..keys]) {
+                        wrong.push_if(index, true);
+                        continue;
+                    }
+                    if let Some(Onward { link, rows }) = onward {
+                        rows.prefetch(link.get(total.words));
+                    }
+                    let term = term.after(Width::of_words(keys));
+                    layout.add(form, total.after(place), term, boxes);
+                }
+            })
+        });
+        self.correct(Keys::of(batch), &wrong, found);
+        let corrected = wrong.iter().map(|index| (index, found[index]));
+        self.add(corrected, place, batch, layout, boxes);
+        found
+    }
+
+    /// Gives each key the first row with its hash, which is nearly always its own, and prefetches
+    /// that. A key with a new hash gets a new row.
+    fn guess_or_put(&mut self, keys: Keys<'_>, found: &mut [u32]) {
+        let hashes = &mut [0; STRIDE][..found.len()];
+        let missed = self.guess(keys, hashes, found);
+        unrolled!(self.keys, 1 | 2 | 3, |width| for index in missed.iter() {
+            let new = self.rows.len();
+            let known = self.index.find_or_put(hashes[index], new, |_| true);
+            match known {
+                Some(row) => self.rows.prefetch(row),
+                None => self.rows.push_key(keys.get(index, width)),
+            }
+            found[index] = known.unwrap_or(new);
+        });
+        self.link_lookups();
+    }
+
+    /// Finds the rows of the keys that were guessed wrong.
+    fn correct(&mut self, keys: Keys<'_>, wrong: &Picks, found: &mut [u32]) {
+        for index in wrong.iter() {
+            let key = keys.get(index, self.keys);
+            found[index] = self.find_or_put(hash(key), key).unwrap_or_else(|| {
+                self.rows.push_key(key);
+                self.rows.len() - 1
+            });
+        }
+        self.link_lookups();
+    }
+
+    fn link_lookups(&mut self) {
+        for Lookup { columns, parent } in &mut self.lookups {
+            if parent.chains.len() < self.rows.len() {
                 parent.adopt(&self.rows, columns, &mut [0; STRIDE]);
             }
         }
@@ -194,23 +236,27 @@ impl Table {
         }
     }
 
-    /// Gives each key its hash, and prefetches the first row with that hash, if there is one. That
-    /// is nearly always the key's row.
-    #[inline(always)]
-    fn guess(&self, keys: Keys<'_>, width: usize, hashes: &mut [u32], guesses: &mut [u32]) {
-        self.hash_all(keys, width, hashes);
-        let (spilled, mut len) = (&mut [0; STRIDE], 0);
-        for (index, (guess, &hash)) in guesses.iter_mut().zip(&*hashes).enumerate() {
-            let may_have_spilled;
-            (*guess, may_have_spilled) = self.index.guess(hash);
+    /// Gives each key its hash, and the first row with that hash in its own bucket, which is
+    /// prefetched. Returns the keys that have none there.
+    fn guess(&self, keys: Keys<'_>, hashes: &mut [u32], guesses: &mut [u32]) -> Picks {
+        let homes = &mut [self.index.home(0); STRIDE][..hashes.len()];
+        unrolled!(self.keys, 1 | 2 | 3, |width| {
+            for (index, (slot, home)) in hashes.iter_mut().zip(&mut *homes).enumerate() {
+                *slot = hash(keys.get(index, width));
+                *home = self.index.home(*slot);
+                prefetch(*home);
+            }
+        });
+        let (mut missed, searches) = (Picks::new(), hashes.iter().zip(&*homes));
+        for (index, (guess, (&hash, home))) in guesses.iter_mut().zip(searches).enumerate() {
+            *guess = home.guess(hash);
             self.rows.prefetch(*guess);
-            spilled[len % STRIDE] = index as u16;
-            len += usize::from(may_have_spilled);
+            missed.push_if(index, *guess == NO_ROW);
         }
-        for index in spilled[..len].iter().copied().map(usize::from) {
-            guesses[index] = self.index.find(hashes[index], |_| true).unwrap_or(NO_ROW);
-            self.rows.prefetch(guesses[index]);
-        }
+        missed
+            .iter()
+            .for_each(|index| homes[index].prefetch_spill());
+        missed
     }
 
     /// Chains the rows that its child has gained, at most a stride, and returns the parent of each.
@@ -227,12 +273,18 @@ impl Table {
             .zip(new)
             .for_each(|(slot, row)| *slot = row);
         self.locate_parents(child, columns, found);
+        let mut rows = self.rows.write(found.iter().copied());
         for &row in found.iter() {
-            if let Some(head) = self.rows.get_mut(row).words.last_mut() {
+            if let Some(head) = rows.get(row).words.last_mut() {
                 *head = self.chains.link(*head);
             }
         }
         found
+    }
+
+    /// From a parent's row to the newest of its child's rows under it.
+    pub fn first_child(&self) -> Link {
+        Link::new(self.rows.width().words - 1, 0)
     }
 
     /// The child's rows under one row of a parent, or under [`NO_ROW`].
@@ -244,7 +296,7 @@ impl Table {
 
     /// For each position in `batch` and row here, adds the one's payload to the other's at `place`.
     #[inline(always)]
-    pub fn add(
+    fn add(
         &mut self,
         pairs: impl Iterator<Item = (usize, u32)>,
         place: Width,
@@ -266,7 +318,7 @@ impl Table {
         let (repeats, mut len) = (&mut [(0, 0); STRIDE], 0);
         // Keys that are plainly new come in runs, and a run is copied at once.
         let mut run = 0;
-        unrolled!(self.keys, |width| {
+        unrolled!(self.keys, 1 | 2 | 3, |width| {
             self.hash_all(keys, width, hashes);
             while run < hashes.len() {
                 let rows = (self.rows.len()..).zip(&hashes[run..]);
@@ -299,9 +351,12 @@ impl Table {
     /// Fills `found` with the row, or [`NO_ROW`], for each of the keys that lie in `words`.
     pub fn find_all(&self, words: &[Word], found: &mut [u32]) {
         let hashes = &mut [0; STRIDE][..found.len()];
-        unrolled!(self.keys, |step| {
-            let keys = Keys { words, step };
-            self.guess(keys, step, hashes, found);
+        let step = self.keys;
+        let keys = Keys { words, step };
+        for index in self.guess(keys, hashes, found).iter() {
+            found[index] = self.index.find(hashes[index], |_| true).unwrap_or(NO_ROW);
+        }
+        unrolled!(step, 1 | 2 | 3, |step| {
             for (index, (slot, &hash)) in found.iter_mut().zip(&*hashes).enumerate() {
                 let is_it = |row| starts_with(self.rows.words(row), keys.get(index, step));
                 if *slot != NO_ROW && !is_it(*slot) {

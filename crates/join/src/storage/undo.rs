@@ -1,0 +1,144 @@
+//! A factor's undo records: copies of rows as they were before their first change in a version.
+//! They are numbered from the first ever made, and dropped from the front.
+
+use std::collections::VecDeque;
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use super::rows::Writer;
+use super::{Block, Mark, Row, Width, unrolled};
+
+/// Records are allocated, and freed, this many at a time.
+const PAGE: u64 = 256;
+
+/// Copies of rows, in the order they were made.
+pub(super) struct Copies {
+    pub rows: Block,
+    pub numbers: Vec<u32>,
+}
+
+impl Copies {
+    pub fn new(width: Width) -> Self {
+        Self {
+            rows: Block::new(width),
+            numbers: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, number: u32, row: Row<'_>) {
+        self.rows.push(row);
+        self.numbers.push(number);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.rows.bytes() + self.numbers.capacity() * size_of::<u32>()
+    }
+}
+
+pub(super) struct Undo {
+    width: Width,
+    /// Each has its full size. What lies past `end` means nothing.
+    pages: VecDeque<Copies>,
+    /// The records before `start` have been dropped.
+    start: u64,
+    end: u64,
+}
+
+impl Undo {
+    pub fn new(width: Width) -> Self {
+        Self {
+            width,
+            pages: VecDeque::new(),
+            start: 0,
+            end: 0,
+        }
+    }
+
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    #[inline]
+    fn split(&self, record: u64) -> (usize, usize) {
+        let page = record / PAGE - self.start / PAGE;
+        (page as usize, (record % PAGE) as usize)
+    }
+
+    /// Copies and stamps those of some rows that are still as they were at the latest seal.
+    ///
+    /// Which those are is hard to predict. So every row is copied, and the next overwrites a copy
+    /// that was not needed.
+    pub fn save(&mut self, rows: &mut Writer<'_>, numbers: &[u32], sealed: &Mark) {
+        let mut numbers = numbers.iter();
+        while numbers.len() > 0 {
+            let (page, mut position) = self.split(self.end);
+            if page == self.pages.len() {
+                self.add_page();
+            }
+            let (first, page) = (self.end - position as u64, &mut self.pages[page]);
+            unrolled!(self.width.words, 3 | 4 | 5 | 6 | 7 | 8, |width| {
+                for &number in &mut numbers {
+                    let (row, copy) = (rows.get(number), page.rows.row_mut(position));
+                    let (words, sums) = (&mut row.words[..width], &*row.sums);
+                    let is_needed = !sealed.predates(number, Row { words, sums });
+                    copy.words[..width].copy_from_slice(words);
+                    if !sums.is_empty() && is_needed {
+                        copy.sums.clone_from_slice(sums);
+                    }
+                    page.numbers[position] = number;
+                    position += usize::from(is_needed);
+                    let stamp = &mut words[width - 1];
+                    *stamp = select_unpredictable(is_needed, first + position as u64, *stamp);
+                    if position as u64 == PAGE {
+                        break;
+                    }
+                }
+            });
+            self.end = first + position as u64;
+        }
+    }
+
+    fn add_page(&mut self) {
+        let mut rows = Block::new(self.width);
+        rows.reset(PAGE as usize);
+        let numbers = vec![0; PAGE as usize];
+        self.pages.push_back(Copies { rows, numbers });
+    }
+
+    #[inline]
+    pub fn get(&self, record: u64) -> (u32, Row<'_>) {
+        let (page, position) = self.split(record);
+        let page = &self.pages[page];
+        (page.numbers[position], page.rows.row(position))
+    }
+
+    /// The numbers of the rows in those of some records that remain, a page at a time.
+    pub fn numbers(&self, records: Range<u64>) -> impl Iterator<Item = &[u32]> {
+        let mut record = records.start.max(self.start);
+        std::iter::from_fn(move || {
+            let left = records.end.checked_sub(record).filter(|left| *left > 0)?;
+            let ((page, position), len) = (self.split(record), left.min(PAGE - record % PAGE));
+            record += len;
+            Some(&self.pages[page].numbers[position..][..len as usize])
+        })
+    }
+
+    /// The records before `end` that hold a row as it was at a mark.
+    pub fn of<'a>(&'a self, mark: &'a Mark, end: u64) -> impl Iterator<Item = (u32, Row<'a>)> {
+        let records = (mark.records.max(self.start)..end).map(|record| self.get(record));
+        records.filter(|&(number, row)| !mark.predates(number, row))
+    }
+
+    pub fn drop_before(&mut self, start: u64) {
+        self.pages.drain(..self.split(start).0);
+        self.start = start;
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pages.iter().map(Copies::bytes).sum()
+    }
+}
