@@ -114,7 +114,8 @@ impl Cell {
         };
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
         for change in strides {
-            let boxes = dictionary.boxes();
+            let (table, boxes) = (&mut tables[node.sources[source].table], dictionary.boxes());
+            let rows = table.absorb(change, relation.place, &relation.layout, boxes, found);
             match &node.star {
                 Some(star) => StarJoin {
                     program,
@@ -127,26 +128,19 @@ impl Cell {
                     buffers,
                     output: &mut output,
                 }
-                .run(source),
-                None => {
-                    let (table, at) = (
-                        node.sources[source].table,
-                        (relation.place, &relation.layout),
-                    );
-                    let rows = tables[table].absorb(change, at, boxes, None, found);
-                    DeltaJoin {
-                        program,
-                        node,
-                        tables,
-                        dictionary,
-                        meetings,
-                        relation: number,
-                        change,
-                        buffers,
-                        output: &mut output,
-                    }
-                    .run(source, rows)
+                .run(source, rows),
+                None => DeltaJoin {
+                    program,
+                    node,
+                    tables,
+                    dictionary,
+                    meetings,
+                    relation: number,
+                    change,
+                    buffers,
+                    output: &mut output,
                 }
+                .run(source, rows),
             }
         }
         match output {

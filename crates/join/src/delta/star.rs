@@ -4,7 +4,7 @@
 use super::{Buffers, Output};
 use crate::plan::{Node, Program, Star};
 use crate::product::Product;
-use crate::storage::{Batch, NO_ROW, Onward, Rows, STRIDE, Table, Width};
+use crate::storage::{Batch, NO_ROW, Rows, STRIDE, Table, Width};
 use crate::word::Boxes;
 
 pub(crate) struct StarJoin<'a, 'o> {
@@ -29,10 +29,8 @@ struct Pair {
 }
 
 impl StarJoin<'_, '_> {
-    /// Stores the change in its source's table, and joins it.
-    pub fn run(&mut self, source: usize) {
-        let found = &mut [0; STRIDE];
-        let rows = self.store(source, found);
+    /// `rows` are where the change was stored in its source's table.
+    pub fn run(&mut self, source: usize, rows: &[u32]) {
         let pairs = &mut [Pair::default(); STRIDE];
         if source == self.star.hub {
             self.link_spokes();
@@ -54,30 +52,12 @@ impl StarJoin<'_, '_> {
         while !chains.is_empty() {
             let (hub, mut len) = (self.rows(self.star.hub), 0);
             (self.tables[changed.table].chains).advance(&mut chains, |change, row| {
-                hub.prefetch(row);
                 (pairs[len].change, pairs[len].hub) = (change, row);
                 len += 1;
             });
+            hub.prefetch_all(pairs[..len].iter().map(|pair| pair.hub));
             self.join(source, &mut pairs[..len]);
         }
-    }
-
-    fn store<'f>(&mut self, source: usize, found: &'f mut [u32; STRIDE]) -> &'f [u32] {
-        let relation = &self.program.relations[self.relation];
-        let tables = [source, self.star.hub].map(|source| self.node.sources[source].table);
-        let (table, onward) = match (self.tables.get_disjoint_mut(tables), &*self.output) {
-            (Ok([spoke, hub]), _) => {
-                let (link, rows) = (spoke.first_child(), &hub.rows);
-                (spoke, Some(Onward { link, rows }))
-            }
-            (Err(_), Output::Factor(factor)) => {
-                let (link, rows) = (self.star.output, &factor.table.rows);
-                (&mut self.tables[tables[0]], Some(Onward { link, rows }))
-            }
-            (Err(_), Output::Change(_)) => (&mut self.tables[tables[0]], None),
-        };
-        let at = (relation.place, &relation.layout);
-        table.absorb(self.change, at, self.boxes, onward, found)
     }
 
     fn rows(&self, source: usize) -> &Rows {
@@ -131,17 +111,18 @@ impl StarJoin<'_, '_> {
         let mut pairs = keep(pairs, |pair| {
             let row = hub.words(pair.hub);
             pair.target = star.output.get(row);
-            if changed != star.hub
-                && let Output::Factor(factor) = &self.output
-            {
-                factor.table.rows.prefetch(pair.target);
-            }
             source.is_full(row)
         });
+        if let Output::Factor(factor) = &self.output {
+            factor
+                .table
+                .rows
+                .prefetch_all(pairs.iter().map(|pair| pair.target));
+        }
         for spoke in star.spokes.iter().filter(|spoke| spoke.source != changed) {
             let (source, rows) = (&self.node.sources[spoke.source], self.rows(spoke.source));
             let parent = |pair: &Pair| spoke.link.get(hub.words(pair.hub));
-            pairs.iter().for_each(|pair| rows.prefetch(parent(pair)));
+            rows.prefetch_all(pairs.iter().map(parent));
             pairs = keep(pairs, |pair| source.is_full(rows.words(parent(pair))));
         }
         pairs

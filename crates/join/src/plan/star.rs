@@ -6,7 +6,7 @@
 //! two to a word. Each spoke is a parent of the hub, so its rows lead back.
 
 use super::Source;
-use crate::storage::{Link, TableShape, Width};
+use crate::storage::{TableShape, Width};
 
 pub(crate) struct Star {
     pub hub: usize,
@@ -24,6 +24,27 @@ pub(crate) struct Spoke {
     pub link: Link,
 }
 
+/// Half a word of a row, which holds one more than a row's number.
+#[derive(Clone, Copy)]
+pub(crate) struct Link {
+    word: usize,
+    shift: u32,
+}
+
+impl Link {
+    /// [`crate::storage::NO_ROW`] until it is set.
+    #[inline(always)]
+    pub fn get(self, row: &[u64]) -> u32 {
+        ((row[self.word] >> self.shift) as u32).wrapping_sub(1)
+    }
+
+    /// A link is only ever set to one row.
+    #[inline(always)]
+    pub fn set(self, row: &mut [u64], target: u32) {
+        row[self.word] |= u64::from(target + 1) << self.shift;
+    }
+}
+
 /// If one source has all `slots`, widens the tables' rows for their links and heads.
 pub(super) fn plan(
     sources: &[Source],
@@ -39,7 +60,10 @@ pub(super) fn plan(
         let width = &mut tables[source.table].width;
         *width = *width + Width::of_words(if number == hub { links } else { 1 });
     }
-    let link = |source: usize| Link::new(first, source);
+    let link = |source: usize| Link {
+        word: first + source / 2,
+        shift: source as u32 % 2 * 32,
+    };
     let spoke = |source: usize| Spoke {
         source,
         columns: sources[source].slots.clone(),

@@ -1,7 +1,7 @@
 //! Groups the rows of a table into chains, newest first, at four bytes a row.
 //!
-//! A chain is known by its *head*, one word that its owner keeps: its length, and a link to its first
-//! row. A head of zero is an empty chain. Each step along a chain waits for the one before, so several
+//! A chain is known by its *head*, one word that its owner keeps: its length and its first row. A
+//! head of zero is an empty chain. Each step along a chain waits for the one before, so several
 //! are best walked side by side.
 
 use super::STRIDE;
@@ -22,7 +22,7 @@ impl Chain {
     pub(super) fn of(head: Word) -> Self {
         Self {
             len: (head >> 32) as u32,
-            first: (head as u32).wrapping_sub(1),
+            first: head as u32,
         }
     }
 }
@@ -50,7 +50,7 @@ impl Chains {
         }
         self.next[row as usize / CHUNK].push(chain.first);
         self.len += 1;
-        Word::from(chain.len + 1) << 32 | Word::from(row + 1)
+        Word::from(chain.len + 1) << 32 | Word::from(row)
     }
 
     #[inline]

@@ -7,7 +7,6 @@ mod block;
 mod chains;
 mod factor;
 mod index;
-mod link;
 mod rows;
 mod table;
 mod undo;
@@ -15,7 +14,6 @@ mod undo;
 pub(crate) use block::{Batch, Block, Row, RowMut, Width};
 pub(crate) use chains::{Chain, Chains};
 pub(crate) use factor::{Factor, Mark};
-pub(crate) use link::{Link, Onward};
 pub(crate) use rows::{Rows, UNSEALED};
 pub(crate) use table::{Table, TableShape};
 

@@ -254,6 +254,11 @@ impl Rows {
         }
     }
 
+    #[inline(always)]
+    pub fn prefetch_all(&self, rows: impl Iterator<Item = u32>) {
+        rows.for_each(|row| self.prefetch(row));
+    }
+
     /// The words of some rows that have never been shared, a page at a time.
     pub fn words_mut(&mut self, rows: Range<u32>) -> impl Iterator<Item = &mut [Word]> {
         let (start, end, width) = (rows.start as usize, rows.end as usize, self.width.words);

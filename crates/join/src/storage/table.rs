@@ -5,9 +5,7 @@
 //! parent that holds nothing else.
 
 use super::index::{Index, hash};
-use super::{
-    Batch, Chain, Chains, Link, NO_ROW, Onward, Picks, Rows, STRIDE, Width, prefetch, unrolled,
-};
+use super::{Batch, Chain, Chains, NO_ROW, Picks, Rows, STRIDE, Width, prefetch, unrolled};
 use crate::payload::{Layout, with_form};
 use crate::word::{Boxes, Word};
 
@@ -152,9 +150,9 @@ impl Table {
     pub fn absorb<'a>(
         &mut self,
         batch: Batch<'_>,
-        (place, layout): (Width, &Layout),
+        place: Width,
+        layout: &Layout,
         boxes: &Boxes,
-        onward: Option<Onward<'_>>,
         found: &'a mut [u32; STRIDE],
     ) -> &'a [u32] {
         let (found, mut wrong) = (&mut found[..batch.len()], Picks::new());
@@ -168,9 +166,6 @@ impl Table {
                     if !starts_with(total.words, &term.words[..keys]) {
                         wrong.push_if(index, true);
                         continue;
-                    }
-                    if let Some(Onward { link, rows }) = onward {
-                        rows.prefetch(link.get(total.words));
                     }
                     let term = term.after(Width::of_words(keys));
                     layout.add(form, total.after(place), term, boxes);
@@ -280,11 +275,6 @@ impl Table {
             }
         }
         found
-    }
-
-    /// From a parent's row to the newest of its child's rows under it.
-    pub fn first_child(&self) -> Link {
-        Link::new(self.rows.width().words - 1, 0)
     }
 
     /// The child's rows under one row of a parent, or under [`NO_ROW`].
