@@ -106,7 +106,9 @@ impl Page {
             if layout.count(payload.words, 0) == 0 {
                 continue;
             }
-            inputs.rows.push_key(&row.words[..keys.len()]);
+            inputs
+                .rows
+                .push_keys(std::iter::once(&row.words[..keys.len()]));
             let copy = inputs.rows.get_mut(inputs.rows.len() - 1);
             copy.words[keys.len()..].copy_from_slice(&payload.words[..width.words]);
             copy.sums.clone_from_slice(&payload.sums[..width.sums]);

@@ -186,6 +186,10 @@ impl Layout {
         self.form().count(words, position)
     }
 
+    pub fn is_only_a_count(&self) -> bool {
+        self.counters.is_empty() && self.extremes.is_empty()
+    }
+
     pub fn can_fail(&self) -> bool {
         self.extremes
             .iter()

@@ -8,7 +8,7 @@ use crate::storage::{Block, Row, Width};
 use crate::word::Word;
 
 #[inline(always)]
-fn times(a: Count, b: Count) -> Count {
+pub(crate) fn times(a: Count, b: Count) -> Count {
     if (a | b) >> 64 == 0 {
         Count::from(a as u64) * Count::from(b as u64)
     } else {
@@ -27,10 +27,19 @@ pub(crate) struct Product<'a> {
 }
 
 impl<'a> Product<'a> {
-    /// Makes `rows` into `len` rows with a count of one, after room for a key.
-    pub fn new(rows: &'a mut Block, len: usize, key: Width, layout: &Layout) -> Self {
-        rows.reset(len);
-        rows.column_mut(key.words).for_each(|count| *count = 1);
+    /// Makes `rows` into a row for each count, after room for a key. Its other words are left as
+    /// they were, for the key and the operands to overwrite.
+    #[inline(always)]
+    pub fn new(
+        rows: &'a mut Block,
+        counts: impl ExactSizeIterator<Item = Count>,
+        key: Width,
+        layout: &Layout,
+    ) -> Self {
+        rows.resize(counts.len());
+        for (row, count) in rows.words_mut().zip(counts) {
+            set_wide(&mut row[key.words..], 0, count);
+        }
         Self {
             rows,
             key,

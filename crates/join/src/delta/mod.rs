@@ -38,6 +38,7 @@ impl Output<'_> {
 pub(crate) struct Buffers {
     spare: Vec<Vec<Word>>,
     keys: Vec<Word>,
+    pairs: Vec<star::Pair>,
     output: Block,
 }
 
@@ -46,6 +47,7 @@ impl Buffers {
         Self {
             spare: Vec::new(),
             keys: Vec::new(),
+            pairs: Vec::new(),
             output: Block::new(output),
         }
     }

@@ -168,7 +168,7 @@ impl<'a> DeltaJoin<'a, '_> {
         let layout = &self.program.relations[node.output].layout;
         let key = Width::of_words(node.output_slots.len());
         let all = || tuples.chunks_exact(width);
-        let mut product = Product::new(&mut self.buffers.output, all().len(), key, layout);
+        let mut product = Product::new(&mut self.buffers.output, all().map(|_| 1), key, layout);
         for (at, source) in (node.slots..).zip(&node.sources) {
             let stored = &self.tables[source.table].rows;
             for &number in &source.relations {

@@ -1,11 +1,13 @@
 //! Joins a change to one operand of a star by following links. Once the change has been stored,
 //! no key is hashed or compared again, except the first time that a row of the hub needs a link.
 
+use skewproof_aggregate::Count;
+
 use super::{Buffers, Output};
-use crate::plan::{Node, Program, Star};
-use crate::product::Product;
-use crate::storage::{Batch, NO_ROW, Rows, STRIDE, Table, Width};
-use crate::word::Boxes;
+use crate::plan::{Node, Program, Relation, Star};
+use crate::product::{Product, times};
+use crate::storage::{Batch, Chain, NO_ROW, Rows, STRIDE, Table, Width};
+use crate::word::{Boxes, Word};
 
 pub(crate) struct StarJoin<'a, 'o> {
     pub program: &'a Program,
@@ -20,44 +22,59 @@ pub(crate) struct StarJoin<'a, 'o> {
     pub output: &'a mut Output<'o>,
 }
 
-/// A row of the change, a row of the hub that it joins, and that row's link to the output.
+/// A row of the change, and a row of the hub that it joins.
 #[derive(Clone, Copy, Default)]
-struct Pair {
+pub(super) struct Pair {
     change: u32,
     hub: u32,
+    /// The hub's link to the output.
     target: u32,
+    /// The product of the other operands that have nothing but a count.
+    copies: Count,
+}
+
+impl Pair {
+    fn new(change: u32, hub: u32) -> Self {
+        Self {
+            change,
+            hub,
+            target: NO_ROW,
+            copies: 1,
+        }
+    }
 }
 
 impl StarJoin<'_, '_> {
     /// `rows` are where the change was stored in its source's table.
     pub fn run(&mut self, source: usize, rows: &[u32]) {
-        let pairs = &mut [Pair::default(); STRIDE];
+        let mut pairs = std::mem::take(&mut self.buffers.pairs);
         if source == self.star.hub {
             self.link_spokes();
-            for ((pair, &hub), change) in pairs.iter_mut().zip(rows).zip(0..) {
-                (pair.change, pair.hub) = (change, hub);
+            pairs.extend((0..).zip(rows).map(|(change, &hub)| Pair::new(change, hub)));
+            self.join(source, &mut pairs);
+        } else {
+            let (table, mut chains) = (self.node.sources[source].table, self.chains(source, rows));
+            while !chains.is_empty() {
+                let pair = |change, hub| pairs.push(Pair::new(change, hub));
+                self.tables[table].chains.advance(&mut chains, pair);
+                let hub = self.rows(self.star.hub);
+                pairs.iter().for_each(|pair| hub.prefetch(pair.hub));
+                self.join(source, &mut pairs);
             }
-            return self.join(source, &mut pairs[..rows.len()]);
         }
-        let (changed, mut chains) = (&self.node.sources[source], Vec::new());
-        let (spoke, mut len) = (&self.tables[changed.table], 0);
-        chains.resize(rows.len(), Default::default());
-        for (change, &row) in (0..).zip(rows) {
-            let chain = spoke.chain(row);
-            let is_full = changed.counts.len() == 1 || changed.is_full(spoke.rows.words(row));
-            chains[len] = (change, chain);
-            len += usize::from(is_full & (chain.len > 0));
-        }
-        chains.truncate(len);
-        while !chains.is_empty() {
-            let (hub, mut len) = (self.rows(self.star.hub), 0);
-            (self.tables[changed.table].chains).advance(&mut chains, |change, row| {
-                (pairs[len].change, pairs[len].hub) = (change, row);
-                len += 1;
-            });
-            hub.prefetch_all(pairs[..len].iter().map(|pair| pair.hub));
-            self.join(source, &mut pairs[..len]);
-        }
+        self.buffers.pairs = pairs;
+    }
+
+    /// The chains under those of a spoke's rows that are full, each with its row of the change.
+    fn chains(&self, source: usize, rows: &[u32]) -> Vec<(u32, Chain)> {
+        let source = &self.node.sources[source];
+        let spoke = &self.tables[source.table];
+        let mut chains = Vec::from_iter((0..).zip(rows.iter().map(|&row| spoke.chain(row))));
+        let is_alone = source.relations.len() == 1;
+        keep(&mut chains, |&mut (change, chain)| {
+            (chain.len > 0) & (is_alone || source.is_full(spoke.rows.words(rows[change as usize])))
+        });
+        chains
     }
 
     fn rows(&self, source: usize) -> &Rows {
@@ -79,8 +96,9 @@ impl StarJoin<'_, '_> {
         }
     }
 
-    fn join(&mut self, source: usize, pairs: &mut [Pair]) {
-        let pairs = self.keep_full(source, pairs);
+    /// Finishes, and so empties, some pairs.
+    fn join(&mut self, source: usize, pairs: &mut Vec<Pair>) {
+        self.keep_full(source, pairs);
         let layout = &self.program.relations[self.node.output].layout;
         let columns = &self.star.output_columns;
         self.multiply(pairs, Width::of_words(columns.len()));
@@ -102,30 +120,43 @@ impl StarJoin<'_, '_> {
                 above.combine(products.batch(), layout, self.boxes);
             }
         }
+        pairs.clear();
     }
 
-    /// The pairs for which every operand has a record. Their targets are read and prefetched.
-    fn keep_full<'p>(&self, changed: usize, pairs: &'p mut [Pair]) -> &'p mut [Pair] {
+    /// Keeps the pairs for which every operand has a record. Their targets are read and prefetched.
+    fn keep_full(&self, changed: usize, pairs: &mut Vec<Pair>) {
         let (star, hub) = (self.star, self.rows(self.star.hub));
-        let source = &self.node.sources[star.hub];
-        let mut pairs = keep(pairs, |pair| {
-            let row = hub.words(pair.hub);
-            pair.target = star.output.get(row);
-            source.is_full(row)
-        });
-        if let Output::Factor(factor) = &self.output {
-            factor
-                .table
-                .rows
-                .prefetch_all(pairs.iter().map(|pair| pair.target));
+        let mut operands = self.others(star.hub).peekable();
+        if operands.peek().is_none() {
+            (pairs.iter_mut()).for_each(|pair| pair.target = star.output.get(hub.words(pair.hub)));
         }
-        for spoke in star.spokes.iter().filter(|spoke| spoke.source != changed) {
-            let (source, rows) = (&self.node.sources[spoke.source], self.rows(spoke.source));
+        for operand in operands {
+            keep_counted(pairs, operand, |pair| {
+                let row = hub.words(pair.hub);
+                pair.target = star.output.get(row);
+                row
+            });
+        }
+        for spoke in &star.spokes {
+            let rows = self.rows(spoke.source);
             let parent = |pair: &Pair| spoke.link.get(hub.words(pair.hub));
-            rows.prefetch_all(pairs.iter().map(parent));
-            pairs = keep(pairs, |pair| source.is_full(rows.words(parent(pair))));
+            if spoke.source != changed {
+                pairs.iter().for_each(|pair| rows.prefetch(parent(pair)));
+            }
+            for operand in self.others(spoke.source) {
+                keep_counted(pairs, operand, |pair| rows.words(parent(pair)));
+            }
         }
-        pairs
+        if let Output::Factor(factor) = &self.output {
+            (pairs.iter()).for_each(|pair| factor.table.rows.prefetch(pair.target));
+        }
+    }
+
+    /// The operands in a source's rows, except the one that changed.
+    fn others(&self, source: usize) -> impl Iterator<Item = &Relation> {
+        let relations = self.node.sources[source].relations.iter();
+        let others = relations.filter(|&&relation| relation != self.relation);
+        others.map(|&relation| &*self.program.relations[relation])
     }
 
     /// Fills the output buffer with each pair's payload, after room for a key.
@@ -134,7 +165,8 @@ impl StarJoin<'_, '_> {
         let stored = |source: usize| &self.tables[node.sources[source].table].rows;
         let (hub, change) = (stored(self.star.hub), self.change);
         let layout = &program.relations[node.output].layout;
-        let mut product = Product::new(&mut self.buffers.output, pairs.len(), key, layout);
+        let counts = pairs.iter().map(|pair| pair.copies);
+        let mut product = Product::new(&mut self.buffers.output, counts, key, layout);
         for (number, source) in node.sources.iter().enumerate() {
             let spoke = self.star.spokes.iter().find(|spoke| spoke.source == number);
             for &relation in &source.relations {
@@ -143,6 +175,8 @@ impl StarJoin<'_, '_> {
                 if relation == self.relation {
                     let rows = pairs.map(|pair| change.row(pair.change as usize));
                     product.multiply(layout, Width::of_words(operand.keys.len()), rows);
+                } else if layout.is_only_a_count() {
+                    continue;
                 } else if let Some(spoke) = spoke {
                     let parents = pairs.map(|pair| spoke.link.get(hub.words(pair.hub)));
                     let stored = stored(number);
@@ -178,15 +212,33 @@ fn link_targets(
     }
 }
 
-/// Moves the pairs that pass a test to the front, without a branch, and returns them.
+/// Keeps the pairs whose row has a record of an operand, and multiplies in a lone count.
 #[inline(always)]
-fn keep(pairs: &mut [Pair], mut test: impl FnMut(&mut Pair) -> bool) -> &mut [Pair] {
-    let mut kept = 0;
-    for index in 0..pairs.len() {
-        let mut pair = pairs[index];
-        let passes = test(&mut pair);
-        pairs[kept] = pair;
+fn keep_counted<'r>(
+    pairs: &mut Vec<Pair>,
+    operand: &Relation,
+    row: impl Fn(&mut Pair) -> &'r [Word],
+) {
+    let (form, place) = (operand.layout.form(), operand.place.words);
+    let is_only_a_count = operand.layout.is_only_a_count();
+    keep(pairs, |pair| {
+        let count = form.count(&row(pair)[place..], 0);
+        if is_only_a_count {
+            pair.copies = times(pair.copies, count);
+        }
+        count > 0
+    });
+}
+
+/// `Vec::retain_mut` without a branch.
+#[inline(always)]
+fn keep<T: Copy>(all: &mut Vec<T>, mut test: impl FnMut(&mut T) -> bool) {
+    let (items, mut kept) = (&mut all[..], 0);
+    for index in 0..items.len() {
+        let mut item = items[index];
+        let passes = test(&mut item);
+        items[kept] = item;
         kept += usize::from(passes);
     }
-    &mut pairs[..kept]
+    all.truncate(kept);
 }

@@ -118,17 +118,13 @@ impl Block {
     pub fn reset(&mut self, rows: usize) {
         self.words.clear();
         self.sums.clear();
-        self.extend(rows);
+        self.resize(rows);
     }
 
-    #[inline]
-    fn extend(&mut self, rows: usize) {
-        self.words
-            .resize(self.words.len() + rows * self.width.words, 0);
-        if self.width.sums > 0 {
-            self.sums
-                .resize_with(self.sums.len() + rows * self.width.sums, ExactSum::default);
-        }
+    /// Drops rows from the end, or adds rows of zeros.
+    pub fn resize(&mut self, rows: usize) {
+        self.words.resize(rows * self.width.words, 0);
+        (self.sums).resize_with(rows * self.width.sums, ExactSum::default);
     }
 
     #[inline(always)]

@@ -123,15 +123,19 @@ impl Rows {
         }
     }
 
-    /// Appends a key, and zeros after it.
+    /// Appends some keys, each with zeros after it.
     #[inline(always)]
-    pub fn push_key(&mut self, key: &[Word]) {
-        let (page, Width { words, sums }) = (self.grow(1), self.width);
-        let held = &mut self.words[page];
-        held.extend_from_slice(key);
-        held.resize(held.len() + words - key.len(), 0);
-        if sums > 0 {
-            self.sums[page].extend(std::iter::repeat_with(ExactSum::default).take(sums));
+    pub fn push_keys<'k>(&mut self, mut keys: impl ExactSizeIterator<Item = &'k [Word]>) {
+        let Width { words, sums } = self.width;
+        while keys.len() > 0 {
+            let first = split(self.len).1;
+            let end = PAGE_ROWS.min(first + keys.len());
+            let page = self.grow(end - first);
+            self.words[page].resize(end * words, 0);
+            self.sums[page].resize_with(end * sums, ExactSum::default);
+            for (position, key) in (first..end).zip(&mut keys) {
+                self.words[page][position * words..][..key.len()].copy_from_slice(key);
+            }
         }
     }
 
@@ -252,11 +256,6 @@ impl Rows {
         if sums > 0 {
             prefetch((self.page(page).sums.as_ptr()).wrapping_add(position * sums));
         }
-    }
-
-    #[inline(always)]
-    pub fn prefetch_all(&self, rows: impl Iterator<Item = u32>) {
-        rows.for_each(|row| self.prefetch(row));
     }
 
     /// The words of some rows that have never been shared, a page at a time.

@@ -183,14 +183,16 @@ impl Table {
     fn guess_or_put(&mut self, keys: Keys<'_>, found: &mut [u32]) {
         let hashes = &mut [0; STRIDE][..found.len()];
         let missed = self.guess(keys, hashes, found);
-        unrolled!(self.keys, 1 | 2 | 3, |width| for index in missed.iter() {
-            let new = self.rows.len();
-            let known = self.index.find_or_put(hashes[index], new, |_| true);
-            match known {
-                Some(row) => self.rows.prefetch(row),
-                None => self.rows.push_key(keys.get(index, width)),
-            }
-            found[index] = known.unwrap_or(new);
+        let (mut new, mut next) = (Picks::new(), self.rows.len());
+        for index in missed.iter() {
+            let known = self.index.find_or_put(hashes[index], next, |_| true);
+            found[index] = known.unwrap_or(next);
+            new.push_if(index, known.is_none());
+            next += u32::from(known.is_none());
+            known.inspect(|&row| self.rows.prefetch(row));
+        }
+        unrolled!(self.keys, 1 | 2 | 3, |width| {
+            (self.rows).push_keys(new.iter().map(|index| keys.get(index, width)));
         });
         self.link_lookups();
     }
@@ -200,7 +202,7 @@ impl Table {
         for index in wrong.iter() {
             let key = keys.get(index, self.keys);
             found[index] = self.find_or_put(hash(key), key).unwrap_or_else(|| {
-                self.rows.push_key(key);
+                self.rows.push_keys(std::iter::once(key));
                 self.rows.len() - 1
             });
         }
