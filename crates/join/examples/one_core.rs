@@ -56,13 +56,13 @@ enum Step {
     Project,
     Route,
     Encode,
-    Decode,
+    /// With decoding.
     Insert,
 }
 
 #[derive(Default)]
 struct Totals {
-    times: [Duration; 5],
+    times: [Duration; 4],
     events: usize,
     bytes: usize,
     /// What each cell spent on each version.
@@ -96,15 +96,14 @@ impl Worker {
     fn apply(&mut self, version: u64, totals: &mut Totals) -> anyhow::Result<()> {
         let (cell, start) = (&mut self.cell, cpu_time());
         totals.bytes += self.frames.iter().flatten().map(Vec::len).sum::<usize>();
-        let decoded = (self.frames.iter().enumerate())
-            .filter(|(_, frames)| !frames.is_empty())
-            .map(|(alias, frames)| cell.program().decode_all(alias, frames));
-        let decoded: Vec<_> = totals.time(Step::Decode, || decoded.collect::<Result<_, _>>())?;
         totals.time(Step::Insert, || {
-            decoded.into_iter().for_each(|inputs| cell.insert(&inputs));
+            for (alias, frames) in self.frames.iter().enumerate() {
+                cell.insert_encoded(alias, frames)?;
+            }
             cell.seal(version);
             cell.retain(version.saturating_sub(RETAINED_VERSIONS), &[]);
-        });
+            anyhow::Ok(())
+        })?;
         totals.applying.push(cpu_time() - start);
         self.frames.iter_mut().for_each(Vec::clear);
         Ok(())
@@ -207,10 +206,10 @@ fn main() -> anyhow::Result<()> {
 
 fn report(totals: &mut Totals, workers: &mut [Worker]) {
     totals.applying.sort_unstable();
-    use Step::{Decode, Encode, Insert, Project, Route};
+    use Step::{Encode, Insert, Project, Route};
     let events = totals.events as f64;
     let seconds = |step: Step| totals.times[step as usize].as_secs_f64();
-    for step in [Project, Route, Encode, Decode, Insert] {
+    for step in [Project, Route, Encode, Insert] {
         print!("{step:?} {:.1}  ", seconds(step) * 1e9 / events);
     }
     println!(

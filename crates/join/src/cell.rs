@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use skewproof_query::SqlError;
 
+use crate::decode::Decoder;
 use crate::delta::{Buffers, DeltaJoin, Meetings, Output, StarJoin};
 use crate::payload::keep_least;
 use crate::plan::{Home, Relation};
 use crate::storage::{Batch, Block, Factor, STRIDE, Table, UNSEALED};
-use crate::word::{Dictionary, NULL};
-use crate::{Inputs, Page, Program, Reading};
+use crate::word::{Boxes, Dictionary, NULL};
+use crate::{Inputs, Malformed, Page, Program, Reading};
 
 /// The join of all the [`Inputs`] inserted, readable at recent and pinned versions.
 pub struct Cell {
@@ -50,14 +51,7 @@ impl Cell {
 
     /// Adds inputs of the cell's view. Neither their order nor their batching changes the result.
     pub fn insert(&mut self, inputs: &Inputs) {
-        let (least, changed_at) = &mut self.failures[inputs.alias];
-        if inputs
-            .failure
-            .as_ref()
-            .is_some_and(|error| keep_least(least, error))
-        {
-            *changed_at = UNSEALED;
-        }
+        self.fail(inputs.alias, inputs.failure.as_ref());
         let table = table_of(
             &self.program,
             &mut self.tables,
@@ -69,15 +63,42 @@ impl Cell {
             table.reserve(inputs.len());
         }
         for batch in inputs.rows.batches() {
-            let mut above = if inputs.boxes.len() == 0 {
-                self.apply(inputs.alias, std::iter::once(batch))
-            } else {
-                let adopted = self.adopt(inputs, batch);
-                self.apply(inputs.alias, std::iter::once(adopted.batch()))
-            };
-            while let Some((relation, change)) = above {
-                above = self.apply(relation, change.rows.batches());
-            }
+            self.insert_batch(inputs.alias, batch, &inputs.boxes);
+        }
+    }
+
+    /// Adds what several calls to [`Inputs::encode`] wrote for an alias, and returns how many rows
+    /// that was. It is faster than decoding and inserting them, but an error leaves the cell with
+    /// only some of them.
+    pub fn insert_encoded(
+        &mut self,
+        alias: usize,
+        parts: &[impl AsRef<[u8]>],
+    ) -> Result<usize, Malformed> {
+        let program = Arc::clone(&self.program);
+        let mut decoder = Decoder::new(&program, alias, parts)?;
+        let mut rows = 0;
+        while decoder.advance()? {
+            rows += decoder.block.batch().len();
+            self.insert_batch(alias, decoder.block.batch(), &decoder.boxes);
+        }
+        self.fail(alias, decoder.failure.as_ref());
+        Ok(rows + usize::from(decoder.failure.is_some()))
+    }
+
+    fn fail(&mut self, alias: usize, error: Option<&SqlError>) {
+        let (least, changed_at) = &mut self.failures[alias];
+        if error.is_some_and(|error| keep_least(least, error)) {
+            *changed_at = UNSEALED;
+        }
+    }
+
+    fn insert_batch(&mut self, alias: usize, batch: Batch<'_>, boxes: &Boxes) {
+        let adopted = (boxes.len() > 0).then(|| self.adopt(alias, batch, boxes));
+        let batch = adopted.as_ref().map_or(batch, Block::batch);
+        let mut above = self.apply(alias, std::iter::once(batch));
+        while let Some((relation, change)) = above {
+            above = self.apply(relation, change.rows.batches());
         }
     }
 
@@ -151,14 +172,9 @@ impl Cell {
 
     /// Rewrites rows to use this cell's words for boxed values. A boxed MIN or MAX that changes
     /// nothing is left out, or the dictionary would grow with records instead of with keys.
-    fn adopt(&mut self, inputs: &Inputs, batch: Batch<'_>) -> Block {
-        let relation = &self.program.relations[inputs.alias];
-        let table = table_of(
-            &self.program,
-            &mut self.tables,
-            &mut self.factors,
-            inputs.alias,
-        );
+    fn adopt(&mut self, alias: usize, batch: Batch<'_>, boxes: &Boxes) -> Block {
+        let relation = &self.program.relations[alias];
+        let table = table_of(&self.program, &mut self.tables, &mut self.factors, alias);
         let mut adopted = Block::new(batch.width);
         for index in 0..batch.len() {
             adopted.push(batch.row(index));
@@ -167,13 +183,13 @@ impl Cell {
                 .words
                 .split_at_mut(relation.keys.len());
             for word in key.iter_mut() {
-                if let Some(value) = inputs.boxes.get(*word) {
+                if let Some(value) = boxes.get(*word) {
                     *word = self.dictionary.intern(value);
                 }
             }
             let Relation { layout, place, .. } = &**relation;
             for (at, extreme) in (layout.extremes_at()..).zip(&layout.extremes) {
-                if let Some(value) = inputs.boxes.get(payload[at]) {
+                if let Some(value) = boxes.get(payload[at]) {
                     let held = table
                         .find(key)
                         .map_or(NULL, |row| table.rows.words(row)[place.words + at]);

@@ -14,11 +14,12 @@
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `graph`, `project`, `combiner`, `inputs`, `wire` | the router's side |
-//! | `cell`, `delta`, `page` | the worker's side |
+//! | `decode`, `cell`, `delta`, `page` | the worker's side |
 //! | `read` | lookups, changes, and scores for ranking |
 
 mod cell;
 mod combiner;
+mod decode;
 mod delta;
 mod graph;
 mod inputs;
@@ -33,10 +34,10 @@ mod wire;
 mod word;
 
 pub use cell::Cell;
+pub use decode::Malformed;
 pub use graph::{join_graph, routed_by};
 pub use inputs::Inputs;
 pub use page::Page;
 pub use plan::Program;
 pub use project::Projector;
 pub use read::{Entry, Interest, Observer, Outlines, Ranked, Ranking, Reading, Scorer};
-pub use wire::Malformed;

@@ -9,32 +9,19 @@
 //! sums     a postcard ExactSum for each sum of each row
 //! ```
 //!
-//! The view and the alias say which columns there are. Decoding checks all that a cell relies on.
-
-use std::ops::Range;
+//! The view and the alias say which columns there are.
 
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-use skewproof_query::{Type, Value};
+use skewproof_query::Type;
 
-use crate::payload::keep_least;
+use crate::Inputs;
 use crate::plan::Relation;
-use crate::storage::{Rows, STRIDE, prefetch};
-use crate::word::{SIGN, Word, are_plain, fits, plain_words};
-use crate::{Inputs, Program};
+use crate::word::{SIGN, Word, are_plain};
 
-const VALUES: u8 = 9;
-
-/// Bytes that are not inputs of the view and alias that they were decoded for.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed join inputs: {0}")]
-pub struct Malformed(&'static str);
-
-const CUT_SHORT: Malformed = Malformed("they are cut short");
-const WRONG_TYPE: Malformed = Malformed("a value is not of its column's type");
+pub(crate) const VALUES: u8 = 9;
 
 impl Inputs {
-    /// Appends the rows with these numbers to `out`, for [`Program::decode`].
+    /// Appends the rows with these numbers to `out`, for [`crate::Program::decode`].
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
         let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
         let len = stored().count();
@@ -82,74 +69,8 @@ impl Inputs {
     }
 }
 
-impl Program {
-    /// Reads exactly what one call to [`Inputs::encode`] wrote.
-    pub fn decode(&self, alias: usize, bytes: &[u8]) -> Result<Inputs, Malformed> {
-        self.decode_all(alias, &[bytes])
-    }
-
-    /// Reads what several calls wrote, as one batch. A cell inserts that faster than its parts.
-    pub fn decode_all(
-        &self,
-        alias: usize,
-        parts: &[impl AsRef<[u8]>],
-    ) -> Result<Inputs, Malformed> {
-        let relation = self.relations[..self.view.aliases.len()].get(alias);
-        let relation = relation.ok_or(Malformed("the view has no such alias"))?;
-        let (width, mut total) = (relation.delta_shape().width, 0_u32);
-        for mut bytes in parts.iter().map(AsRef::as_ref) {
-            bytes
-                .iter()
-                .step_by(64)
-                .take(STRIDE)
-                .for_each(|line| prefetch(line));
-            let len: u32 = take(&mut bytes)?;
-            // Everything takes a byte at least, which bounds the memory that bad bytes can claim.
-            if len as usize * (width.words + width.sums) > bytes.len() {
-                return Err(CUT_SHORT);
-            }
-            total = (total.checked_add(len)).ok_or(Malformed("there are too many rows"))?;
-        }
-        let (mut inputs, mut end) = (Inputs::new(relation, alias, Rows::zeros(width, total)), 0);
-        for bytes in parts {
-            end = take_part(bytes.as_ref(), relation, &mut inputs, end)?;
-        }
-        Ok(inputs)
-    }
-}
-
-/// Fills the rows from `first` on, and returns where they end.
-fn take_part(
-    mut bytes: &[u8],
-    relation: &Relation,
-    inputs: &mut Inputs,
-    first: u32,
-) -> Result<u32, Malformed> {
-    let rows = first..first + take::<u32>(&mut bytes)?;
-    if let Some(error) = take(&mut bytes)? {
-        keep_least(&mut inputs.failure, &error);
-    }
-    if !rows.is_empty() {
-        for (column, ty) in column_types(relation).enumerate() {
-            take_column(&mut bytes, inputs, rows.clone(), column, ty)?;
-        }
-    }
-    if !relation.layout.sums.is_empty() {
-        for row in rows.clone() {
-            for sum in inputs.rows.get_mut(row).sums {
-                *sum = take(&mut bytes)?;
-            }
-        }
-    }
-    if bytes.is_empty() {
-        Ok(rows.end)
-    } else {
-        Err(Malformed("bytes follow their end"))
-    }
-}
-
 /// The type of each word of a row, or `None` for a count.
-fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
+pub(crate) fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
     let counts = std::iter::repeat_n(None, relation.layout.extremes_at());
     let extremes = relation
         .layout
@@ -208,64 +129,6 @@ fn put_numbers<const SIZE: usize>(
     }
 }
 
-fn take_column(
-    bytes: &mut &[u8],
-    inputs: &mut Inputs,
-    rows: Range<u32>,
-    column: usize,
-    ty: Option<Type>,
-) -> Result<(), Malformed> {
-    match (*bytes.split_off_first().ok_or(CUT_SHORT)?, ty) {
-        (VALUES, Some(ty)) => {
-            for row in rows {
-                let value: Value = take(bytes)?;
-                if !fits(&value, ty) {
-                    return Err(WRONG_TYPE);
-                }
-                inputs.rows.get_mut(row).words[column] = inputs.boxes.push(value);
-            }
-        }
-        (size @ 1..=8, _) => {
-            let (size, mut rest, width) = (usize::from(size), *bytes, inputs.rows.width().words);
-            bytes.split_off(..rows.len() * size).ok_or(CUT_SHORT)?;
-            let valid = match ty {
-                Some(ty) => plain_words(ty).ok_or(WRONG_TYPE)?,
-                // The first count is of the row's records.
-                None => Word::from(column == inputs.relation.keys.len())..=Word::MAX,
-            };
-            let (least, mut furthest) = (*valid.start(), 0);
-            for page in inputs.rows.words_mut(rows) {
-                let mut at = column;
-                while let Some(word) = page.get_mut(at) {
-                    let number = number_at(rest, size);
-                    *word = if ty.is_some() {
-                        unzigzag(number)
-                    } else {
-                        number
-                    };
-                    furthest = word.wrapping_sub(least).max(furthest);
-                    (rest, at) = (&rest[size..], at + width);
-                }
-            }
-            if furthest > valid.end() - least {
-                return Err(Malformed("a number is outside its column's range"));
-            }
-        }
-        _ => return Err(Malformed("a column has an unknown form")),
-    }
-    Ok(())
-}
-
-#[inline]
-fn number_at(bytes: &[u8], size: usize) -> u64 {
-    match bytes.first_chunk() {
-        Some(whole) => u64::from_le_bytes(*whole) & (u64::MAX >> (64 - 8 * size)),
-        None => bytes[..size]
-            .iter()
-            .rfold(0, |number, &byte| number << 8 | u64::from(byte)),
-    }
-}
-
 /// Makes the words of integers near zero small.
 #[inline]
 fn zigzag(word: Word) -> u64 {
@@ -274,7 +137,7 @@ fn zigzag(word: Word) -> u64 {
 }
 
 #[inline]
-fn unzigzag(number: u64) -> Word {
+pub(crate) fn unzigzag(number: u64) -> Word {
     (number >> 1 ^ (number & 1).wrapping_neg()) ^ SIGN
 }
 
@@ -284,11 +147,4 @@ fn put(out: &mut Vec<u8>, value: &impl Serialize) {
         written.is_ok(),
         "these types always serialise, and a vector always has room"
     );
-}
-
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
-    let (value, rest) =
-        postcard::take_from_bytes(bytes).map_err(|_| Malformed("a value cannot be read"))?;
-    *bytes = rest;
-    Ok(value)
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use skewproof_join::{Cell, Page, Program};
+use skewproof_join::{Cell, Malformed, Page, Program};
 use skewproof_serve::{Request, Responder, Response};
 use tokio::time::Instant;
 
@@ -55,23 +55,19 @@ impl Hosted {
         &mut self,
         alias: usize,
         amendment: Option<GridId>,
-        rows: &[&[u8]],
-    ) -> anyhow::Result<usize> {
-        let started = Instant::now();
-        let inputs =
-            (self.cell.program().decode_all(alias, rows)).context("rows from another node")?;
+        parts: &[&[u8]],
+    ) -> Result<usize, Malformed> {
+        let Some(plan) = amendment else {
+            let started = Instant::now();
+            let rows = self.cell.insert_encoded(alias, parts)?;
+            self.inserted = (self.inserted.0 + rows, self.inserted.1 + started.elapsed());
+            return Ok(rows);
+        };
+        let inputs = self.cell.program().decode_all(alias, parts)?;
         let rows = inputs.len();
-        match amendment {
-            None => {
-                self.cell.insert(&inputs);
-                self.inserted = (self.inserted.0 + rows, self.inserted.1 + started.elapsed());
-            }
-            // An amendment that is not expected has been given up.
-            Some(plan) => {
-                if let Some(amendment) = self.amendments.get_mut(&plan) {
-                    amendment.add(inputs);
-                }
-            }
+        // An amendment that is not expected has been given up.
+        if let Some(amendment) = self.amendments.get_mut(&plan) {
+            amendment.add(inputs);
         }
         Ok(rows)
     }
@@ -164,7 +160,8 @@ impl Cells {
             };
             let started = Instant::now();
             let encoded: Vec<_> = batch.iter().map(|section| &section.rows[..]).collect();
-            let rows = hosted.insert(alias, amendment, &encoded)?;
+            let rows = hosted.insert(alias, amendment, &encoded);
+            let rows = rows.context("rows from another node")?;
             let work = self.work.entry(hosted.view).or_default();
             work.records += rows as u64;
             work.bytes += encoded.iter().map(|rows| rows.len() as u64).sum::<u64>();

@@ -86,20 +86,6 @@ impl Rows {
         }
     }
 
-    /// This many rows of zeros.
-    pub fn zeros(width: Width, len: u32) -> Self {
-        let mut rows = Self {
-            len,
-            ..Self::new(width)
-        };
-        for first in (0..len as usize).step_by(PAGE_ROWS) {
-            let mut block = Block::new(width);
-            block.reset(PAGE_ROWS.min(len as usize - first));
-            rows.add_page(block);
-        }
-        rows
-    }
-
     pub fn width(&self) -> Width {
         self.width
     }
@@ -256,16 +242,6 @@ impl Rows {
         if sums > 0 {
             prefetch((self.page(page).sums.as_ptr()).wrapping_add(position * sums));
         }
-    }
-
-    /// The words of some rows that have never been shared, a page at a time.
-    pub fn words_mut(&mut self, rows: Range<u32>) -> impl Iterator<Item = &mut [Word]> {
-        let (start, end, width) = (rows.start as usize, rows.end as usize, self.width.words);
-        let pages = &mut self.words[start / PAGE_ROWS..end.div_ceil(PAGE_ROWS)];
-        (start / PAGE_ROWS..).zip(pages).map(move |(page, words)| {
-            let [start, end] = [start, end].map(|row| row.saturating_sub(page * PAGE_ROWS));
-            &mut words[start * width..end.min(PAGE_ROWS) * width]
-        })
     }
 
     pub fn batches(&self) -> impl Iterator<Item = Batch<'_>> {

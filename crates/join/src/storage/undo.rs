@@ -39,6 +39,8 @@ pub(super) struct Undo {
     width: Width,
     /// Each has its full size. What lies past `end` means nothing.
     pages: VecDeque<Copies>,
+    /// The pages dropped last. The next version needs about as many, and these need no clearing.
+    spare: Vec<Copies>,
     /// The records before `start` have been dropped.
     start: u64,
     end: u64,
@@ -49,6 +51,7 @@ impl Undo {
         Self {
             width,
             pages: VecDeque::new(),
+            spare: Vec::new(),
             start: 0,
             end: 0,
         }
@@ -103,10 +106,13 @@ impl Undo {
     }
 
     fn add_page(&mut self) {
-        let mut rows = Block::new(self.width);
-        rows.reset(PAGE as usize);
-        let numbers = vec![0; PAGE as usize];
-        self.pages.push_back(Copies { rows, numbers });
+        let page = self.spare.pop().unwrap_or_else(|| {
+            let mut rows = Block::new(self.width);
+            rows.resize(PAGE as usize);
+            let numbers = vec![0; PAGE as usize];
+            Copies { rows, numbers }
+        });
+        self.pages.push_back(page);
     }
 
     #[inline]
@@ -134,11 +140,13 @@ impl Undo {
     }
 
     pub fn drop_before(&mut self, start: u64) {
-        self.pages.drain(..self.split(start).0);
+        self.spare = self.pages.drain(..self.split(start).0).collect();
         self.start = start;
     }
 
     pub fn bytes(&self) -> usize {
-        self.pages.iter().map(Copies::bytes).sum()
+        (self.pages.iter().chain(&self.spare))
+            .map(Copies::bytes)
+            .sum()
     }
 }

@@ -161,7 +161,7 @@ fn a_large_star_has_the_counts_that_arithmetic_gives() {
                 inputs.encode(rows, frames.push_mut(Vec::new()));
             }
         }
-        copy.insert(&cell.program().decode_all(alias, &frames).unwrap());
+        copy.insert_encoded(alias, &frames).unwrap();
     }
     copy.seal(1);
 

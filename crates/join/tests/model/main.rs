@@ -69,8 +69,8 @@ fn deliver(rng: &mut StdRng, inputs: &Inputs, cell: &mut Cell) {
             cell.insert(&decoded);
         }
     }
-    let decoded = cell.program().decode_all(inputs.alias(), &parts);
-    cell.insert(&decoded.expect("its own bytes"));
+    let inserted = cell.insert_encoded(inputs.alias(), &parts);
+    assert_eq!(inserted, Ok(if is_one_batch { inputs.len() } else { 0 }));
 }
 
 /// One cell's life, beside the answers that it should give.
