@@ -7,15 +7,15 @@ use skewproof_query::{SqlError, Type, Value};
 
 use crate::payload::keep_least;
 use crate::plan::Relation;
-use crate::storage::{Block, Rows, prefetch};
+use crate::storage::{Block, Rows, prefetch_all};
 use crate::wire::{VALUES, column_types, unzigzag};
 use crate::word::{Boxes, Word, fits, plain_words};
 use crate::{Inputs, Program};
 
 const BLOCK_ROWS: usize = 1024;
 
-/// Of each part. The processor sees for itself that a longer one is read in order.
-const PREFETCHED_LINES: usize = 64;
+/// Parts up to this size are prefetched together, and the rest of a larger one a block at a time.
+const SMALL_PART_BYTES: usize = 4096;
 
 /// Bytes that are not inputs of the view and alias that they were decoded for.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,9 +68,8 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
     pub fn new(program: &'a Program, alias: usize, parts: &'a [Part]) -> Result<Self, Malformed> {
         let relation = program.relations[..program.view.aliases.len()].get(alias);
         let relation = relation.ok_or(Malformed("the view has no such alias"))?;
-        for part in parts {
-            let start = part.as_ref().iter().step_by(64).take(PREFETCHED_LINES);
-            start.for_each(|line| prefetch(line));
+        for part in parts.iter().map(AsRef::as_ref) {
+            prefetch_all(&part[..part.len().min(SMALL_PART_BYTES)]);
         }
         Ok(Self {
             relation,
@@ -91,6 +90,11 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
             let end = BLOCK_ROWS.min(len + self.rows);
             if self.block.words.len() < end * width.words {
                 self.block.resize(end);
+            }
+            for column in &self.columns {
+                if let Column::Numbers(Numbers { bytes, size, .. }) = column {
+                    prefetch_all(&bytes[..(end - len) * size]);
+                }
             }
             let words = &mut self.block.words[len * width.words..end * width.words];
             for (number, column) in self.columns.iter_mut().enumerate() {

@@ -64,6 +64,14 @@ impl Picks {
 
 const _: () = assert!(STRIDE <= 1 << u8::BITS);
 
+/// Asks for every line of some memory.
+#[inline(always)]
+pub(crate) fn prefetch_all<T>(items: &[T]) {
+    for offset in (0..size_of_val(items)).step_by(64) {
+        prefetch(items.as_ptr().wrapping_byte_add(offset));
+    }
+}
+
 /// Asks for memory that is about to be used.
 #[inline(always)]
 #[allow(unsafe_code)]

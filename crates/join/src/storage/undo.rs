@@ -6,7 +6,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use super::rows::Writer;
-use super::{Block, Mark, Row, Width, unrolled};
+use super::{Block, Mark, Row, Width, prefetch_all, unrolled};
 
 /// Records are allocated, and freed, this many at a time.
 const PAGE: u64 = 256;
@@ -83,6 +83,9 @@ impl Undo {
                 self.add_page();
             }
             let (first, page) = (self.end - position as u64, &mut self.pages[page]);
+            let end = (position + numbers.len()).min(PAGE as usize);
+            prefetch_all(&page.rows.words[position * self.width.words..end * self.width.words]);
+            prefetch_all(&page.numbers[position..end]);
             unrolled!(self.width.words, 3 | 4 | 5 | 6 | 7 | 8, |width| {
                 for &number in &mut numbers {
                     let (row, copy) = (rows.get(number), page.rows.row_mut(position));
