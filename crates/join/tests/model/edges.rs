@@ -174,3 +174,23 @@ fn a_large_star_has_the_counts_that_arithmetic_gives() {
         );
     }
 }
+
+/// An index keeps 31 bits of each hash, so some twenty pairs of these keys share theirs.
+#[test]
+fn keys_with_one_hash_stay_apart() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let keys: Vec<i64> = (0..300_000).map(|_| rng.random_range(0..1 << 60)).collect();
+    let mut grouped = cell("SELECT x.a, COUNT(*) FROM s0 x, s1 y WHERE x.a = y.a GROUP BY 1");
+    let mut joined = cell("SELECT COUNT(*) FROM s0 x, s1 y WHERE x.a = y.a");
+    for cell in [&mut grouped, &mut joined] {
+        for alias in [0, 1, 0] {
+            insert(cell, alias, keys.iter().map(|&a| (a, String::new())));
+        }
+        cell.seal(1);
+    }
+    assert_eq!(count(&joined, 1, &[]), 2 * keys.len() as u128);
+    assert!(
+        keys.iter()
+            .all(|&a| count(&grouped, 1, &[Value::Int(a)]) == 2)
+    );
+}
