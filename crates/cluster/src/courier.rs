@@ -89,9 +89,10 @@ impl Courier {
     /// Takes the new cells' rows from `split`, and sends the parcels that are full.
     pub async fn carry(&mut self, split: Split<'_>) {
         let (split, mut buffered) = (split.in_range(&self.view, self.time_micros), 0);
-        for (index, parcel) in self.parcels.iter_mut().enumerate() {
-            let Some(parcel) = parcel else { continue };
-            if let Some(rows) = split.encode(index) {
+        let cells = (0..self.parcels.len()).filter(|cell| self.parcels[*cell].is_some());
+        let encoded = Vec::from_iter(split.encode_each(cells));
+        for (parcel, rows) in self.parcels.iter_mut().flatten().zip(encoded) {
+            if let Some(rows) = rows {
                 parcel.bytes += rows.len();
                 parcel.pieces.push((split.alias(), rows));
             }

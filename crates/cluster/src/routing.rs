@@ -47,7 +47,10 @@ impl Routable {
         cells: usize,
         route: impl FnOnce(usize, usize, &[Vec<u64>], &mut [Vec<u32>]),
     ) -> Split<'_> {
-        let (inputs, mut rows) = (&self.inputs, vec![Vec::new(); cells]);
+        let inputs = &self.inputs;
+        // Enough for most cells. Where most get nothing, it is none.
+        let room = inputs.len() / cells.max(1) * 3 / 2;
+        let mut rows = Vec::from_iter((0..cells).map(|_| Vec::with_capacity(room)));
         route(inputs.alias(), inputs.len(), &self.fingerprints, &mut rows);
         Split { inputs, rows }
     }
@@ -101,9 +104,18 @@ impl Split<'_> {
 
     /// The encoded rows of `cell`, if it has any.
     pub fn encode(&self, cell: CellIndex) -> Option<Bytes> {
-        let rows = self.rows.get(cell).filter(|rows| !rows.is_empty())?;
-        let mut bytes = Vec::new();
-        self.inputs.encode(rows, &mut bytes);
-        Some(bytes.into())
+        self.encode_each(std::iter::once(cell)).next()?
+    }
+
+    /// The same for each of `cells`, faster than one by one.
+    pub fn encode_each(
+        &self,
+        cells: impl Iterator<Item = CellIndex>,
+    ) -> impl Iterator<Item = Option<Bytes>> {
+        let rows = |cell| self.rows.get(cell).map_or(&[][..], Vec::as_slice);
+        let mut encoded = Vec::from_iter(cells.map(|cell: CellIndex| (rows(cell), Vec::new())));
+        let given = encoded.iter_mut().filter(|(rows, _)| !rows.is_empty());
+        (self.inputs).encode_each(&mut Vec::from_iter(given.map(|(rows, out)| (*rows, out))));
+        (encoded.into_iter()).map(|(_, bytes)| (!bytes.is_empty()).then(|| bytes.into()))
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use skewproof_query::SqlError;
 
-use crate::decode::Decoder;
+use crate::decode::{BLOCK_ROWS, Decoder};
 use crate::delta::{Buffers, DeltaJoin, Meetings, Output, StarJoin};
 use crate::payload::keep_least;
 use crate::plan::{Home, Relation};
@@ -59,11 +59,14 @@ impl Cell {
             inputs.alias,
         );
         // Inputs that outnumber a table are mostly new to it: its index need grow only once.
-        if inputs.rows.len() > table.rows.len() {
+        let rows = inputs.columns.len();
+        if rows > table.rows.len() as usize {
             table.reserve(inputs.len());
         }
-        for batch in inputs.rows.batches() {
-            self.insert_batch(inputs.alias, batch, &inputs.boxes);
+        let mut block = Block::new(inputs.relation.delta_shape().width);
+        for first in (0..rows).step_by(BLOCK_ROWS) {
+            (inputs.columns).copy_to(first..rows.min(first + BLOCK_ROWS), &mut block);
+            self.insert_batch(inputs.alias, block.batch(), &inputs.boxes);
         }
     }
 

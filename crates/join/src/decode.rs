@@ -7,12 +7,12 @@ use skewproof_query::{SqlError, Type, Value};
 
 use crate::payload::keep_least;
 use crate::plan::Relation;
-use crate::storage::{Block, Rows, prefetch_all};
+use crate::storage::{Block, prefetch_all};
 use crate::wire::{VALUES, column_types, unzigzag};
 use crate::word::{Boxes, Word, fits, plain_words};
 use crate::{Inputs, Program};
 
-const BLOCK_ROWS: usize = 1024;
+pub(crate) const BLOCK_ROWS: usize = 1024;
 
 /// Parts up to this size are prefetched together, and the rest of a larger one a block at a time.
 const SMALL_PART_BYTES: usize = 4096;
@@ -38,15 +38,14 @@ impl Program {
         parts: &[impl AsRef<[u8]>],
     ) -> Result<Inputs, Malformed> {
         let mut decoder = Decoder::new(self, alias, parts)?;
-        let mut rows = Rows::new(decoder.block.width);
+        let mut inputs = Inputs::new(&self.relations[alias], alias, 0);
         while decoder.advance()? {
-            let batch = decoder.block.batch();
-            rows.extend(batch, 0..batch.len());
+            inputs.columns.extend(decoder.block.batch());
         }
         Ok(Inputs {
             boxes: decoder.boxes,
             failure: decoder.failure,
-            ..Inputs::new(&self.relations[alias], alias, rows)
+            ..inputs
         })
     }
 }

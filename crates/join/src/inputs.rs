@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use skewproof_query::{SqlError, Type, Value, Variable};
 
+use crate::columns::Columns;
 use crate::plan::Relation;
-use crate::storage::Rows;
 use crate::word::{Boxes, NULL, SIGN, are_plain};
 
 /// Rows of one alias: values for its variables, with the count and aggregates of their records.
@@ -15,18 +15,19 @@ use crate::word::{Boxes, NULL, SIGN, are_plain};
 pub struct Inputs {
     pub(crate) relation: Arc<Relation>,
     pub(crate) alias: usize,
-    /// Each is a key and a payload, with a count above zero.
-    pub(crate) rows: Rows,
+    /// Each row is a key and a payload, with a count above zero.
+    pub(crate) columns: Columns,
     pub(crate) boxes: Boxes,
     pub(crate) failure: Option<SqlError>,
 }
 
 impl Inputs {
-    pub(crate) fn new(relation: &Arc<Relation>, alias: usize, rows: Rows) -> Self {
+    /// Empty, with room for this many rows.
+    pub(crate) fn new(relation: &Arc<Relation>, alias: usize, rows: usize) -> Self {
         Self {
             relation: Arc::clone(relation),
             alias,
-            rows,
+            columns: Columns::new(relation.delta_shape().width, rows),
             boxes: Boxes::default(),
             failure: None,
         }
@@ -39,7 +40,7 @@ impl Inputs {
 
     /// How many rows there are.
     pub fn len(&self) -> usize {
-        self.rows.len() as usize + usize::from(self.failure.is_some())
+        self.columns.len() + usize::from(self.failure.is_some())
     }
 
     /// Whether there are no rows.
@@ -49,7 +50,7 @@ impl Inputs {
 
     /// Whether this is the row that carries a failure.
     pub fn is_failure(&self, row: usize) -> bool {
-        row >= self.rows.len() as usize
+        row >= self.columns.len()
     }
 
     /// [`Value::fingerprint`] of [`Inputs::value`] for every row.
@@ -57,21 +58,16 @@ impl Inputs {
         let mut prints = Vec::with_capacity(self.len());
         if let Ok(column) = self.relation.keys.binary_search(&variable) {
             let ty = self.relation.types[column];
+            let words = self.columns.words[column].iter().copied();
             let is_integer = matches!(ty, Type::Int | Type::BigInt | Type::Date | Type::Timestamp);
-            for batch in self.rows.batches() {
-                let words = (batch.words.chunks_exact(batch.width.words)).map(|row| row[column]);
-                let first = prints.len();
-                // An integer is its own fingerprint. The others are put right afterwards.
+            if is_integer && are_plain(words.clone()) {
+                // An integer is its own fingerprint.
                 prints.extend(words.map(|word| word ^ SIGN));
-                let words = prints[first..].iter().map(|print| print ^ SIGN);
-                if !(is_integer && are_plain(words)) {
-                    for print in &mut prints[first..] {
-                        *print = match self.boxes.get(*print ^ SIGN) {
-                            Some(value) => value.fingerprint(),
-                            None => self.boxes.value(*print ^ SIGN, ty).fingerprint(),
-                        };
-                    }
-                }
+            } else {
+                prints.extend(words.map(|word| match self.boxes.get(word) {
+                    Some(value) => value.fingerprint(),
+                    None => self.boxes.value(word, ty).fingerprint(),
+                }));
             }
         }
         prints.resize(self.len(), Value::Null.fingerprint());
@@ -86,7 +82,7 @@ impl Inputs {
         let word = if self.is_failure(row) {
             NULL
         } else {
-            self.rows.words(row as u32)[column]
+            self.columns.words[column][row]
         };
         self.boxes.value(word, self.relation.types[column])
     }

@@ -13,14 +13,16 @@
 //! | `word`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
-//! | `graph`, `project`, `combiner`, `inputs`, `wire` | the router's side |
+//! | `graph`, `project`, `evaluation`, `combiner`, `columns`, `inputs`, `wire` | the router's side |
 //! | `decode`, `cell`, `delta`, `page` | the worker's side |
 //! | `read` | lookups, changes, and scores for ranking |
 
 mod cell;
+mod columns;
 mod combiner;
 mod decode;
 mod delta;
+mod evaluation;
 mod graph;
 mod inputs;
 mod page;

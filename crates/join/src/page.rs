@@ -6,7 +6,7 @@ use skewproof_query::SqlError;
 
 use crate::Inputs;
 use crate::plan::Relation;
-use crate::storage::{Block, Rows};
+use crate::storage::Block;
 use crate::word::Boxes;
 
 /// At most 4,096 stored rows of one alias, and possibly none. Inserting every page of a snapshot
@@ -85,11 +85,7 @@ impl Page {
             place,
             ..
         } = &*self.relation;
-        let mut inputs = Inputs::new(
-            &self.relation,
-            self.alias,
-            Rows::new(self.relation.delta_shape().width),
-        );
+        let mut inputs = Inputs::new(&self.relation, self.alias, 0);
         let (stored, boxes) = match &self.content {
             Content::Rows(stored, boxes) => (stored.batch(), boxes),
             Content::Failure(error) => {
@@ -99,24 +95,20 @@ impl Page {
                 };
             }
         };
-        let width = layout.width();
-        for index in 0..stored.len() {
-            let (row, payload) = (stored.row(index), stored.row(index).after(*place));
-            // The row may exist only for another alias that shares the table.
-            if layout.count(payload.words, 0) == 0 {
-                continue;
-            }
-            inputs
-                .rows
-                .push_keys(std::iter::once(&row.words[..keys.len()]));
-            let copy = inputs.rows.get_mut(inputs.rows.len() - 1);
-            copy.words[keys.len()..].copy_from_slice(&payload.words[..width.words]);
-            copy.sums.clone_from_slice(&payload.sums[..width.sums]);
-            if boxes.len() > 0 {
-                for (column, _) in self.relation.value_columns() {
-                    if let Some(value) = boxes.get(copy.words[column]) {
-                        copy.words[column] = inputs.boxes.push(value.clone());
-                    }
+        // A row may exist only for another alias that shares the table.
+        let is_own = |row: &usize| layout.count(stored.row(*row).after(*place).words, 0) > 0;
+        let rows = Vec::from_iter((0..stored.len()).filter(is_own).map(|row| stored.row(row)));
+        let places = (0..keys.len()).chain(place.words..);
+        for (column, at) in inputs.columns.words.iter_mut().zip(places) {
+            column.extend(rows.iter().map(|row| row.words[at]));
+        }
+        for (column, at) in inputs.columns.sums.iter_mut().zip(place.sums..) {
+            column.extend(rows.iter().map(|row| row.sums[at].clone()));
+        }
+        for (column, _) in self.relation.value_columns().filter(|_| boxes.len() > 0) {
+            for word in &mut inputs.columns.words[column] {
+                if let Some(value) = boxes.get(*word) {
+                    *word = inputs.boxes.push(value.clone());
                 }
             }
         }

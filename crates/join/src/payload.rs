@@ -221,6 +221,36 @@ impl Layout {
         }
         form.add_count(held, offered, 0)
     }
+
+    /// Adds the second row of each pair to the first, among records' payloads that lie in columns.
+    /// The second is in no other pair, and is of no use afterwards.
+    pub fn add_rows(
+        &self,
+        words: &mut [Vec<Word>],
+        sums: &mut [Vec<ExactSum>],
+        pairs: &[(usize, usize)],
+        boxes: &Boxes,
+    ) {
+        debug_assert!(!self.wide);
+        let form = self.form_under(boxes);
+        let (counts, extremes) = words.split_at_mut(form.extremes_at());
+        for counts in counts {
+            for &(total, term) in pairs {
+                counts[total] = counts[total].saturating_add(counts[term]);
+            }
+        }
+        for (extreme, words) in self.extremes.iter().zip(extremes) {
+            for &(total, term) in pairs {
+                words[total] = extreme.winner(form, words[total], words[term], boxes);
+            }
+        }
+        for sums in sums {
+            for &(total, term) in pairs {
+                let term = std::mem::take(&mut sums[term]);
+                sums[total].add(&term);
+            }
+        }
+    }
 }
 
 impl Extreme {

@@ -11,10 +11,13 @@
 //!
 //! The view and the alias say which columns there are.
 
+use std::borrow::Cow;
+
 use serde::Serialize;
 use skewproof_query::Type;
 
 use crate::Inputs;
+use crate::columns::Columns;
 use crate::plan::Relation;
 use crate::word::{SIGN, Word, are_plain};
 
@@ -23,49 +26,54 @@ pub(crate) const VALUES: u8 = 9;
 impl Inputs {
     /// Appends the rows with these numbers to `out`, for [`crate::Program::decode`].
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
-        let stored = || rows.iter().copied().filter(|&row| row < self.rows.len());
-        let len = stored().count();
-        put(out, &(len as u32));
-        put(out, &self.failure.as_ref().filter(|_| len < rows.len()));
-        if len == 0 {
-            return;
+        self.encode_each(&mut [(rows, out)]);
+    }
+
+    /// The same for several choices of rows. That is faster, since each column is fetched only once.
+    pub fn encode_each(&self, choices: &mut [(&[u32], impl AsMut<Vec<u8>>)]) {
+        let Columns { words, sums } = &self.columns;
+        let mut parts = Vec::with_capacity(choices.len());
+        for (rows, out) in choices {
+            let (mut stored, out) = (Cow::Borrowed(*rows), out.as_mut());
+            if self.failure.is_some() {
+                (stored.to_mut()).retain(|&row| !self.is_failure(row as usize));
+            }
+            out.reserve(stored.len() * words.len() * size_of::<Word>() + 32);
+            put(out, &(stored.len() as u32));
+            put(
+                out,
+                &self.failure.as_ref().filter(|_| stored.len() < rows.len()),
+            );
+            if !stored.is_empty() {
+                parts.push((stored, out));
+            }
         }
-        let columns = match self.rows.width().words {
-            2 => self.transpose(stored(), len, 2),
-            3 => self.transpose(stored(), len, 3),
-            4 => self.transpose(stored(), len, 4),
-            5 => self.transpose(stored(), len, 5),
-            6 => self.transpose(stored(), len, 6),
-            width => self.transpose(stored(), len, width),
-        };
-        out.reserve(size_of_val(&columns[..]) + 32);
-        for (words, ty) in columns.chunks_exact(len).zip(column_types(&self.relation)) {
-            match ty {
-                None => put_column(out, words, |count| count),
-                Some(_) if are_plain(words.iter().copied()) => put_column(out, words, zigzag),
-                Some(ty) => {
-                    out.push(VALUES);
-                    (words.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
+        let mut chosen = Vec::new();
+        for (column, ty) in words
+            .iter()
+            .map(Vec::as_slice)
+            .zip(column_types(&self.relation))
+        {
+            for (rows, out) in &mut parts {
+                chosen.clear();
+                chosen.extend(rows.iter().map(|&row| column[row as usize]));
+                match ty {
+                    None => put_column(out, &chosen, |count| count),
+                    Some(_) if are_plain(chosen.iter().copied()) => {
+                        put_column(out, &chosen, zigzag)
+                    }
+                    Some(ty) => {
+                        out.push(VALUES);
+                        (chosen.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
+                    }
                 }
             }
         }
-        if !self.relation.layout.sums.is_empty() {
-            stored()
-                .flat_map(|row| self.rows.get(row).sums)
-                .for_each(|sum| put(out, sum));
-        }
-    }
-
-    /// The words of `len` rows, a column after another. Passes over those can use vectors.
-    #[inline(always)]
-    fn transpose(&self, rows: impl Iterator<Item = u32>, len: usize, width: usize) -> Vec<Word> {
-        let mut columns = vec![0; len * width];
-        for (at, row) in rows.enumerate() {
-            for (column, &word) in self.rows.words(row)[..width].iter().enumerate() {
-                columns[column * len + at] = word;
+        for (rows, out) in parts.into_iter().filter(|_| !sums.is_empty()) {
+            for &row in rows.iter() {
+                sums.iter().for_each(|sums| put(out, &sums[row as usize]));
             }
         }
-        columns
     }
 }
 

@@ -7,6 +7,7 @@
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -53,12 +54,12 @@ pub(crate) fn of_int(int: i64) -> Word {
 #[inline]
 pub(crate) fn of_double(double: f64) -> Word {
     let size = double.abs().to_bits().cast_signed();
-    if size > INFINITY {
-        std::hint::cold_path();
-        return of_int(INFINITY + 1);
-    }
-    let sign = double.to_bits().cast_signed() >> 63;
-    of_int((size ^ sign) - sign)
+    let sign = -(double.to_bits() >> 63).cast_signed();
+    of_int(select_unpredictable(
+        double.is_nan(),
+        INFINITY + 1,
+        (size ^ sign) - sign,
+    ))
 }
 
 /// The plain words that stand for values of a type.

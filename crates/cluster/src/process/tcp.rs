@@ -119,7 +119,7 @@ async fn write(
         Some(stream) => connection.insert(stream),
         None => connection.insert(connect(address, tls).await?),
     };
-    let mut batch = Vec::new();
+    let mut batch = Vec::with_capacity(8 + first.0.len().min(BATCH_BYTES));
     let mut next = Some(first);
     while let Some((message, _room)) = next {
         batch.extend((message.len() as u32).to_le_bytes());

@@ -169,8 +169,9 @@ impl CompiledView {
         self.traffic
             .observe(inputs.alias(), inputs.len(), fingerprints, &label);
         let mut send = |split: &Split<'_>, cells: &[(usize, Placement)], amendment| {
-            for (index, cell) in cells {
-                if let Some(rows) = split.encode(*index) {
+            let encoded = split.encode_each(cells.iter().map(|(index, _)| *index));
+            for ((index, cell), rows) in cells.iter().zip(encoded) {
+                if let Some(rows) = rows {
                     let section = Section {
                         cell: cell.id,
                         amendment,

@@ -8,7 +8,7 @@ use skewproof_join::{Inputs, Program, Projector};
 
 use crate::routing::Routable;
 
-const LEAST_PORTION_ROWS: usize = 8192;
+const LEAST_PORTION_ROWS: usize = 4096;
 /// Each cell's share of a portion is a section of a frame, which must be worth its overhead.
 const PORTION_ROWS_A_CELL: usize = 128;
 

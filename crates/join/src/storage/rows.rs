@@ -86,10 +86,6 @@ impl Rows {
         }
     }
 
-    pub fn width(&self) -> Width {
-        self.width
-    }
-
     pub fn len(&self) -> u32 {
         self.len
     }
