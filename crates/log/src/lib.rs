@@ -48,6 +48,9 @@ pub trait Log: Send + Sync {
     /// How many partitions a topic has. This is fixed when the log is created.
     fn partitions(&self, topic: Topic) -> u32;
 
+    /// Says that this process will append to a topic, so that its first entry need not wait for set-up.
+    fn prepare(&self, _topic: Topic) {}
+
     /// Adds an entry, and returns once it is fsynced (and replicated), with its offset if known.
     ///
     /// Ends within about five seconds. After an error or a cancellation the entry may still

@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use skewproof_input::Appender;
-use skewproof_log::Log;
+use skewproof_log::{Log, Topic};
 use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
 use skewproof_serve::{ReadError, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
@@ -103,6 +103,7 @@ impl Client {
         log: Arc<dyn Log>,
     ) -> (Self, Vec<Task>) {
         let (control, follower) = Control::new(log.clone(), endpoint.clone());
+        log.prepare(Topic::Input);
         let backlog = Arc::new(Backlog::new(log));
         let (appender, appending) = Appender::new(backlog.clone());
         let (markers, waiting) = mpsc::channel(MOST_WAITING);

@@ -85,7 +85,7 @@ impl Decider {
         let saved = state.checkpoints.last().map(|saved| saved.version);
         self.schedule.note(running, saved, now);
         if old.layout.epoch != state.layout.epoch {
-            self.views.adopt(&state.layout, &self.policy);
+            self.views.adopt(&state.layout, &self.policy, now);
             let members = |state: &ControlState| -> Vec<_> {
                 state
                     .layout
@@ -153,7 +153,7 @@ impl Decider {
         let mut changes = if review { self.review() } else { Vec::new() };
         if now >= self.next_cut_at()
             && self.hears_a_router()
-            && let Some(mut cut) = cuts::next(&self.state, &self.roster, &self.positions)
+            && let Some(mut cut) = cuts::next(&self.state, &self.roster, self.cuttable())
         {
             let interval = self.policy.checkpoint_interval;
             if changes.is_empty() && self.schedule.is_due(now, interval) {
@@ -186,7 +186,14 @@ impl Decider {
             .policy
             .cut_interval
             .unwrap_or_else(|| cuts::default_interval(&self.state.layout));
-        self.last.cut + cuts::interval(&self.state, &self.roster, &self.positions, busy)
+        self.last.cut + cuts::interval(&self.state, &self.roster, self.cuttable(), busy)
+    }
+
+    /// How far the next cut may reach in each input partition.
+    fn cuttable(&self) -> &[Position] {
+        let is_held = self.views.hold_input(&self.state.layout, self.roster.now);
+        let last = self.state.cuts.back().filter(|_| is_held);
+        last.map_or(&self.positions, |cut| &cut.positions)
     }
 
     fn hears_a_router(&self) -> bool {

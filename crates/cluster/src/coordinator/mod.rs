@@ -6,6 +6,7 @@
 mod builds;
 mod chronicle;
 mod cuts;
+mod debut;
 mod decider;
 mod gauges;
 mod membership;

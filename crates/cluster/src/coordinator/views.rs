@@ -6,6 +6,7 @@ use std::time::Duration;
 use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 
 use super::builds::Extent;
+use super::debut::{Debut, LONGEST_SAMPLING};
 use super::gauges::Gauges;
 use super::placement::Loads;
 use super::roster::Roster;
@@ -25,6 +26,9 @@ const RECOVERY_WIDENS_FOR: Duration = Duration::from_secs(1);
 /// A build that was given up is not started again at once, in case it always will be.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(300);
 
+/// A view whose cells each store fewer rows than this holds next to nothing.
+const NEGLIGIBLE_ROWS: u64 = 2000;
+
 /// A step's build starts this much earlier than the last build's length calls for.
 const STEP_MARGIN: Duration = Duration::from_millis(250);
 
@@ -42,11 +46,13 @@ struct Steward {
     view: ViewId,
     graph: JoinGraph,
     planner: Planner,
+    adopted_at: Duration,
+    debut: Debut,
     next_planning: Duration,
     /// A feed that has just begun gets its plan without waiting for calm, while moving is cheap.
     eager_until: Duration,
     next_build: Duration,
-    /// A plan that proved too much for an amendment, and is to get whole new cells.
+    /// A plan that is to get whole new cells: a debut's, or one that proved too much for an amendment.
     deferred: Option<Proposal>,
     /// When it last had no build, and how long its last build took.
     idle_at: Duration,
@@ -56,7 +62,7 @@ struct Steward {
 }
 
 impl Views {
-    pub fn adopt(&mut self, layout: &Layout, policy: &Policy) {
+    pub fn adopt(&mut self, layout: &Layout, policy: &Policy, now: Duration) {
         self.0.retain(|id, _| layout.views.contains_key(id));
         for (&view, deployment) in &layout.views {
             self.0.entry(view).or_insert_with(|| {
@@ -65,6 +71,8 @@ impl Views {
                     view,
                     planner: Planner::new(graph.clone(), policy.partitioning.clone()),
                     graph,
+                    adopted_at: now,
+                    debut: Debut::AWAITED,
                     next_planning: Duration::ZERO,
                     eager_until: Duration::ZERO,
                     next_build: Duration::ZERO,
@@ -81,11 +89,18 @@ impl Views {
     pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
         if let Some(steward) = self.0.get_mut(&view) {
             steward.planner.observe(now.as_millis() as u64, traffic);
+            steward.debut.note_input(now);
             if traffic.is_urgent() {
                 steward.next_planning = now;
                 steward.eager_until = now + CALM_BEFORE_PLANNING;
             }
         }
+    }
+
+    /// Whether new input is to stay uncut for now. `layout` must be the one last adopted.
+    pub fn hold_input(&self, layout: &Layout, now: Duration) -> bool {
+        let mut views = self.0.values().zip(layout.views.values());
+        views.any(|(steward, view)| view.serving().is_some() && steward.debut.holds_input(now))
     }
 
     /// `state` must hold the layout last adopted.
@@ -119,6 +134,9 @@ impl Views {
                     }
                     None => {}
                 }
+                if !ending.is_empty() {
+                    steward.debut.note_end_of_build();
+                }
                 changes.extend(ending);
             } else if may_build && roster.now >= steward.next_build && deployment.lost.is_none() {
                 steward.idle_at = roster.now;
@@ -128,10 +146,8 @@ impl Views {
                     }
                     // It will soon be known how many workers there are to plan for.
                     _ if !suspects.is_empty() => None,
-                    None => {
-                        let plan = steward.planner.initial(loads.workers());
-                        builds::backfill(state, &mut loads, steward.view, plan)
-                    }
+                    None => (steward.first_plan(state, roster.now, loads.workers()))
+                        .and_then(|plan| builds::backfill(state, &mut loads, steward.view, plan)),
                     Some(grid) if grid.from <= state.head() => {
                         steward.improve(state, roster, policy, calm.since_change, &mut loads, grid)
                     }
@@ -157,6 +173,35 @@ impl Views {
 }
 
 impl Steward {
+    /// The plan for a view that has no cells, or `None` while flowing input is being sampled for it.
+    fn first_plan(&mut self, state: &ControlState, now: Duration, workers: usize) -> Option<Plan> {
+        let (now_ms, grid) = (now.as_millis() as u64, self.planner.initial(workers));
+        if self.planner.has_full_sample(grid.cells()) {
+            self.debut = Debut::Over;
+            let proposal = self.planner.propose_for_empty(now_ms, &grid, workers);
+            return Some(proposal.map_or(grid, |proposal| proposal.plan));
+        }
+        let ends = state.cuts.front().zip(state.cuts.back());
+        let flows = ends.is_some_and(|(floor, head)| floor.positions != head.positions);
+        (!flows || now >= self.adopted_at + LONGEST_SAMPLING).then_some(grid)
+    }
+
+    /// Replaces the guessed plan of an empty view, once the feed that has reached it is sampled.
+    fn attend_debut(&mut self, roster: &Roster, workers: usize, grid: &Grid) {
+        let work = roster.all().flat_map(|(_, heard)| &heard.report.views);
+        let mut work = work.filter(|work| work.view == self.view);
+        if work.any(|work| work.stored_rows >= NEGLIGIBLE_ROWS) {
+            self.debut = Debut::Over;
+        } else if self.planner.has_full_sample(grid.cells.len()) {
+            let now_ms = roster.now.as_millis() as u64;
+            self.deferred = self.planner.propose_for_empty(now_ms, &grid.plan, workers);
+            self.debut = match self.deferred {
+                Some(_) => Debut::building(roster.now),
+                None => Debut::Over,
+            };
+        }
+    }
+
     /// Gives up an amendment, and keeps its plan for the next build.
     fn defer(&mut self, state: &ControlState, build: &Build) -> Change {
         let migration = state.migrations.iter().rfind(|(id, _)| *id == self.view);
@@ -179,6 +224,9 @@ impl Steward {
         loads: &mut Loads,
         grid: &Grid,
     ) -> Option<Change> {
+        if self.debut.is_sampling(roster.now) {
+            self.attend_debut(roster, loads.workers(), grid);
+        }
         let steps = self.is_step_due(state, grid);
         let or_step = |extent| if steps { Extent::Step } else { extent };
         if let Some(proposal) = self.deferred.take().filter(|it| it.plan != *grid.plan) {

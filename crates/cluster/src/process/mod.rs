@@ -21,6 +21,8 @@ use self::tcp::Outbound;
 use crate::{Client, Endpoint, Mark, Node, Policy, Role, coordinator, router, worker};
 
 const INBOX_MESSAGES: usize = 2048;
+/// A worker blocks only to look up names. A move has it look up hundreds at once, and a thread for each is dear.
+const NAME_LOOKUPS: usize = 2;
 
 /// What every node is told when it starts.
 #[derive(Clone, Debug)]
@@ -98,14 +100,15 @@ async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
     let (heartbeat_host, caller) = (shell.machine(), tokio::runtime::Handle::current());
     let (finished, result) = oneshot::channel();
     let start = move || {
-        tokio::runtime::Builder::new_current_thread()
-            .enable_all()
-            .build()?
-            .block_on(async {
-                let endpoint = shell.open()?;
-                caller.spawn(endpoint.clone().heartbeats(heartbeat_host));
-                run(endpoint, inbox).await
-            })
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        if role == Role::Worker {
+            runtime.max_blocking_threads(NAME_LOOKUPS);
+        }
+        runtime.enable_all().build()?.block_on(async {
+            let endpoint = shell.open()?;
+            caller.spawn(endpoint.clone().heartbeats(heartbeat_host));
+            run(endpoint, inbox).await
+        })
     };
     std::thread::Builder::new()
         .name(role.name().into())

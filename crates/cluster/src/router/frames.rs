@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Traffic};
-use skewproof_input::Malformed;
+use skewproof_input::{Fresh, Malformed};
 use skewproof_join::Program;
 
 use super::lane::Closed;
 use super::projection::project;
 use super::recent::{Recent, Routed};
+use super::sampler::Sampler;
 use crate::Version;
 use crate::control::{Cut, Deployment, GridId, Layout, Placement, ViewId, WorkerId};
 use crate::message::{Frame, Section};
@@ -25,7 +26,7 @@ pub struct Framer {
 struct CompiledView {
     program: Arc<Program>,
     graph: JoinGraph,
-    traffic: Traffic,
+    sampler: Sampler,
     routes: BTreeMap<GridId, Routes>,
 }
 
@@ -39,7 +40,7 @@ impl Framer {
                 let program = Program::new(deployment.view.clone());
                 CompiledView {
                     program,
-                    traffic: Traffic::new(&graph),
+                    sampler: Sampler::new(&graph, layout.routers()),
                     graph,
                     routes: BTreeMap::new(),
                 }
@@ -51,6 +52,17 @@ impl Framer {
                 view.routes.entry(grid.plan_id).or_insert_with(compile);
             }
         }
+    }
+
+    /// Takes note of an entry that has just been read.
+    pub fn preview(&mut self, entry: &Fresh) -> Result<(), Malformed> {
+        (self.views.values_mut()).try_for_each(|view| view.sampler.preview(&view.program, entry))
+    }
+
+    /// About how many uncut records have been previewed.
+    pub fn previewed(&self) -> usize {
+        let counts = self.views.values().map(|view| view.sampler.previewed());
+        counts.max().unwrap_or(0)
     }
 
     /// A frame for every worker that is due one. `layout` must be the one last adopted.
@@ -93,6 +105,9 @@ impl Framer {
                 });
             };
             project(&programs, &closed.entries, layout.workers.len(), route)?;
+            for (view, _) in &mut views {
+                view.sampler.pass(&view.program, &closed.entries);
+            }
             for (deployment, sections) in deployments.clone().zip(to_keep) {
                 if let Some(grid) = deployment
                     .grid_at(cut.version)
@@ -108,14 +123,15 @@ impl Framer {
 
     /// Whether some view's traffic should be reported before its time.
     pub fn has_urgent_traffic(&self) -> bool {
-        self.views.values().any(|view| view.traffic.is_urgent())
+        self.views.values().any(|view| view.sampler.is_urgent())
     }
 
     /// The traffic since the last call.
     pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
-        let reports =
-            (self.views.iter_mut()).map(|(id, view)| (*id, view.traffic.take(&view.graph)));
-        reports.filter(|(_, report)| !report.is_empty()).collect()
+        let views = self.views.iter_mut();
+        views
+            .filter_map(|(id, view)| Some((*id, view.sampler.report(&view.graph)?)))
+            .collect()
     }
 }
 
@@ -161,13 +177,7 @@ impl CompiledView {
         fed: &FedCells,
         mut send: impl FnMut(CellIndex, WorkerId, Section),
     ) {
-        let Routable {
-            inputs,
-            fingerprints,
-        } = routable;
-        let label = |row, variable| inputs.value(row, variable).to_string();
-        self.traffic
-            .observe(inputs.alias(), inputs.len(), fingerprints, &label);
+        self.sampler.sample(routable);
         let mut send = |split: &Split<'_>, cells: &[(usize, Placement)], amendment| {
             let encoded = split.encode_each(cells.iter().map(|(index, _)| *index));
             for ((index, cell), rows) in cells.iter().zip(encoded) {

@@ -117,6 +117,11 @@ impl Lane {
                 < MOST_UNCUT_BYTES
     }
 
+    /// The fresh records of the last entry read, until it is cut.
+    pub fn newest_records(&self) -> Option<&Fresh> {
+        self.uncut.back()?.fresh.as_ref()
+    }
+
     /// Takes the partition's next entry.
     pub fn read(&mut self, entry: Summed, control: &ControlState) -> Result<(), Malformed> {
         let mut after = self.newest().clone();

@@ -11,6 +11,7 @@ mod intake;
 mod lane;
 mod projection;
 mod recent;
+mod sampler;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -101,7 +102,8 @@ impl Router {
         let mut traffic = interval(TRAFFIC_INTERVAL);
         traffic.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let uncut = self.intake.lanes.values().map(Lane::uncut_records).sum();
+            let uncut: usize = self.intake.lanes.values().map(Lane::uncut_records).sum();
+            let uncut = uncut.saturating_sub(self.framer.previewed());
             let read_ahead =
                 self.window
                     .has_room(uncut, self.state.layout.routers(), Instant::now());
@@ -113,8 +115,8 @@ impl Router {
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
                     self.probe_workers();
-                    self.endpoint.tell_coordinators(self.positions());
                     self.report_traffic();
+                    self.endpoint.tell_coordinators(self.positions());
                 }
                 incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
                 (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
@@ -164,8 +166,11 @@ impl Router {
             }
             (Arrival::Entry(entry), Some(lane)) => {
                 let offset = lane.position().offset;
-                (lane.read(entry, &self.state))
-                    .with_context(|| format!("entry {offset} of input partition {partition}"))?;
+                let place = || format!("entry {offset} of input partition {partition}");
+                lane.read(entry, &self.state).with_context(place)?;
+                if let Some(fresh) = lane.newest_records() {
+                    self.framer.preview(fresh).with_context(place)?;
+                }
                 self.report_at = Some(self.quiet_until);
             }
             (Arrival::Entry(_), None) => {}
@@ -197,6 +202,10 @@ impl Router {
         let routers: BTreeSet<_> = self.state.layout.lanes.iter().flatten().collect();
         let spacing = LEAST_REPORT_SPACING.max(REPORT_SPACING * routers.len() as u32);
         (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
+        // The leader must hear of previewed records before it can cut them.
+        if self.framer.has_urgent_traffic() {
+            self.report_traffic();
+        }
         if let Some((leader, _)) = &self.state.leader {
             let report = self.endpoint.seal(self.positions());
             self.endpoint.host().send(&leader.address, report);

@@ -156,17 +156,33 @@ impl Planner {
         }
     }
 
+    /// Whether enough rows have lately been sampled to make a lasting plan for this many cells.
+    pub fn has_full_sample(&self, cells: usize) -> bool {
+        self.window.is_full(cells)
+    }
+
+    /// A better plan than `plan`, for a view that stores next to nothing and so moves for free.
+    pub fn propose_for_empty(
+        &mut self,
+        now_ms: u64,
+        plan: &Plan,
+        workers: usize,
+    ) -> Option<Proposal> {
+        if matches!(self.partitioning, Partitioning::Hash(_)) {
+            return None;
+        }
+        self.take_stock(now_ms, plan, workers);
+        let sample = self.window.sample(now_ms);
+        self.heat.track(now_ms, &self.graph, &self.plan, &sample);
+        let present = Forecast::new(&self.graph, &self.plan, &sample);
+        let (plan, better) = self.improvement(&present, &sample, true)?;
+        self.proposed_at_ms = Some(now_ms);
+        Some(self.recommend(plan, &sample, present.peak / better.peak))
+    }
+
     /// A better plan, if one repays the move. Call it a few times a second, except during a move.
     pub fn propose(&mut self, now_ms: u64, situation: &Situation<'_>) -> Option<Proposal> {
-        self.window.expire(now_ms);
-        if *situation.plan != self.plan {
-            self.plan = situation.plan.clone();
-            self.strain = Strain::default();
-            (self.studied, self.prospect) = (None, None);
-        }
-        if situation.workers != self.workers {
-            (self.workers, self.workers_since_ms) = (situation.workers, now_ms);
-        }
+        self.take_stock(now_ms, situation.plan, situation.workers);
         self.strain.record(situation.cells);
         let rested = (self.proposed_at_ms).is_none_or(|at| now_ms >= at + COOLDOWN_MS);
         let proposal = if self.plan.cells() > self.workers.max(1) {
@@ -195,6 +211,18 @@ impl Planner {
         let load = shares::even_load(&self.graph, &mix, |variable| plan.share(variable));
         let by_grid = load * plan.cells() as f64;
         by_grid + forecast::copies_by_loans(&self.graph, plan, &self.window.newest())
+    }
+
+    fn take_stock(&mut self, now_ms: u64, plan: &Plan, workers: usize) {
+        self.window.expire(now_ms);
+        if *plan != self.plan {
+            self.plan = plan.clone();
+            self.strain = Strain::default();
+            (self.studied, self.prospect) = (None, None);
+        }
+        if workers != self.workers {
+            (self.workers, self.workers_since_ms) = (workers, now_ms);
+        }
     }
 
     fn can_grow(&self, now_ms: u64) -> bool {
@@ -275,14 +303,15 @@ impl Planner {
             (self.studied, self.prospect) = (Some(again_in(left_ms / 2)), Some(prospect));
             return None;
         }
-        self.heat.adopt(&self.graph, &plan, &sample);
+        Some(self.recommend(plan, &sample, present.peak / better.peak))
+    }
+
+    fn recommend(&mut self, plan: Plan, sample: &Sample, gain: f64) -> Proposal {
+        self.heat.adopt(&self.graph, &plan, sample);
         self.heat.label(&self.window);
-        let reason = format!(
-            "{}; the busiest cell's load should fall {:.1}-fold",
-            self.describe(&plan),
-            present.peak / better.peak
-        );
-        Some(Proposal { plan, reason })
+        let why = self.describe(&plan);
+        let reason = format!("{why}; the busiest cell's load should fall {gain:.1}-fold");
+        Proposal { plan, reason }
     }
 
     /// The best plan in the present shape or in the best shape, if it gains enough. A `young` view

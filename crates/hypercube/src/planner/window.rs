@@ -108,11 +108,15 @@ impl Window {
 
     /// Whether traffic has only just begun, and the next reports are worth waiting for.
     pub fn is_filling(&self, now_ms: u64, cells: usize) -> bool {
+        let just_begun = |&(at_ms, _): &(u64, Traffic)| now_ms < at_ms + CHANGE_MS;
+        self.reports.front().is_some_and(just_begun) && !self.is_full(cells)
+    }
+
+    /// Whether a plan for this many cells would gain little from a larger sample.
+    pub fn is_full(&self, cells: usize) -> bool {
         let (least, most) = ENOUGH_FINGERPRINTS.into_inner();
         let enough = (cells * ENOUGH_FOR_A_CELL).clamp(least, most);
-        let just_begun = |&(at_ms, _): &(u64, Traffic)| now_ms < at_ms + CHANGE_MS;
-        self.reports.front().is_some_and(just_begun)
-            && self.reports().map(Traffic::size).sum::<usize>() < enough
+        self.reports().map(Traffic::size).sum::<usize>() >= enough
     }
 
     fn reports(&self) -> impl DoubleEndedIterator<Item = &Traffic> + Clone {

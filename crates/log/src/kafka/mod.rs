@@ -62,6 +62,10 @@ impl Log for KafkaLog {
         self.counts.of(topic)
     }
 
+    fn prepare(&self, topic: Topic) {
+        self.producers[topic as usize].prepare(self.counts.of(topic));
+    }
+
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         self.counts.check(partition)?;
         check_size(&bytes)?;

@@ -31,6 +31,14 @@ impl Producers {
         }
     }
 
+    /// Makes the producers of this many partitions. A new one takes half a second or more to get its id.
+    pub fn prepare(&self, partitions: u32) {
+        for index in (0..partitions).take(self.lanes.len()) {
+            // If it fails, so will the first append, which has someone to tell.
+            let _ = self.producer(index);
+        }
+    }
+
     pub async fn append(&self, index: u32, entry: &[u8]) -> Result<Option<u64>, LogError> {
         let record = FutureRecord::<(), _>::to(&self.name)
             .partition(index as i32)
