@@ -160,28 +160,20 @@ impl Endpoint {
     }
 
     /// Sends a call once and waits for its reply. Silence becomes [`Reply::Refused`].
-    ///
-    /// Inquiries tell a lost message from a slow answer, so a long `patience` does not delay recovery.
     pub(crate) async fn call(&self, to: &str, call: Call, patience: Duration) -> Reply {
-        let (sender, mut receiver) = oneshot::channel();
-        let waiting = Waiting {
-            endpoint: self,
-            id: self.unique(),
-        };
-        lock(&self.0.calls).waiting.insert(waiting.id, sender);
-        self.host()
-            .send(to, self.encode(Body::Call(waiting.id, call)));
-        let mut left = patience;
-        loop {
-            let wait = left.min(INQUIRY_INTERVAL);
-            left -= wait;
-            match timeout(wait, &mut receiver).await {
-                Ok(Ok(reply)) => return reply,
-                Err(_) if !left.is_zero() => {
-                    self.host().send(to, self.encode(Body::Inquiry(waiting.id)));
-                }
-                _ => return Reply::Refused(format!("{to} did not answer in {patience:?}")),
-            }
+        self.start_call(to, call).reply(to, patience).await
+    }
+
+    /// Sends a call now, whenever its reply is waited for.
+    pub(crate) fn start_call(&self, to: &str, call: Call) -> Waiting {
+        let (sender, receiver) = oneshot::channel();
+        let id = self.unique();
+        lock(&self.0.calls).waiting.insert(id, sender);
+        self.host().send(to, self.encode(Body::Call(id, call)));
+        Waiting {
+            endpoint: self.clone(),
+            id,
+            receiver,
         }
     }
 
@@ -278,13 +270,33 @@ impl Endpoint {
     }
 }
 
-/// Forgets a call when its caller stops waiting.
-struct Waiting<'a> {
-    endpoint: &'a Endpoint,
+/// A call that has been sent. It is forgotten when its caller stops waiting.
+pub(crate) struct Waiting {
+    endpoint: Endpoint,
     id: u64,
+    receiver: oneshot::Receiver<Reply>,
 }
 
-impl Drop for Waiting<'_> {
+impl Waiting {
+    /// Inquiries tell a lost message from a slow answer, so a long `patience` does not delay recovery.
+    pub async fn reply(mut self, from: &str, patience: Duration) -> Reply {
+        let mut left = patience;
+        loop {
+            let wait = left.min(INQUIRY_INTERVAL);
+            left -= wait;
+            match timeout(wait, &mut self.receiver).await {
+                Ok(Ok(reply)) => return reply,
+                Err(_) if !left.is_zero() => {
+                    let inquiry = self.endpoint.encode(Body::Inquiry(self.id));
+                    self.endpoint.host().send(from, inquiry);
+                }
+                _ => return Reply::Refused(format!("{from} did not answer in {patience:?}")),
+            }
+        }
+    }
+}
+
+impl Drop for Waiting {
     fn drop(&mut self) {
         lock(&self.endpoint.0.calls).waiting.remove(&self.id);
     }

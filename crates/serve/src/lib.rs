@@ -4,7 +4,7 @@
 //! each sends only what may matter: rows that pass the filter and rank early enough, and hints of
 //! groups that it holds just a part of. The gateway completes such a group from all its cells
 //! before it filters or ranks it. A subscription then costs one round trip a version, or two when
-//! a new spanning group has to be completed.
+//! a new spanning group has to be completed. The second can overlap the next version's first.
 //!
 //! | on the gateway | both sides | in a cell |
 //! |---|---|---|
@@ -38,7 +38,7 @@ mod tracker;
 mod watch;
 mod window;
 
-pub use cells::{Cells, ReadError, Unavailable};
+pub use cells::{Cells, ReadError, Responses, Unavailable};
 pub use protocol::{Request, Response};
 pub use responder::Responder;
 pub use select::select;

@@ -10,7 +10,7 @@ use skewproof_query::{Expr, SqlError, Value, View};
 use crate::digest::digest_of;
 use crate::protocol::{Answer, Following, Order, Page, Refusal, Report, Request, Thread, WatchId};
 use crate::search::Parts;
-use crate::{Cells, Map, Unavailable};
+use crate::{Cells, Map, Responses, Set, Unavailable};
 
 /// The items that one round trip of a one-off read brings from all its cells. The gateway reads
 /// them on the same path as subscriptions' answers, which wait meanwhile.
@@ -62,14 +62,28 @@ pub(crate) struct Succession {
     pub replaced: Vec<bool>,
 }
 
+/// Requests that are on their way.
+struct Trip {
+    asked: Vec<CellIndex>,
+    responses: Responses,
+}
+
+/// The first round trip of the next version, sent before this version is done with.
+struct Ahead {
+    version: u64,
+    trip: Trip,
+    /// The watches that have been opened again since, to which its reports mean nothing.
+    outdated: Set<WatchId>,
+}
+
 /// The links to all the cells of one plan. After a failed or cancelled round they are useless.
-#[derive(Debug)]
 pub(crate) struct Links {
     plan: Arc<Plan>,
     links: Vec<Link>,
     /// What has yet to be given to the links, by the cells that it is for. Most groups span the
     /// same cells, which then share one list.
     following: Map<Vec<CellIndex>, Following>,
+    ahead: Option<Ahead>,
     /// Whether cells remember watches between rounds.
     is_standing: bool,
     /// Whether every cell must be asked, because any might know of an error that spoils the view.
@@ -91,6 +105,7 @@ impl Links {
                 .map(|cell| Link::to(cells.identity(cell)))
                 .collect(),
             following: Map::default(),
+            ahead: None,
             is_standing,
             asks_all: deciding.any(Expr::can_fail),
         }
@@ -134,6 +149,9 @@ impl Links {
         if !is_urgent && !self.is_standing {
             return;
         }
+        if let (Some(ahead), Order::Open { .. }) = (&mut self.ahead, order) {
+            ahead.outdated.insert(watch);
+        }
         for &cell in cells {
             let link = &mut self.links[cell];
             match order {
@@ -175,33 +193,62 @@ impl Links {
         }
     }
 
-    /// Makes the next round ask every cell that may have news.
+    /// Makes the next round ask every cell that may have news, unless they have been asked ahead.
     pub fn start_version(&mut self) {
-        for link in &mut self.links {
+        for link in self.links.iter_mut().filter(|_| self.ahead.is_none()) {
             link.is_urgent = self.asks_all || link.watches > 0 || !link.orders.is_empty();
         }
     }
 
+    /// The version that the cells have been asked about ahead. The next round must be for it.
+    pub fn ahead(&self) -> Option<u64> {
+        self.ahead.as_ref().map(|ahead| ahead.version)
+    }
+
     /// Asks the cells that have urgent orders: one round trip, and more while any scan goes on.
+    /// What they were asked ahead is heard first.
     pub async fn round(
         &mut self,
         cells: &impl Cells,
         mut hear: impl FnMut(CellIndex, WatchId, Report) + Send,
     ) -> Result<(), Broken> {
-        loop {
-            for (cell, watch, report) in self.round_trip(cells).await? {
+        let mut trip = self.set_out(cells, cells.version());
+        if let Some(Ahead { trip, outdated, .. }) = self.ahead.take() {
+            let reports = self.bring_back(trip).await?.into_iter();
+            let current = reports.filter(|(_, watch, _)| !outdated.contains(watch));
+            current.for_each(|(cell, watch, report)| hear(cell, watch, report));
+        }
+        while !trip.asked.is_empty() {
+            for (cell, watch, report) in self.bring_back(trip).await? {
                 hear(cell, watch, report);
             }
-            if self.links.iter().all(|link| link.rest.is_none()) {
-                return Ok(());
-            }
+            trip = self.set_out(cells, cells.version());
         }
+        Ok(())
     }
 
-    async fn round_trip(
+    /// A round that opens no watch, and is the last that can be had at this version. The first
+    /// round trip of the `later` one goes right behind it, so the two overlap.
+    pub async fn last_round(
         &mut self,
         cells: &impl Cells,
-    ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
+        later: u64,
+        mut hear: impl FnMut(CellIndex, WatchId, Report) + Send,
+    ) -> Result<(), Broken> {
+        let trip = self.set_out(cells, cells.version());
+        self.start_version();
+        self.ahead = Some(Ahead {
+            version: later,
+            trip: self.set_out(cells, later),
+            outdated: Set::default(),
+        });
+        for (cell, watch, report) in self.bring_back(trip).await? {
+            hear(cell, watch, report);
+        }
+        Ok(())
+    }
+
+    fn set_out(&mut self, cells: &impl Cells, version: u64) -> Trip {
         self.share_following();
         let asked: Vec<_> = (0..self.links.len())
             .filter(|&cell| self.links[cell].is_urgent)
@@ -212,9 +259,19 @@ impl Links {
         };
         let requests = asked
             .iter()
-            .map(|&cell| (cell, self.request(cell, cells.version(), items as u32)))
-            .collect();
-        let responses = cells.ask(requests).await.map_err(Broken::Unavailable)?;
+            .map(|&cell| (cell, self.request(cell, version, items as u32)));
+        let responses = match asked.is_empty() {
+            true => Box::pin(std::future::ready(Ok(Vec::new()))),
+            false => cells.ask(version, requests.collect()),
+        };
+        Trip { asked, responses }
+    }
+
+    async fn bring_back(
+        &mut self,
+        Trip { asked, responses }: Trip,
+    ) -> Result<Vec<(CellIndex, WatchId, Report)>, Broken> {
+        let responses = responses.await.map_err(Broken::Unavailable)?;
         let unavailable = |why: &str| Broken::Unavailable(Unavailable(why.to_owned()));
         if responses.len() != asked.len() {
             return Err(unavailable("some cells did not answer"));
@@ -233,8 +290,9 @@ impl Links {
                     {
                         return Err(unavailable("a cell's scan makes no progress"));
                     }
-                    (link.rest, link.is_urgent) = (rest, rest.is_some());
-                    if rest.is_none() {
+                    link.rest = rest;
+                    link.is_urgent |= rest.is_some();
+                    if rest.is_none() && !self.is_standing {
                         link.orders.clear();
                     }
                     reports.extend(news.into_iter().map(|(id, report)| (cell, id, report)));
@@ -262,6 +320,7 @@ impl Links {
             false => link.orders.clone(),
         };
         let following = std::mem::take(&mut link.following);
+        link.is_urgent = false;
         let page = Page {
             below: link.rest,
             items,

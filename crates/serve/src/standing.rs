@@ -2,15 +2,20 @@
 //!
 //! Equal selections share one tracker, and all trackers share each round trip. A selection is
 //! published as soon as it settles, so one that needs a second round delays no other.
+//!
+//! If a later version has been cut by the time of that second round, its first round is sent right
+//! behind. A selection that then turns out to need a third passes over this version. The next
+//! advance sends nothing ahead, so none passes over two in a row.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use skewproof_hypercube::CellIndex;
 use skewproof_query::{Selection, SqlError, View};
 
 use crate::changes::{Bag, Changes};
 use crate::links::{Broken, Links};
-use crate::protocol::WatchId;
+use crate::protocol::{Report, WatchId};
 use crate::subscription::Audience;
 use crate::tracker::{Progress, Tracker};
 use crate::window::has_window;
@@ -19,6 +24,9 @@ use crate::{Cells, Map, Subscription, Unavailable};
 /// Versions for which a top-N outlives its last reader. Opening one scans the view, and
 /// dashboards that lose their connections all come back at once.
 const LINGER_VERSIONS: u64 = 100;
+
+/// A selection with news of more groups than this lets the others go first.
+const MOST_PROMPT_NEWS: usize = 256;
 
 /// One selection and its readers.
 #[derive(Debug)]
@@ -32,11 +40,18 @@ struct Shared {
     kept_until: u64,
     /// Whether the tracker has anything to work on.
     has_news: bool,
+    /// How many groups its reports have spoken of since it last settled.
+    heard: usize,
 }
 
 impl Shared {
     fn is_deserted(&self, version: u64) -> bool {
         self.audience.is_empty() && version >= self.kept_until
+    }
+
+    /// Whether it has much to do, all of which it can do without asking the cells again.
+    fn can_be_put_off(&self) -> bool {
+        self.heard > MOST_PROMPT_NEWS && self.tracker.hears_everything()
     }
 
     fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
@@ -45,7 +60,7 @@ impl Shared {
             if self.tracker.step(version, links)? == Progress::Waiting {
                 return Ok(Progress::Waiting);
             }
-            self.has_news = false;
+            (self.has_news, self.heard) = (false, 0);
             changes = match has_window(&self.tracker.selection) {
                 true => self.window.replace(&self.tracker.rows()?),
                 // Every held row is in the result, so their changes are its changes.
@@ -63,7 +78,6 @@ impl Shared {
 }
 
 /// The subscriptions to one view on one gateway.
-#[derive(Debug)]
 pub struct Standing {
     view: Arc<View>,
     selections: BTreeMap<WatchId, Shared>,
@@ -111,6 +125,7 @@ impl Standing {
             is_open: false,
             kept_until: 0,
             has_news: false,
+            heard: 0,
         };
         self.selections
             .entry(id)
@@ -145,7 +160,8 @@ impl Standing {
         self.links = None;
     }
 
-    /// Brings every subscription to the cells' version, unless a later one has been tried.
+    /// Brings subscriptions to the cells' version, unless a later one has been tried. One may pass
+    /// over it only if this [holds a later version](Cells::hold_later).
     /// If this fails or is cancelled, the next advance opens every search again.
     pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
         if cells.version() < self.tried {
@@ -174,7 +190,9 @@ impl Standing {
 
     /// The last advance's links, with the searches reopened in whichever cells are new.
     fn carry_over(&mut self, mut links: Links, cells: &impl Cells) -> Option<Links> {
-        if !links.lead_to(cells) {
+        if let Some(ahead) = links.ahead() {
+            return (ahead == cells.version() && links.lead_to(cells)).then_some(links);
+        } else if !links.lead_to(cells) {
             let succession = links.pass_to(cells)?;
             for shared in self.selections.values_mut().filter(|shared| shared.is_open) {
                 shared.has_news |= shared.tracker.succeed(&succession, &mut links);
@@ -191,30 +209,48 @@ impl Standing {
     }
 
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), Broken> {
+        let is_behind = |shared: &Shared| shared.is_open && shared.has_news;
+        let may_overlap = !self.selections.values().any(is_behind);
         self.open_and_close(links);
         links.start_version();
-        let mut waiting: Vec<WatchId> = self.selections.keys().copied().collect();
-        while !waiting.is_empty() {
-            let hear = |cell, id, report| {
-                if let Some(shared) = self.selections.get_mut(&id) {
-                    shared.tracker.hear(cell, report);
-                    shared.has_news = true;
-                }
-            };
-            links.round(cells, hear).await?;
-            waiting.retain(|id| {
-                let Some(shared) = self.selections.get_mut(id) else {
-                    return false;
-                };
-                let progress = shared.step(cells.version(), links);
-                if let Err(error) = &progress {
-                    shared.audience.close(error);
-                    self.remove(*id, links);
-                }
-                progress == Ok(Progress::Waiting)
-            });
+        links.round(cells, self.hearing()).await?;
+        let (put_off, mut waiting): (Vec<WatchId>, _) =
+            (self.selections.keys()).partition(|id| self.selections[id].can_be_put_off());
+        self.step(&mut waiting, cells.version(), links);
+        while !waiting.is_empty() && links.ahead().is_none() {
+            let is_steady = (waiting.iter()).all(|id| self.selections[id].tracker.has_settled);
+            match (may_overlap && is_steady).then(|| cells.hold_later()) {
+                Some(Some(later)) => links.last_round(cells, later, self.hearing()).await?,
+                _ => links.round(cells, self.hearing()).await?,
+            }
+            self.step(&mut waiting, cells.version(), links);
         }
+        self.step(&mut { put_off }, cells.version(), links);
         Ok(())
+    }
+
+    fn hearing(&mut self) -> impl FnMut(CellIndex, WatchId, Report) + Send {
+        |cell, id, report| {
+            if let Some(shared) = self.selections.get_mut(&id) {
+                (shared.has_news, shared.heard) = (true, shared.heard + report.len());
+                shared.tracker.hear(cell, report);
+            }
+        }
+    }
+
+    /// Publishes those of these selections that have settled, and leaves the rest.
+    fn step(&mut self, waiting: &mut Vec<WatchId>, version: u64, links: &mut Links) {
+        waiting.retain(|id| {
+            let Some(shared) = self.selections.get_mut(id) else {
+                return false;
+            };
+            let progress = shared.step(version, links);
+            if let Err(error) = &progress {
+                shared.audience.close(error);
+                self.remove(*id, links);
+            }
+            progress == Ok(Progress::Waiting)
+        });
     }
 
     fn open_and_close(&mut self, links: &mut Links) {

@@ -101,6 +101,11 @@ impl Pin {
         self.state.head()
     }
 
+    /// Holds the newest version too, which may be this one.
+    pub fn newest(&self) -> Self {
+        self.pins.pin_newest()
+    }
+
     /// The version's logged time.
     pub fn time_micros(&self) -> i64 {
         self.state.time_micros()

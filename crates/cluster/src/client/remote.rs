@@ -1,12 +1,13 @@
 //! Asks workers and routers about one version.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use futures::future::try_join_all;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_input::Progress;
 use skewproof_query::Row;
-use skewproof_serve::{Cells, Request, Response, Unavailable};
+use skewproof_serve::{Cells, Request, Response, Responses, Unavailable};
 
 use super::pins::Pin;
 use super::{READ_DEADLINE, producers};
@@ -26,8 +27,10 @@ pub struct Remote<'a> {
 /// A view's cells at the pinned version.
 pub struct RemoteCells<'a> {
     remote: Remote<'a>,
+    view: ViewId,
     grid: &'a Grid,
     reader: u64,
+    later: OnceLock<Pin>,
 }
 
 impl<'a> Remote<'a> {
@@ -38,8 +41,10 @@ impl<'a> Remote<'a> {
         let grid = grid.ok_or_else(|| Unavailable("the view was still being built".into()))?;
         Ok(RemoteCells {
             remote: self,
+            view,
             grid,
             reader,
+            later: OnceLock::new(),
         })
     }
 
@@ -84,35 +89,38 @@ impl<'a> Remote<'a> {
 }
 
 impl RemoteCells<'_> {
+    /// The later version that the cells have been asked about, if any.
+    pub fn into_later(self) -> Option<Pin> {
+        self.later.into_inner()
+    }
+
     /// Asks one worker about its cells. Each request and response has its place in the whole ask.
-    async fn ask_worker(
+    fn ask_worker(
         &self,
+        version: Version,
         worker: WorkerId,
         requests: Vec<(usize, (CellIndex, Request))>,
-    ) -> Result<Vec<(usize, Response)>, Unavailable> {
+    ) -> impl Future<Output = Result<Vec<(usize, Response)>, Unavailable>> + use<> {
         let Remote { endpoint, pin, .. } = self.remote;
-        let member = pin
-            .state
-            .layout
-            .workers
-            .get(&worker)
-            .ok_or_else(worker_lost)?;
         let (places, requests): (Vec<_>, Vec<_>) = (requests.into_iter())
             .map(|(place, (index, request))| (place, (self.grid.cells[index].id, request)))
             .unzip();
         let call = Call::Read {
-            version: pin.version(),
+            version,
             reader: self.reader,
             requests,
         };
-        match endpoint
-            .call(&member.node.address, call, READ_DEADLINE)
-            .await
-        {
-            Reply::Read(responses) if responses.len() == places.len() => {
-                Ok(places.into_iter().zip(responses).collect())
+        let member = pin.state.layout.workers.get(&worker);
+        let address = member.map(|member| member.node.address.clone());
+        let started = address.map(|address| (endpoint.start_call(&address, call), address));
+        async move {
+            let (waiting, address) = started.ok_or_else(worker_lost)?;
+            match waiting.reply(&address, READ_DEADLINE).await {
+                Reply::Read(responses) if responses.len() == places.len() => {
+                    Ok(places.into_iter().zip(responses).collect())
+                }
+                other => Err(Unavailable(other.complaint())),
             }
-            other => Err(Unavailable(other.complaint())),
         }
     }
 }
@@ -134,7 +142,20 @@ impl Cells for RemoteCells<'_> {
         self.grid.cells[cell].id
     }
 
-    async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
+    fn hold_later(&self) -> Option<Version> {
+        let pin = self.remote.pin.newest();
+        let grid = pin
+            .state
+            .layout
+            .views
+            .get(&self.view)?
+            .grid_at(pin.version())?;
+        let is_same = grid.id == self.grid.id;
+        (is_same && pin.version() > self.version())
+            .then(|| self.later.get_or_init(|| pin).version())
+    }
+
+    fn ask(&self, version: Version, requests: Vec<(CellIndex, Request)>) -> Responses {
         let mut by_worker: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
         for (place, request) in requests.into_iter().enumerate() {
             by_worker
@@ -143,23 +164,25 @@ impl Cells for RemoteCells<'_> {
                 .push((place, request));
         }
         let workers: Vec<WorkerId> = by_worker.keys().copied().collect();
-        let one_is_lost = |state: &ControlState| {
+        let one_is_lost = move |state: &ControlState| {
             workers
                 .iter()
                 .any(|id| !state.layout.workers.contains_key(id))
         };
-        let asks = by_worker
-            .into_iter()
-            .map(|(worker, requests)| self.ask_worker(worker, requests));
-        let mut responses: Vec<_> = tokio::select! {
-            biased;
-            _ = self.remote.control.until(one_is_lost) => return Err(worker_lost()),
-            responses = try_join_all(asks) => responses?.into_iter().flatten().collect(),
-        };
-        responses.sort_unstable_by_key(|(place, _)| *place);
-        Ok(responses
-            .into_iter()
-            .map(|(_, response)| response)
-            .collect())
+        let ask = |(worker, requests)| self.ask_worker(version, worker, requests);
+        let asks = try_join_all(Vec::from_iter(by_worker.into_iter().map(ask)));
+        let control = self.remote.control.clone();
+        Box::pin(async move {
+            let mut responses: Vec<_> = tokio::select! {
+                biased;
+                _ = control.until(one_is_lost) => return Err(worker_lost()),
+                responses = asks => responses?.into_iter().flatten().collect(),
+            };
+            responses.sort_unstable_by_key(|(place, _)| *place);
+            Ok(responses
+                .into_iter()
+                .map(|(_, response)| response)
+                .collect())
+        })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A round is sent as soon as its cut is logged, and workers answer the moment they have applied it.
 //! If a round takes longer than a cut, the next starts from the newest, so versions merge by themselves.
+//! A round that needs a second trip chooses that next version early, and asks about it meanwhile.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,10 +78,12 @@ impl Subject {
     async fn follow(mut self, client: Client, mut requests: mpsc::Receiver<Subscribe>) {
         // The last version published. Cells keep it, so that they can say what has changed since.
         let mut published: Option<Pin> = None;
+        // The version that the cells were asked about while that one was being completed.
+        let mut later: Option<Pin> = None;
         let view_name = self.view().map(|view| view.name.clone());
         loop {
             let idle = self.is_idle();
-            published = published.filter(|_| !idle);
+            (published, later) = (published.filter(|_| !idle), later.filter(|_| !idle));
             let (after, view) = (published.as_ref().map_or(0, Pin::version), self.view());
             let ending = |state: &ControlState| match &view {
                 Some(view) => readable(state, view).err(),
@@ -99,13 +102,13 @@ impl Subject {
             if let Some(error) = ending(&state) {
                 return self.close(error);
             }
-            let pin = client.0.pins.pin_newest();
+            let pin = later.take().unwrap_or_else(|| client.0.pins.pin_newest());
             let asked_ms = pin.age_ms();
             match self.advance(&client, &pin).await {
-                Ok(()) => {
+                Ok(next) => {
                     let (version, published_ms) = (pin.version(), pin.age_ms());
                     tracing::debug!(version, ?view_name, asked_ms, published_ms, "a round");
-                    published = Some(pin);
+                    (published, later) = (Some(pin), next);
                 }
                 Err(Unavailable(why)) => {
                     tracing::debug!("subscriptions pass over version {}: {why}", pin.version());
@@ -115,15 +118,20 @@ impl Subject {
         }
     }
 
-    async fn advance(&mut self, client: &Client, pin: &Pin) -> Result<(), Unavailable> {
+    /// Returns the version that must come next, if one must.
+    async fn advance(&mut self, client: &Client, pin: &Pin) -> Result<Option<Pin>, Unavailable> {
         let remote = client.remote(pin);
         match self {
             Self::View {
                 view,
                 standing,
                 reader,
-            } => standing.advance(&remote.cells(view.id, *reader)?).await,
-            Self::Producers(producers) => producers.advance(remote).await,
+            } => {
+                let cells = remote.cells(view.id, *reader)?;
+                standing.advance(&cells).await?;
+                Ok(cells.into_later())
+            }
+            Self::Producers(producers) => producers.advance(remote).await.map(|()| None),
         }
     }
 

@@ -61,7 +61,7 @@ pub(crate) struct Tracker {
     /// Rounds of completion since it was last opened or settled.
     completions: u32,
     /// Whether it has settled since it was last opened.
-    has_settled: bool,
+    pub has_settled: bool,
     /// The version from which to go back to `compiled`.
     retry_at: Option<u64>,
     retry_versions: u64,
@@ -203,6 +203,13 @@ impl Tracker {
         }
     }
 
+    /// Whether cells send it all that it needs unasked, so that every step settles.
+    pub fn hears_everything(&self) -> bool {
+        !self.search.is_limited
+            && matches!(self.search.parts, Parts::Absent | Parts::Streamed)
+            && self.retry_at.is_none()
+    }
+
     /// Call after hearing a whole round.
     pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         if self.held.groups.len() > MAX_ROWS {
@@ -212,6 +219,10 @@ impl Tracker {
         let has_enough = self.tighten();
         if let Some(parts) = self.cheaper_parts(version) {
             return Ok(self.reopen(parts, links));
+        }
+        // A cell that has been asked ahead may yet report a row that it is told to release.
+        if self.search.is_limited && has_enough && !self.is_seeding && links.ahead().is_none() {
+            self.evict(links);
         }
         if self.complete(links) {
             return Ok(Progress::Waiting);
@@ -228,9 +239,6 @@ impl Tracker {
         }
         if self.is_seeding && self.cut.is_some() {
             return Ok(self.reopen(self.search.parts, links));
-        }
-        if self.search.is_limited {
-            self.evict(links);
         }
         (self.completions, self.has_settled) = (0, true);
         Ok(Progress::Settled)

@@ -238,3 +238,23 @@ fn sums_whose_parts_come_in_different_pages_stay_exact() {
         response_bytes(&world, &format!("SELECT * FROM v {clauses}"));
     }
 }
+
+#[test]
+fn a_completion_overlaps_the_first_round_trip_of_a_version_that_is_waiting() {
+    let mut world = world(heavy_tail);
+    let mut reader = world.subscribe("SELECT * FROM v ORDER BY most DESC LIMIT 10");
+    world.publish();
+    let expected = [9998, 9999].map(|k| {
+        world.insert("a", vec![record(k, 0, 1, 900_000_000 + k)]);
+        world.grid.seal(2);
+        sorted(world.expected(&reader.sql))
+    });
+    // Two round trips and one ahead, and then only a completion.
+    for ((lags, round_trips), expected) in [(true, 3), (false, 1)].into_iter().zip(expected) {
+        world.grid.lags = lags;
+        world.grid.take_cost();
+        world.grid.advance(&mut world.standing).expect("no faults");
+        assert_eq!(reader.read(), expected);
+        assert_eq!(world.grid.take_cost().round_trips, round_trips);
+    }
+}

@@ -186,24 +186,42 @@ fn disturb(dice: &mut StdRng, world: &World) {
     }
 }
 
+fn migrate(dice: &mut StdRng, world: &mut World, step: usize) {
+    if step == 0 || dice.random_ratio(1, 12) {
+        world.migrate(Plan::arbitrary(
+            &world.grid.graph,
+            dice.random(),
+            9,
+            &[0, 1, 2, 3],
+        ));
+    }
+    while dice.random_ratio(1, 4) {
+        let (grid, values) = (&world.grid, [0, 1, 2, 3, 4, 5]);
+        world.migrate((grid.plan()).arbitrarily_amended(&grid.graph, dice.random(), &values));
+    }
+}
+
+/// Returns whether it succeeded.
+fn advance(dice: &mut StdRng, world: &mut World) -> bool {
+    disturb(dice, world);
+    let failure = world.grid.advance(&mut world.standing).err();
+    let has_advanced = failure.is_none();
+    assert!(failure.is_none_or(|failure| failure.0 == "the network failed"));
+    world.grid.network().failing_trip = None;
+    has_advanced
+}
+
 fn run(seed: u64) {
     let dice = &mut StdRng::seed_from_u64(seed);
     let definition = view(dice);
     let mut world = World::new(&definition);
     let least = if dice.random() { 0 } else { -8 };
     let mut readers: Vec<Reader> = Vec::new();
-    for step in 0..25 {
-        if step == 0 || dice.random_ratio(1, 12) {
-            world.migrate(Plan::arbitrary(
-                &world.grid.graph,
-                dice.random(),
-                9,
-                &[0, 1, 2, 3],
-            ));
-        }
-        while dice.random_ratio(1, 4) {
-            let (grid, values) = (&world.grid, [0, 1, 2, 3, 4, 5]);
-            world.migrate((grid.plan()).arbitrarily_amended(&grid.graph, dice.random(), &values));
+    // The groups of a version that is to be read only once the next has been sealed.
+    let mut late = None;
+    for step in 0..40 {
+        if late.is_none() {
+            migrate(dice, &mut world, step);
         }
         for (stream, most) in [
             ("a", if step % 8 == 0 { 80 } else { 12 }),
@@ -213,7 +231,21 @@ fn run(seed: u64) {
             let count = dice.random_range(0..most);
             world.insert(stream, records(dice, stream, count, least));
         }
-        world.grid.seal(dice.random_range(0..4));
+        (world.grid).seal(dice.random_range(u64::from(late.is_some())..4));
+        let context = |sql: &str| format!("seed {seed}, step {step}: {sql} over {definition}");
+        if let Some(groups) = late.take() {
+            world.grid.lags = true;
+            advance(dice, &mut world);
+            for reader in &mut readers {
+                let rows = reader.read();
+                if reader.version == world.grid.version() {
+                    let expected = model::answer(&world.selection(&reader.sql), &groups);
+                    let expected = sorted(expected.expect(&reader.sql));
+                    assert_eq!(rows, expected, "{}", context(&reader.sql));
+                }
+            }
+            world.grid.lags = false;
+        }
         readers.retain(|_| !dice.random_ratio(1, 30));
         while readers.len() < 8 {
             let again = readers
@@ -225,15 +257,13 @@ fn run(seed: u64) {
         if dice.random_ratio(1, 8) {
             continue;
         }
-        disturb(dice, &world);
-        let failure = world.grid.advance(&mut world.standing).err();
-        let has_advanced = failure.is_none();
-        assert!(failure.is_none_or(|failure| failure.0 == "the network failed"));
-        world.grid.network().failing_trip = None;
-
         let groups = model::groups(&world.view, &world.tables);
+        if dice.random_ratio(1, 3) {
+            late = Some(groups);
+            continue;
+        }
+        let has_advanced = advance(dice, &mut world);
         let expected = |sql: &str| model::answer(&world.selection(sql), &groups).expect(sql);
-        let context = |sql: &str| format!("seed {seed}, step {step}: {sql} over {definition}");
         for reader in readers
             .iter_mut()
             .filter(|_| has_advanced && dice.random_ratio(3, 4))

@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
 use skewproof_join::{Cell, Inputs, Program, join_graph};
 use skewproof_query::{Catalog, Selection, Statement, View, parse};
-use skewproof_serve::{Cells, Request, Responder, Response, Standing, Unavailable};
+use skewproof_serve::{Cells, Request, Responder, Responses, Standing, Unavailable};
 
 pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
     let Some(Statement::Other(statement)) = parse(sql).expect(sql).pop() else {
@@ -76,6 +76,8 @@ pub struct Grid {
     plan: Plan,
     pub identities: Vec<u64>,
     version: u64,
+    /// Whether reads are of the version before the last one sealed.
+    pub lags: bool,
     network: Mutex<Network>,
 }
 
@@ -88,6 +90,7 @@ impl Grid {
             plan: Plan::default(),
             identities: Vec::new(),
             version: 0,
+            lags: false,
             network: Mutex::default(),
         };
         grid.replace_cells(Plan::default());
@@ -188,7 +191,7 @@ impl Grid {
 
 impl Cells for Grid {
     fn version(&self) -> u64 {
-        self.version
+        self.version - u64::from(self.lags)
     }
 
     fn plan(&self) -> &Plan {
@@ -199,7 +202,11 @@ impl Cells for Grid {
         self.identities[cell]
     }
 
-    async fn ask(&self, requests: Vec<(CellIndex, Request)>) -> Result<Vec<Response>, Unavailable> {
+    fn hold_later(&self) -> Option<u64> {
+        self.lags.then_some(self.version)
+    }
+
+    fn ask(&self, version: u64, requests: Vec<(CellIndex, Request)>) -> Responses {
         let network = &mut *self.network();
         let fails = network
             .failing_trip
@@ -209,14 +216,13 @@ impl Cells for Grid {
         let (mut responses, mut slowest) = (Vec::new(), Duration::ZERO);
         for (index, (cell, request)) in requests.into_iter().enumerate() {
             if fails && index % 2 == 0 {
-                network.delayed.push((cell, self.version, request));
+                network.delayed.push((cell, version, request));
                 continue;
             }
             let request = postcard::to_stdvec(&request).expect("encodes");
             let start = cpu_time();
             let decoded = postcard::from_bytes(&request).expect("decodes");
-            let response =
-                network.responders[cell].answer(&self.cells[cell], self.version, decoded);
+            let response = network.responders[cell].answer(&self.cells[cell], version, decoded);
             let bytes = postcard::to_stdvec(&response).expect("encodes");
             drop(response);
             let spent = cpu_time() - start;
@@ -229,10 +235,9 @@ impl Cells for Grid {
             responses.push(postcard::from_bytes(&bytes).expect("decodes"));
         }
         network.cost.in_slowest += slowest;
-        if fails {
-            Err(Unavailable("the network failed".to_owned()))
-        } else {
-            Ok(responses)
-        }
+        Box::pin(std::future::ready(match fails {
+            true => Err(Unavailable("the network failed".to_owned())),
+            false => Ok(responses),
+        }))
     }
 }
