@@ -42,6 +42,6 @@ impl Spans {
     #[inline]
     pub fn of(&self, fingerprint: impl Fn(usize) -> u64) -> usize {
         let ways = (self.lent.iter()).filter_map(|(key, ways)| ways.get(&fingerprint(*key)));
-        self.open * ways.product::<usize>()
+        ways.fold(self.open, |span, ways| span * ways)
     }
 }

@@ -6,7 +6,7 @@ use skewproof_join::{Entry, Observer, Outlines};
 use skewproof_query::{Row, Value};
 
 use crate::Map;
-use crate::digest::{digest, digest_of, digests};
+use crate::digest::{Sieve, digest, digest_of, digests};
 use crate::followed::Followed;
 use crate::local::{Local, Marks, Stride};
 use crate::protocol::WatchId;
@@ -16,6 +16,7 @@ use crate::watch::Watch;
 struct Family {
     keys: Vec<usize>,
     members: HashTable<(u64, Vec<Watch>)>,
+    sieve: Sieve,
 }
 
 impl Family {
@@ -43,15 +44,17 @@ impl Directory {
             self.families.push(Family {
                 keys: keys.clone(),
                 members: HashTable::new(),
+                sieve: Sieve::default(),
             });
             self.families.len() - 1
         });
-        let members = &mut self.families[index].members;
+        let Family { members, sieve, .. } = &mut self.families[index];
         let entry = members.entry(digest, |(held, _)| *held == digest, |held| held.0);
         let (_, watches) = entry.or_insert((digest, Vec::new())).into_mut();
         watches.reserve_exact(1);
         self.places.insert(watch.id, (keys, digest));
         watches.push(watch);
+        sieve.add(digest, members.iter().map(|held| held.0));
     }
 
     pub fn remove(&mut self, id: WatchId) -> Option<Watch> {
@@ -109,6 +112,7 @@ pub(crate) struct Pass<'a> {
     group_digests: Vec<u64>,
     family_digests: Vec<u64>,
     scores: Vec<f64>,
+    passed: Vec<usize>,
 }
 
 impl<'a> Pass<'a> {
@@ -130,6 +134,7 @@ impl<'a> Pass<'a> {
             group_digests: Vec::new(),
             family_digests: Vec::new(),
             scores: Vec::new(),
+            passed: Vec::new(),
         }
     }
 }
@@ -140,9 +145,8 @@ impl Observer for Pass<'_> {
             outlines.fingerprints(key, column);
         }
         digests(&self.fingerprints, wanted.len(), &mut self.group_digests);
-        for (wanted, &digest) in wanted.iter_mut().zip(&self.group_digests) {
-            *wanted = self.followed.may_have(digest);
-        }
+        self.followed
+            .sift(&self.group_digests, &mut self.passed, wanted);
         let stride = Stride {
             outlines,
             fingerprints: &self.fingerprints,
@@ -157,8 +161,9 @@ impl Observer for Pass<'_> {
             }
             let columns = family.keys.iter().map(|&key| &self.fingerprints[key]);
             digests(columns, wanted.len(), &mut self.family_digests);
-            for (position, &digest) in self.family_digests.iter().enumerate() {
-                for watch in family.find(digest) {
+            family.sieve.pass(&self.family_digests, &mut self.passed);
+            for &position in &self.passed {
+                for watch in family.find(self.family_digests[position]) {
                     wanted[position] |= watch.wants(&self.local, &stride, position);
                 }
             }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashTable;
 
-use crate::digest::digest_of;
+use crate::digest::{Sieve, digest_of};
 use crate::protocol::{Key, WatchId};
 
 struct Group {
@@ -24,24 +24,30 @@ impl Group {
 }
 
 #[derive(Default)]
-pub(crate) struct Followed(HashTable<Group>);
+pub(crate) struct Followed {
+    groups: HashTable<Group>,
+    sieve: Sieve,
+}
 
 impl Followed {
-    /// Whether any watch may follow this group.
-    #[inline]
-    pub fn may_have(&self, digest: u64) -> bool {
-        self.0.find(digest, |held| held.digest == digest).is_some()
+    /// Sets `wanted` for each group that some watch may follow. `passed` only saves an allocation.
+    pub fn sift(&self, digests: &[u64], passed: &mut Vec<usize>, wanted: &mut [bool]) {
+        self.sieve.pass(digests, passed);
+        for &position in &*passed {
+            let digest = digests[position];
+            wanted[position] |= (self.groups.find(digest, |held| held.digest == digest)).is_some();
+        }
     }
 
     pub fn may_have_for(&self, watch: WatchId, digest: u64) -> bool {
         let is_it = |held: &Group| (held.digest, held.watch) == (digest, watch);
-        self.0.find(digest, is_it).is_some()
+        self.groups.find(digest, is_it).is_some()
     }
 
     pub fn has_whole(&self, watch: WatchId, key: &Key) -> bool {
         let digest = digest_of(key);
         let is_it = |held: &Group| held.is(watch, digest, Some(key));
-        self.0.find(digest, is_it).is_some()
+        self.groups.find(digest, is_it).is_some()
     }
 
     pub fn add_whole(&mut self, watch: WatchId, key: &Key) {
@@ -67,7 +73,7 @@ impl Followed {
     /// Drops all the groups of these watches.
     pub fn close(&mut self, watches: &BTreeSet<WatchId>) {
         if !watches.is_empty() {
-            self.0.retain(|held| !watches.contains(&held.watch));
+            self.groups.retain(|held| !watches.contains(&held.watch));
         }
     }
 
@@ -77,11 +83,13 @@ impl Followed {
             watch,
             whole,
         };
-        self.0.insert_unique(digest, group, |held| held.digest);
+        self.groups.insert_unique(digest, group, |held| held.digest);
+        self.sieve
+            .add(digest, self.groups.iter().map(|held| held.digest));
     }
 
     fn remove(&mut self, watch: WatchId, digest: u64, whole: Option<&Key>) -> bool {
-        let found = (self.0).find_entry(digest, |held| held.is(watch, digest, whole));
+        let found = (self.groups).find_entry(digest, |held| held.is(watch, digest, whole));
         found.map(|entry| entry.remove()).is_ok()
     }
 }

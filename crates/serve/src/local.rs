@@ -38,25 +38,15 @@ pub(crate) struct Stride<'a> {
     pub digests: &'a [u64],
 }
 
-impl Stride<'_> {
-    #[inline]
-    pub fn marks<'f>(&self, at: usize, fingerprint: &'f dyn Fn(usize) -> u64) -> Marks<'f> {
-        Marks {
-            id: self.outlines.ids()[at],
-            digest: self.digests[at],
-            fingerprint,
-        }
-    }
-}
-
 impl Local<'_> {
     pub fn has_distinct(&self) -> bool {
         self.view.keys.len() > self.view.group_keys
     }
 
-    /// How many cells the group may lie in.
-    pub fn span(&self, marks: &Marks<'_>) -> usize {
-        self.spans.map_or(1, |spans| spans.of(marks.fingerprint))
+    /// How many cells a group may lie in, given the fingerprint of each of its keys.
+    #[inline]
+    pub fn span(&self, fingerprint: impl Fn(usize) -> u64) -> usize {
+        self.spans.map_or(1, |spans| spans.of(fingerprint))
     }
 
     fn scan(&self, fixed: &[(usize, Value)], mut visit: impl FnMut(Entry<'_>)) {

@@ -164,24 +164,27 @@ impl Watch {
             let is_silent = *score < self.silence.under(id).max(self.least_news);
             *score = std::hint::select_unpredictable(is_silent, f64::NEG_INFINITY, *score);
         }
-        for (at, (&score, &id)) in scores.iter().zip(ids).enumerate() {
-            if score > f64::NEG_INFINITY {
-                let span = self.span(
-                    local,
-                    &stride.marks(at, &|key| stride.fingerprints[key][at]),
-                );
-                self.silence.note(id, self.silent_under(id, span));
+        for (at, (score, &id)) in scores.iter_mut().zip(ids).enumerate() {
+            if *score > f64::NEG_INFINITY {
+                let span = local.span(|key| stride.fingerprints[key][at]);
+                let silent_under = self.silent_under(id, span, *score);
+                self.silence.note(id, silent_under);
+                if *score < silent_under {
+                    *score = f64::NEG_INFINITY;
+                }
             }
         }
     }
 
-    /// A score under which an entry is no news, now or later.
-    fn silent_under(&self, id: u32, span: usize) -> f64 {
-        let covered = |precision| {
-            Ceilings::floor(self.least_score, precision, span).max(self.ceilings.of(id))
+    /// A score under which an entry is no news, now or later. It is above `score` if any is.
+    fn silent_under(&self, id: u32, span: usize, score: f64) -> f64 {
+        let Some(precision) = self.precision.filter(|_| span > 1) else {
+            return self.least_score;
         };
-        let part = self.precision.filter(|_| span > 1).map(covered);
-        part.map_or(self.least_score, |part| part.min(self.least_score))
+        match Ceilings::floor(self.least_score, precision, span) {
+            floor if score < floor => floor,
+            floor => floor.max(self.ceilings.of(id)).min(self.least_score),
+        }
     }
 
     /// The same as [`Watch::sift`] for one row, which may have the fixed keys.
@@ -196,8 +199,11 @@ impl Watch {
 
     #[inline(never)]
     fn wants_at(&self, local: &Local<'_>, stride: &Stride<'_>, at: usize, score: f64) -> bool {
-        let fingerprint = |key: usize| stride.fingerprints[key][at];
-        let marks = stride.marks(at, &fingerprint);
+        let marks = Marks {
+            id: stride.outlines.ids()[at],
+            digest: stride.digests[at],
+            fingerprint: &|key| stride.fingerprints[key][at],
+        };
         let key = (0..local.view.group_keys).map(|key| stride.outlines.key_value(at, key));
         self.is_news(local, &marks, score)
             && (self.search.key_filter.is_empty() || self.search.admits(&Vec::from_iter(key)))
@@ -255,7 +261,7 @@ impl Watch {
         match self.search.parts {
             Parts::Absent => 1,
             _ if self.search.sends_only_parts() => usize::MAX,
-            _ => local.span(marks),
+            _ => local.span(marks.fingerprint),
         }
     }
 
