@@ -167,6 +167,7 @@ impl Cell {
                 .run(source, rows),
             }
         }
+        tables[node.sources[source].table].update_lookups();
         match output {
             Output::Change(above) if above.rows.len() > 0 => Some((node.output, above)),
             _ => None,

@@ -14,7 +14,7 @@ pub(crate) use search::DeltaJoin;
 pub(crate) use star::StarJoin;
 
 use crate::payload::Layout;
-use crate::storage::{Batch, Block, Factor, Table, Width};
+use crate::storage::{Batch, Block, Factor, STRIDE, Table, Width};
 use crate::word::{Boxes, Word};
 
 /// Where the change to a node's relation goes.
@@ -29,7 +29,9 @@ impl Output<'_> {
     fn combine(&mut self, rows: Batch<'_>, layout: &Layout, boxes: &Boxes) {
         match self {
             Self::Factor(factor) => factor.combine(rows, layout, boxes),
-            Self::Change(table) => table.combine(rows, layout, boxes),
+            Self::Change(table) => {
+                table.absorb(rows, table.key_width(), layout, boxes, &mut [0; STRIDE]);
+            }
         }
     }
 }

@@ -110,14 +110,14 @@ impl StarJoin<'_, '_> {
                 link_targets(self.star, pairs, hub, &mut factor.table, targets);
                 factor.add(targets, products.batch(), layout, self.boxes);
             }
-            Output::Change(above) => {
+            Output::Change(_) => {
                 for (index, pair) in pairs.iter().enumerate() {
                     let (key, row) = (products.row_mut(index).words, hub.words(pair.hub));
                     for (word, &column) in key.iter_mut().zip(columns) {
                         *word = row[column];
                     }
                 }
-                above.combine(products.batch(), layout, self.boxes);
+                self.output.combine(products.batch(), layout, self.boxes);
             }
         }
         pairs.clear();

@@ -102,6 +102,7 @@ impl Factor {
     }
 
     pub fn seal(&mut self, version: u64) {
+        self.table.update_lookups();
         let records = self.undo.end();
         self.sealed = Mark {
             version,

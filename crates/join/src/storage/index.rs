@@ -159,12 +159,6 @@ impl Index {
         (hash >> 1) as usize & (self.shards.len() - 1)
     }
 
-    #[inline(always)]
-    pub fn prefetch(&self, hash: u32) {
-        let shard = &self.shards[self.shard(hash)];
-        prefetch(shard.buckets.as_ptr().wrapping_add(shard.home(hash)));
-    }
-
     /// Where a search for this hash starts.
     #[inline(always)]
     pub fn home(&self, hash: u32) -> &Bucket {
@@ -175,20 +169,6 @@ impl Index {
     #[inline(always)]
     pub fn find(&self, hash: u32, is_it: impl Fn(u32) -> bool) -> Option<u32> {
         self.shards[self.shard(hash)].find(hash, is_it).ok()
-    }
-
-    /// Puts a row in, if it is plain from one bucket that no row has its hash.
-    #[inline(always)]
-    pub fn try_put(&mut self, hash: u32, row: u32) -> bool {
-        let number = self.shard(hash);
-        let shard = &self.shards[number];
-        let bucket = shard.home(hash);
-        let held = &shard.buckets[bucket];
-        let is_new = held.lanes(hash) | u32::from(held.is_full()) == 0;
-        if is_new {
-            self.put(number, bucket, hash, row);
-        }
-        is_new
     }
 
     /// The row that `is_it`. If there is none, `new` is put in.

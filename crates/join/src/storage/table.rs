@@ -173,8 +173,11 @@ impl Table {
             })
         });
         self.correct(Keys::of(batch), &wrong, found);
-        let corrected = wrong.iter().map(|index| (index, found[index]));
-        self.add(corrected, place, batch, layout, boxes);
+        for index in wrong.iter() {
+            let term = batch.row(index).after(self.key_width());
+            let total = self.rows.get_mut(found[index]).after(place);
+            layout.add(layout.form(), total, term, boxes);
+        }
         found
     }
 
@@ -194,7 +197,6 @@ impl Table {
         unrolled!(self.keys, 1 | 2 | 3, |width| {
             (self.rows).push_keys(new.iter().map(|index| keys.get(index, width)));
         });
-        self.link_lookups();
     }
 
     /// Finds the rows of the keys that were guessed wrong.
@@ -206,12 +208,18 @@ impl Table {
                 self.rows.len() - 1
             });
         }
-        self.link_lookups();
+        self.link_when(STRIDE as u32);
     }
 
-    fn link_lookups(&mut self) {
+    /// Brings the lookups up to date. Until then they lack the last few rows, which wait for others
+    /// so that their misses can overlap.
+    pub fn update_lookups(&mut self) {
+        self.link_when(1);
+    }
+
+    fn link_when(&mut self, waiting: u32) {
         for Lookup { columns, parent } in &mut self.lookups {
-            if parent.chains.len() < self.rows.len() {
+            while self.rows.len() - parent.chains.len() >= waiting {
                 parent.adopt(&self.rows, columns, &mut [0; STRIDE]);
             }
         }
@@ -222,15 +230,6 @@ impl Table {
     fn find_or_put(&mut self, hash: u32, key: &[Word]) -> Option<u32> {
         let Self { index, rows, .. } = self;
         index.find_or_put(hash, rows.len(), |row| starts_with(rows.words(row), key))
-    }
-
-    /// Hashes the keys, and prefetches their buckets.
-    #[inline(always)]
-    fn hash_all(&self, keys: Keys<'_>, width: usize, hashes: &mut [u32]) {
-        for (index, slot) in hashes.iter_mut().enumerate() {
-            *slot = hash(keys.get(index, width));
-            self.index.prefetch(*slot);
-        }
     }
 
     /// Gives each key its hash, and the first row with that hash in its own bucket, which is
@@ -256,7 +255,7 @@ impl Table {
         missed
     }
 
-    /// Chains the rows that its child has gained, at most a stride, and returns the parent of each.
+    /// Chains at most a stride of the rows that its child has gained, and returns the parent of each.
     pub fn adopt<'a>(
         &mut self,
         child: &Rows,
@@ -264,7 +263,7 @@ impl Table {
         found: &'a mut [u32; STRIDE],
     ) -> &'a [u32] {
         let new = self.chains.len()..child.len();
-        let found = &mut found[..new.len()];
+        let found = &mut found[..new.len().min(STRIDE)];
         found
             .iter_mut()
             .zip(new)
@@ -284,54 +283,6 @@ impl Table {
     pub fn chain(&self, row: u32) -> Chain {
         let head = (row != NO_ROW).then(|| self.rows.words(row).last());
         Chain::of(head.flatten().map_or(0, |head| *head))
-    }
-
-    /// For each position in `batch` and row here, adds the one's payload to the other's at `place`.
-    #[inline(always)]
-    fn add(
-        &mut self,
-        pairs: impl Iterator<Item = (usize, u32)>,
-        place: Width,
-        batch: Batch<'_>,
-        layout: &Layout,
-        boxes: &Boxes,
-    ) {
-        let key = self.key_width();
-        with_form!(layout.form_under(boxes), |form| for (index, row) in pairs {
-            let total = self.rows.get_mut(row).after(place);
-            layout.add(form, total, batch.row(index).after(key), boxes);
-        });
-    }
-
-    /// Adds at most a stride of rows to a small table that has their shape and no lookups. The
-    /// first row with a new key is copied whole.
-    pub fn combine(&mut self, batch: Batch<'_>, layout: &Layout, boxes: &Boxes) {
-        let (keys, hashes) = (Keys::of(batch), &mut [0; STRIDE][..batch.len()]);
-        let (repeats, mut len) = (&mut [(0, 0); STRIDE], 0);
-        // Keys that are plainly new come in runs, and a run is copied at once.
-        let mut run = 0;
-        unrolled!(self.keys, 1 | 2 | 3, |width| {
-            self.hash_all(keys, width, hashes);
-            while run < hashes.len() {
-                let rows = (self.rows.len()..).zip(&hashes[run..]);
-                let new = rows.take_while(|&(row, &hash)| self.index.try_put(hash, row));
-                let mut end = run + new.count();
-                self.rows.extend(batch, run..end);
-                while let Some(&hash) = hashes.get(end) {
-                    end += 1;
-                    let Some(row) = self.find_or_put(hash, keys.get(end - 1, width)) else {
-                        self.rows.extend(batch, end - 1..end);
-                        break;
-                    };
-                    repeats[len] = (end as u32 - 1, row);
-                    len += 1;
-                }
-                run = end;
-            }
-        });
-        let repeats = repeats[..len].iter();
-        let pairs = repeats.map(|&(index, row)| (index as usize, row));
-        self.add(pairs, self.key_width(), batch, layout, boxes);
     }
 
     #[inline]
