@@ -125,7 +125,7 @@ impl<'a> DeltaJoin<'a, '_> {
                 }
             }
             while !chains.is_empty() {
-                (table.lookup(choice.lookup).chains).advance(&mut chains, &mut pair);
+                (table.lookup(choice.lookup).chains).advance(&mut chains, STRIDE, &mut pair);
             }
             if !longer.is_empty() {
                 self.advance(choice.source, &choice.then, &mut longer);

@@ -6,7 +6,7 @@ use skewproof_aggregate::Count;
 use super::{Buffers, Output};
 use crate::plan::{Node, Program, Relation, Star};
 use crate::product::{Product, times};
-use crate::storage::{Batch, Chain, NO_ROW, Rows, STRIDE, Table, Width};
+use crate::storage::{Batch, Chain, NO_ROW, Picks, Rows, STRIDE, Table, Width};
 use crate::word::{Boxes, Word};
 
 pub(crate) struct StarJoin<'a, 'o> {
@@ -53,11 +53,12 @@ impl StarJoin<'_, '_> {
             pairs.extend((0..).zip(rows).map(|(change, &hub)| Pair::new(change, hub)));
             self.join(source, &mut pairs);
         } else {
-            let (table, mut chains) = (self.node.sources[source].table, self.chains(source, rows));
-            while !chains.is_empty() {
+            let mut chains = self.start_chains(source, rows, &mut pairs);
+            while !(pairs.is_empty() && chains.is_empty()) {
+                let (spoke, room) = (self.table(source), STRIDE - pairs.len());
                 let pair = |change, hub| pairs.push(Pair::new(change, hub));
-                self.tables[table].chains.advance(&mut chains, pair);
-                let hub = self.rows(self.star.hub);
+                spoke.chains.advance(&mut chains, room, pair);
+                let hub = &self.table(self.star.hub).rows;
                 pairs.iter().for_each(|pair| hub.prefetch(pair.hub));
                 self.join(source, &mut pairs);
             }
@@ -65,20 +66,32 @@ impl StarJoin<'_, '_> {
         self.buffers.pairs = pairs;
     }
 
-    /// The chains under those of a spoke's rows that are full, each with its row of the change.
-    fn chains(&self, source: usize, rows: &[u32]) -> Vec<(u32, Chain)> {
-        let source = &self.node.sources[source];
-        let spoke = &self.tables[source.table];
-        let mut chains = Vec::from_iter((0..).zip(rows.iter().map(|&row| spoke.chain(row))));
-        let is_alone = source.relations.len() == 1;
-        keep(&mut chains, |&mut (change, chain)| {
-            (chain.len > 0) & (is_alone || source.is_full(spoke.rows.words(rows[change as usize])))
-        });
-        chains
+    /// Pairs each of a spoke's rows that is full with the first row of its chain. Most chains end
+    /// there, and what is left of the others is returned, each with its row of the change.
+    fn start_chains(
+        &self,
+        source: usize,
+        rows: &[u32],
+        pairs: &mut Vec<Pair>,
+    ) -> Vec<(u32, Chain)> {
+        let (spoke, source) = (self.table(source), &self.node.sources[source]);
+        let (mut longer, mut len) = (Picks::new(), 0);
+        pairs.resize(rows.len(), Pair::default());
+        let (slots, is_alone) = (&mut pairs[..], source.relations.len() == 1);
+        for (change, &row) in rows.iter().enumerate() {
+            let row = spoke.rows.words(row);
+            let (chain, is_full) = (Chain::under(row), is_alone || source.is_full(row));
+            slots[len] = Pair::new(change as u32, chain.first);
+            len += usize::from(is_full & (chain.len > 0));
+            longer.push_if(change, is_full & (chain.len > 1));
+        }
+        pairs.truncate(len);
+        let rest = |change: usize| (change as u32, spoke.chains.rest(spoke.chain(rows[change])));
+        longer.iter().map(rest).collect()
     }
 
-    fn rows(&self, source: usize) -> &Rows {
-        &self.tables[self.node.sources[source].table].rows
+    fn table(&self, source: usize) -> &Table {
+        &self.tables[self.node.sources[source].table]
     }
 
     /// Gives the hub's new rows a parent in every spoke, even if that holds no record yet.
@@ -125,7 +138,7 @@ impl StarJoin<'_, '_> {
 
     /// Keeps the pairs for which every operand has a record. Their targets are read and prefetched.
     fn keep_full(&self, changed: usize, pairs: &mut Vec<Pair>) {
-        let (star, hub) = (self.star, self.rows(self.star.hub));
+        let (star, hub) = (self.star, &self.table(self.star.hub).rows);
         let mut operands = self.others(star.hub).peekable();
         if operands.peek().is_none() {
             (pairs.iter_mut()).for_each(|pair| pair.target = star.output.get(hub.words(pair.hub)));
@@ -138,7 +151,7 @@ impl StarJoin<'_, '_> {
             });
         }
         for spoke in &star.spokes {
-            let rows = self.rows(spoke.source);
+            let rows = &self.table(spoke.source).rows;
             let parent = |pair: &Pair| spoke.link.get(hub.words(pair.hub));
             if spoke.source != changed {
                 pairs.iter().for_each(|pair| rows.prefetch(parent(pair)));

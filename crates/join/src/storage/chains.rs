@@ -4,7 +4,6 @@
 //! head of zero is an empty chain. Each step along a chain waits for the one before, so several
 //! are best walked side by side.
 
-use super::STRIDE;
 use crate::word::Word;
 
 /// Links are allocated this many at a time, and never move.
@@ -14,12 +13,18 @@ const CHUNK: usize = 1 << 14;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Chain {
     pub len: u32,
-    first: u32,
+    pub first: u32,
 }
 
 impl Chain {
+    /// The chain whose head is the last word of a row.
     #[inline]
-    pub(super) fn of(head: Word) -> Self {
+    pub fn under(row: &[Word]) -> Self {
+        Self::of(row.last().copied().unwrap_or_default())
+    }
+
+    #[inline]
+    fn of(head: Word) -> Self {
         Self {
             len: (head >> 32) as u32,
             first: head as u32,
@@ -58,17 +63,30 @@ impl Chains {
         self.next[row as usize / CHUNK][row as usize % CHUNK]
     }
 
+    /// All but the first row of a chain that has one.
+    #[inline]
+    pub fn rest(&self, chain: Chain) -> Chain {
+        Chain {
+            len: chain.len - 1,
+            first: self.next(chain.first),
+        }
+    }
+
     pub fn rows(&self, chain: Chain) -> impl Iterator<Item = u32> + use<'_> {
         (0..chain.len).scan(chain.first, |row, _| {
             Some(std::mem::replace(row, self.next(*row)))
         })
     }
 
-    /// Takes at most a stride of rows off some chains, and shows each to `visit` with its chain's
+    /// Takes at most `room` rows off some chains, and shows each to `visit` with its chain's
     /// label. No chain may be empty, and those that end are dropped.
     #[inline(always)]
-    pub fn advance(&self, chains: &mut Vec<(u32, Chain)>, mut visit: impl FnMut(u32, u32)) {
-        let mut room = STRIDE;
+    pub fn advance(
+        &self,
+        chains: &mut Vec<(u32, Chain)>,
+        mut room: usize,
+        mut visit: impl FnMut(u32, u32),
+    ) {
         while (1..=room).contains(&chains.len()) {
             room -= chains.len();
             let mut kept = 0;
@@ -80,7 +98,7 @@ impl Chains {
             }
             chains.truncate(kept);
             for (_, chain) in chains.iter_mut() {
-                (chain.len, chain.first) = (chain.len - 1, self.next(chain.first));
+                *chain = self.rest(*chain);
             }
         }
     }

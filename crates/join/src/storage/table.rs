@@ -281,8 +281,10 @@ impl Table {
     /// The child's rows under one row of a parent, or under [`NO_ROW`].
     #[inline]
     pub fn chain(&self, row: u32) -> Chain {
-        let head = (row != NO_ROW).then(|| self.rows.words(row).last());
-        Chain::of(head.flatten().map_or(0, |head| *head))
+        match row {
+            NO_ROW => Chain::default(),
+            row => Chain::under(self.rows.words(row)),
+        }
     }
 
     #[inline]
@@ -332,7 +334,9 @@ impl Table {
             let labelled = (0..).zip(found.iter().map(|&row| self.chain(row)));
             chains.extend(labelled.filter(|(_, chain)| chain.len > 0));
             while !chains.is_empty() {
-                (self.chains).advance(&mut chains, |key, row| visit(first + key as usize, row));
+                (self.chains).advance(&mut chains, STRIDE, |key, row| {
+                    visit(first + key as usize, row)
+                });
             }
         }
     }
