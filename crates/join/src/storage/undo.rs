@@ -39,7 +39,7 @@ pub(super) struct Undo {
     width: Width,
     /// Each has its full size. What lies past `end` means nothing.
     pages: VecDeque<Copies>,
-    /// The pages dropped last. The next version needs about as many, and these need no clearing.
+    /// Dropped pages, which need no clearing. They are never more than those in use.
     spare: Vec<Copies>,
     /// The records before `start` have been dropped.
     start: u64,
@@ -143,7 +143,9 @@ impl Undo {
     }
 
     pub fn drop_before(&mut self, start: u64) {
-        self.spare = self.pages.drain(..self.split(start).0).collect();
+        let dropped = self.split(start).0;
+ self.spare.extend(self.pages.drain(..dropped));
+ self.spare.truncate(self.pages.len());
         self.start = start;
     }
 
