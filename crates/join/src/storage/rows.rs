@@ -90,21 +90,6 @@ impl Rows {
         self.len
     }
 
-    /// Appends some of a batch's rows.
-    #[inline]
-    pub fn extend(&mut self, batch: Batch<'_>, mut rows: Range<usize>) {
-        let Width { words, sums } = self.width;
-        while !rows.is_empty() {
-            let len = rows.len().min(PAGE_ROWS - split(self.len).1);
-            let (page, end) = (self.grow(len), rows.start + len);
-            self.words[page].extend_from_slice(&batch.words[rows.start * words..end * words]);
-            if sums > 0 {
-                self.sums[page].extend_from_slice(&batch.sums[rows.start * sums..end * sums]);
-            }
-            rows.start = end;
-        }
-    }
-
     /// Appends some keys, each with zeros after it.
     #[inline(always)]
     pub fn push_keys<'k>(&mut self, mut keys: impl ExactSizeIterator<Item = &'k [Word]>) {

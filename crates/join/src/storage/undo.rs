@@ -144,8 +144,8 @@ impl Undo {
 
     pub fn drop_before(&mut self, start: u64) {
         let dropped = self.split(start).0;
- self.spare.extend(self.pages.drain(..dropped));
- self.spare.truncate(self.pages.len());
+        self.spare.extend(self.pages.drain(..dropped));
+        self.spare.truncate(self.pages.len());
         self.start = start;
     }
 
