@@ -53,44 +53,7 @@ impl StarJoin<'_, '_> {
             pairs.extend((0..).zip(rows).map(|(change, &hub)| Pair::new(change, hub)));
             self.join(source, &mut pairs);
         } else {
-            let skipped = &mut [false; STRIDE];
-            if let (Some(at), Output::Factor(factor)) =
-                (self.star.spokes[0].shortcut, &mut *self.output)
-            {
-                let spoke = &self.tables[self.node.sources[source].table].rows;
-                let (targets, copies, mut picks, mut len) =
-                    (&mut [0; STRIDE], &mut [0u32; STRIDE], Picks::new(), 0);
-                for (change, &row) in rows.iter().enumerate() {
-                    let word = spoke.words(row)[at];
-                    (targets[len], copies[len]) = (word as u32, (word >> 32) as u32);
-                    picks.push_if(change, word != 0);
-                    skipped[change] = word != 0;
-                    len += usize::from(word != 0);
-                }
-                targets[..len]
-                    .iter()
-                    .for_each(|&t| factor.table.rows.prefetch(t));
-                let layout = &self.program.relations[self.node.output].layout;
-                let operand = &self.program.relations[self.relation];
-                let mut product = Product::new(
-                    &mut self.buffers.output,
-                    copies[..len].iter().map(|&c| c.into()),
-                    Width::of_words(self.star.output_columns.len()),
-                    layout,
-                );
-                product.multiply(
-                    &operand.layout,
-                    Width::of_words(operand.keys.len()),
-                    picks.iter().map(|c| self.change.row(c)),
-                );
-                factor.add(
-                    &targets[..len],
-                    self.buffers.output.batch(),
-                    layout,
-                    self.boxes,
-                );
-            }
-            let mut chains = self.start_chains(source, rows, skipped, &mut pairs);
+            let mut chains = self.start_chains(source, rows, &mut pairs);
             while !(pairs.is_empty() && chains.is_empty()) {
                 let (spoke, room) = (self.table(source), STRIDE - pairs.len());
                 let pair = |change, hub| pairs.push(Pair::new(change, hub));
@@ -109,17 +72,14 @@ impl StarJoin<'_, '_> {
         &self,
         source: usize,
         rows: &[u32],
-        skipped: &[bool; STRIDE],
         pairs: &mut Vec<Pair>,
     ) -> Vec<(u32, Chain)> {
         let (spoke, source) = (self.table(source), &self.node.sources[source]);
         let (mut longer, mut len) = (Picks::new(), 0);
         pairs.resize(rows.len(), Pair::default());
         let (slots, is_alone) = (&mut pairs[..], source.relations.len() == 1);
-        let mut left = Picks::new();
-        (0..rows.len()).for_each(|c| left.push_if(c, !skipped[c]));
-        for change in left.iter() {
-            let row = spoke.rows.words(rows[change]);
+        for (change, &row) in rows.iter().enumerate() {
+            let row = spoke.rows.words(row);
             let (chain, is_full) = (Chain::under(row), is_alone || source.is_full(row));
             slots[len] = Pair::new(change as u32, chain.first);
             len += usize::from(is_full & (chain.len > 0));
@@ -162,27 +122,6 @@ impl StarJoin<'_, '_> {
                 let targets = &mut [0; STRIDE][..pairs.len()];
                 link_targets(self.star, pairs, hub, &mut factor.table, targets);
                 factor.add(targets, products.batch(), layout, self.boxes);
-                if let Some(spoke) = self.star.spokes.first()
-                    && let Some(at) = spoke.shortcut
-                {
-                    let own = &self.node.sources[self.star.hub];
-                    let Ok([hub, parents]) = self
-                        .tables
-                        .get_disjoint_mut([own.table, self.node.sources[spoke.source].table])
-                    else {
-                        unreachable!()
-                    };
-                    for (pair, &target) in pairs.iter().zip(&*targets) {
-                        let row = hub.rows.words(pair.hub);
-                        let count = row[own.counts[0][0]];
-                        let parent = parents.rows.get_mut(spoke.link.get(row)).words;
-                        parent[at] = std::hint::select_unpredictable(
-                            (Chain::under(parent).len == 1) & (count >> 32 == 0),
-                            count << 32 | Word::from(target),
-                            0,
-                        );
-                    }
-                }
             }
             Output::Change(_) => {
                 for (index, pair) in pairs.iter().enumerate() {

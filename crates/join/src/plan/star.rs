@@ -22,8 +22,6 @@ pub(crate) struct Spoke {
     /// The hub's columns that make its key.
     pub columns: Vec<usize>,
     pub link: Link,
-    /// The word of its rows that holds a shortcut, if they have one.
-    pub shortcut: Option<usize>,
 }
 
 /// Half a word of a row, which holds one more than a row's number.
@@ -53,7 +51,6 @@ pub(super) fn plan(
     slots: usize,
     output_slots: &[usize],
     tables: &mut [TableShape],
-    may_skip: impl Fn(usize) -> bool,
 ) -> Option<Star> {
     // Its columns are then the slots, in order.
     let hub = (sources.iter()).position(|source| source.slots.len() == slots)?;
@@ -61,12 +58,7 @@ pub(super) fn plan(
     for (number, source) in sources.iter().enumerate() {
         let links = sources.len().div_ceil(2);
         let width = &mut tables[source.table].width;
-        *width = *width
-            + Width::of_words(if number == hub {
-                links
-            } else {
-                1 + usize::from(may_skip(number))
-            });
+        *width = *width + Width::of_words(if number == hub { links } else { 1 });
     }
     let link = |source: usize| Link {
         word: first + source / 2,
@@ -76,7 +68,6 @@ pub(super) fn plan(
         source,
         columns: sources[source].slots.clone(),
         link: link(source),
-        shortcut: may_skip(source).then(|| tables[sources[source].table].width.words - 2),
     };
     let others = (0..sources.len()).filter(|&source| source != hub);
     Some(Star {

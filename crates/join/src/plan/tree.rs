@@ -245,14 +245,7 @@ impl Builder {
         self.open.retain(|relation| !members.contains(relation));
         let output = self.add_relation(keys.into_iter().collect(), layout);
         let (slots, tables) = (bound.len(), &mut self.program.tables);
-        let relations = &self.program.relations;
-        let may_skip = |spoke: usize| {
-            sources.len() == 2
-                && sources[spoke].relations.len() == 1
-                && matches!(sources[1-spoke].relations[..], [only] if relations[only].layout.is_only_a_count())
-        };
-        let star =
-            (due.is_empty()).then(|| star::plan(&sources, slots, &output_slots, tables, may_skip));
+        let star = (due.is_empty()).then(|| star::plan(&sources, slots, &output_slots, tables));
         let (star, stages) = match star.flatten() {
             None => (None, order::plan(&mut sources, tables)),
             star => (star, Vec::new()),
