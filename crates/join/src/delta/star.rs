@@ -189,7 +189,7 @@ impl StarJoin<'_, '_> {
                     let rows = pairs.map(|pair| change.row(pair.change as usize));
                     product.multiply(layout, Width::of_words(operand.keys.len()), rows);
                 } else if layout.is_only_a_count() {
-                    continue;
+                    // It is in the pairs' copies.
                 } else if let Some(spoke) = spoke {
                     let parents = pairs.map(|pair| spoke.link.get(hub.words(pair.hub)));
                     let stored = stored(number);
@@ -210,16 +210,16 @@ fn link_targets(
     factor: &mut Table,
     targets: &mut [u32],
 ) {
-    let (unlinked, found, mut len) = (&mut [0; STRIDE], &mut [0; STRIDE], 0);
+    let mut unlinked = Picks::new();
     for (index, (pair, target)) in pairs.iter().zip(&mut *targets).enumerate() {
-        (*target, unlinked[len], found[len]) = (pair.target, index as u16, pair.hub);
-        len += usize::from(pair.target == NO_ROW);
+        *target = pair.target;
+        unlinked.push_if(index, pair.target == NO_ROW);
     }
-    if len > 0 {
-        factor.locate_parents(hub, &star.output_columns, &mut found[..len]);
+    let mut found = Vec::from_iter(unlinked.iter().map(|index| pairs[index].hub));
+    if !found.is_empty() {
+        factor.locate_parents(hub, &star.output_columns, &mut found);
     }
-    for (&index, &row) in unlinked.iter().zip(&found[..len]) {
-        let index = usize::from(index);
+    for (index, row) in unlinked.iter().zip(found) {
         targets[index] = row;
         star.output.set(hub.get_mut(pairs[index].hub).words, row);
     }

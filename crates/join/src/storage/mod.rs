@@ -2,11 +2,13 @@
 //!
 //! Tables outgrow the processor's caches, so work is done a [`STRIDE`] of rows at a time: first ask
 //! for every index slot, then for every row, and only then use them. The misses overlap.
+//! They overlap best in a loop that does little else.
 
 mod block;
 mod chains;
 mod factor;
 mod index;
+mod picks;
 mod rows;
 mod table;
 mod undo;
@@ -14,6 +16,7 @@ mod undo;
 pub(crate) use block::{Batch, Block, Row, RowMut, Width};
 pub(crate) use chains::{Chain, Chains};
 pub(crate) use factor::{Factor, Mark};
+pub(crate) use picks::Picks;
 pub(crate) use rows::{Rows, UNSEALED};
 pub(crate) use table::{Table, TableShape};
 
@@ -35,34 +38,6 @@ macro_rules! unrolled {
     };
 }
 use unrolled;
-
-/// Some positions in a stride. They are picked without a branch.
-pub(crate) struct Picks {
-    positions: [u8; STRIDE],
-    len: usize,
-}
-
-impl Picks {
-    pub fn new() -> Self {
-        Self {
-            positions: [0; STRIDE],
-            len: 0,
-        }
-    }
-
-    #[inline(always)]
-    pub fn push_if(&mut self, position: usize, is_picked: bool) {
-        self.positions[self.len % STRIDE] = position as u8;
-        self.len += usize::from(is_picked);
-    }
-
-    #[inline(always)]
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = usize> {
-        self.positions[..self.len].iter().copied().map(usize::from)
-    }
-}
-
-const _: () = assert!(STRIDE <= 1 << u8::BITS);
 
 /// Asks for every line of some memory.
 #[inline(always)]

@@ -1,7 +1,7 @@
 //! Rows in pages. Pages never move, and a snapshot shares them until they are next written.
 //!
 //! Finding a row reads one small entry for its page, so that a large table's entries stay in the
-//! first cache. A shared page's entry is empty: the check of bounds is also the check for sharing.
+//! first cache. A shared page's entry is empty, and the page is taken back before it is written.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub(crate) struct Rows {
     len: u32,
     words: Vec<Vec<Word>>,
     sums: Vec<Vec<ExactSum>>,
-    /// With a version after which it has not changed.
+    /// A shared page, with a version after which it has not changed.
     shared: Vec<Option<(Arc<Block>, u64)>>,
     shared_pages: usize,
     /// The last version that changed any page.

@@ -199,7 +199,8 @@ impl Table {
         });
     }
 
-    /// Finds the rows of the keys that were guessed wrong.
+    /// Finds the rows of the keys that were guessed wrong. Every new row is then in place, so each
+    /// whole stride of them is linked.
     fn correct(&mut self, keys: Keys<'_>, wrong: &Picks, found: &mut [u32]) {
         for index in wrong.iter() {
             let key = keys.get(index, self.keys);
