@@ -32,6 +32,25 @@ fn insert(cell: &mut Cell, alias: usize, records: impl Iterator<Item = (i64, Str
 }
 
 #[test]
+fn a_hot_key_is_combined_among_many_cold_ones() {
+    const RECORDS: i64 = 300_000;
+    let mut cell = cell("SELECT a, COUNT(*) FROM s0 GROUP BY a");
+    let stream = &cell.program().view().aliases[0].stream;
+    let record = |n: i64| {
+        let mut record = vec![Value::Null; stream.columns.len()];
+        record[0] = Value::Int(if n % 3 == 0 { -1 } else { n });
+        record
+    };
+    let batch = draw::batch(stream, &Vec::from_iter((0..RECORDS).map(record)));
+    let inputs = cell.program().project(0, &[batch]);
+    let hot_rows = inputs.len() as i64 - RECORDS / 3 * 2;
+    assert!((1..50).contains(&hot_rows), "{hot_rows}");
+    cell.insert(&inputs);
+    cell.seal(1);
+    assert_eq!(count(&cell, 1, &[Value::Int(-1)]), 100_000);
+}
+
+#[test]
 fn damaged_bytes_never_panic() {
     for seed in 0..400 {
         let rng = &mut StdRng::seed_from_u64(seed);

@@ -13,7 +13,7 @@ use naive::Answer;
 use rand::prelude::*;
 use search::Search;
 use skewproof_aggregate::Partial;
-use skewproof_join::{Cell, Entry, Inputs, Page, Program, Ranked, Ranking, Reading};
+use skewproof_join::{Cell, Entry, Inputs, Page, Program, Projector, Ranked, Ranking, Reading};
 use skewproof_query::{Row, Value, View};
 
 type Visit<'a> = &'a mut dyn FnMut(Entry<'_>) -> ControlFlow<()>;
@@ -124,8 +124,16 @@ impl Run {
                 .collect();
             let (first, second) = records.split_at(self.rng.random_range(0..=count));
             let batches = [draw::batch(stream, first), draw::batch(stream, second)];
-            let inputs = self.cell.program().project(alias, &batches);
-            deliver(&mut self.rng, &inputs, &mut self.cell);
+            let (program, mut portions) = (self.cell.program().clone(), Vec::new());
+            let portion_rows = self.rng.random_range(1..=2 * count + 1);
+            let mut projector = Projector::new(&program, alias, count, portion_rows);
+            for batch in &batches {
+                projector.push(batch, |portion| portions.push(portion));
+            }
+            portions.push(projector.finish());
+            for portion in &portions {
+                deliver(&mut self.rng, portion, &mut self.cell);
+            }
             self.records[alias].extend(records);
         }
     }
