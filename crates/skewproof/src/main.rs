@@ -1,5 +1,6 @@
 //! The `skewproof` command: every role of a cluster, and the tools around it.
 
+mod allocator;
 mod credentials;
 mod demo;
 mod deploy;
@@ -15,9 +16,6 @@ use anyhow::Result;
 use clap::Parser;
 use skewproof_workload::{bench, generate, reference};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Standing SQL joins, kept live and exact under skew.
 #[derive(Parser)]

@@ -290,6 +290,9 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn play(args: &Args) -> Result<()> {
     let log = &args.log;
+    if matches!(args.role, Role::Router | Role::Gateway | Role::Log) {
+        crate::allocator::keep_freed_memory();
+    }
     match args.role {
         Role::Worker => run_worker(args.config()?).await?,
         Role::Router => run_router(args.config()?, args.open_log(false).await?).await?,
