@@ -219,6 +219,7 @@ fn run(seed: u64) {
     let mut readers: Vec<Reader> = Vec::new();
     // The groups of a version that is to be read only once the next has been sealed.
     let mut late = None;
+    let lateness = *[0.0, 0.3, 0.95].choose(dice).expect("some");
     for step in 0..40 {
         if late.is_none() {
             migrate(dice, &mut world, step);
@@ -254,11 +255,11 @@ fn run(seed: u64) {
                 .map(|reader| reader.sql.clone());
             readers.push(world.subscribe(&again.unwrap_or_else(|| query(dice, &world.view))));
         }
-        if dice.random_ratio(1, 8) {
+        if dice.random_ratio(1, 8) && lateness < 0.5 {
             continue;
         }
         let groups = model::groups(&world.view, &world.tables);
-        if dice.random_ratio(1, 3) {
+        if dice.random_bool(lateness) {
             late = Some(groups);
             continue;
         }
