@@ -203,7 +203,7 @@ fn summarise(samples: &[Figures]) {
     print("version, mean", &std::array::from_fn(mean));
     for (label, percent) in [
         ("version, p50", 50),
-        ("version, p95", 95),
+        ("version, p99", 99),
         ("version, most", 100),
     ] {
         let percentile = |index| {

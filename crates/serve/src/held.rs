@@ -2,7 +2,7 @@
 
 use skewproof_aggregate::{Count, Group};
 use skewproof_hypercube::CellIndex;
-use skewproof_query::{SqlError, View};
+use skewproof_query::{SqlError, Value, View};
 
 use crate::Map;
 use crate::changes::{Changes, net};
@@ -87,13 +87,21 @@ impl Held {
         &mut group.source
     }
 
-    pub fn set_part(&mut self, cell: CellIndex, key: Key, part: Group) {
-        if let Source::Parts(parts) = self.touch(key) {
+    /// Swaps `part` for the one that this cell sent before, if any. Returns whether the group is held.
+    pub fn swap_part(&mut self, cell: CellIndex, key: &[Value], part: &mut Group) -> bool {
+        let Some((key, group)) = self.groups.get_key_value_mut(key) else {
+            return false;
+        };
+        if let Source::Parts(parts) = &mut group.source {
             match parts.binary_search_by_key(&cell, |(cell, _)| *cell) {
-                Ok(index) => parts[index].1 = part,
-                Err(index) => parts.insert(index, (cell, part)),
+                Ok(index) => std::mem::swap(&mut parts[index].1, part),
+                Err(index) => parts.insert(index, (cell, part.clone())),
+            }
+            if !std::mem::replace(&mut group.is_stale, true) {
+                self.stale.push(key.clone());
             }
         }
+        true
     }
 
     /// Brings every row up to date. Call it only when all the parts asked for have come.

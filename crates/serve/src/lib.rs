@@ -9,7 +9,7 @@
 //! | on the gateway | both sides | in a cell |
 //! |---|---|---|
 //! | [`select`], [`Standing`]: rounds | `search`, `compile`: what is asked | [`Responder`]: a gateway's watches |
-//! | `tracker`: is the answer known? | `protocol`, `links`: messages | `watch`: what is worth telling? |
+//! | `tracker`: is the answer known? | `protocol`, `parts`, `links`: messages | `watch`: what is worth telling? |
 //! | `held`: parts to rows | `rank`, `tally`, `digest`: bounds | `dispatch`, `followed`, `local`: entries to watches and groups |
 //!
 //! An error in a group reaches every read that has to finish that group. A read that can rule
@@ -26,6 +26,7 @@ mod followed;
 mod held;
 mod links;
 mod local;
+mod parts;
 mod protocol;
 mod rank;
 mod responder;

@@ -8,10 +8,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_aggregate::Group;
 use skewproof_hypercube::Plan;
 use skewproof_query::{SqlError, Value};
 
+use crate::parts::PartList;
 use crate::rank::Rank;
 use crate::search::{Outcome, Search};
 
@@ -110,7 +110,7 @@ pub(crate) struct Report {
     /// Whole groups. The cell follows those that may have to be withdrawn.
     pub rows: Vec<(Key, Outcome)>,
     /// Parts that are streamed or followed, or that share a digest with one that is followed.
-    pub parts: Vec<(Key, Group)>,
+    pub parts: PartList,
     /// Spanning groups whose part makes the cut, with that part's rank.
     pub nominees: Vec<(Key, Rank)>,
     /// How far the ceilings of tallied parts have risen.

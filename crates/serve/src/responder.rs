@@ -248,7 +248,7 @@ impl Responder {
             if !local.has_distinct() {
                 (local.reading).observe_ids(id..id + 1, &mut self.interest, &mut Follower);
             }
-            report.parts.push((key, part));
+            report.parts.push(&key, part);
         }
         report
     }

@@ -40,8 +40,8 @@ struct Shared {
     kept_until: u64,
     /// Whether the tracker has anything to work on.
     has_news: bool,
-    /// How many groups its reports have spoken of since it last settled.
-    heard: usize,
+    /// Reports that wait for its next step, if it can be put off.
+    unheard: Vec<(CellIndex, Report)>,
 }
 
 impl Shared {
@@ -51,16 +51,20 @@ impl Shared {
 
     /// Whether it has much to do, all of which it can do without asking the cells again.
     fn can_be_put_off(&self) -> bool {
-        self.heard > MOST_PROMPT_NEWS && self.tracker.hears_everything()
+        let news = self.unheard.iter().map(|(_, report)| report.len());
+        news.sum::<usize>() > MOST_PROMPT_NEWS
     }
 
     fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         let mut changes = Changes::new();
         if self.has_news {
+            for (cell, report) in self.unheard.drain(..) {
+                self.tracker.hear(cell, report);
+            }
             if self.tracker.step(version, links)? == Progress::Waiting {
                 return Ok(Progress::Waiting);
             }
-            (self.has_news, self.heard) = (false, 0);
+            self.has_news = false;
             changes = match has_window(&self.tracker.selection) {
                 true => self.window.replace(&self.tracker.rows()?),
                 // Every held row is in the result, so their changes are its changes.
@@ -125,7 +129,7 @@ impl Standing {
             is_open: false,
             kept_until: 0,
             has_news: false,
-            heard: 0,
+            unheard: Vec::new(),
         };
         self.selections
             .entry(id)
@@ -232,8 +236,11 @@ impl Standing {
     fn hearing(&mut self) -> impl FnMut(CellIndex, WatchId, Report) + Send {
         |cell, id, report| {
             if let Some(shared) = self.selections.get_mut(&id) {
-                (shared.has_news, shared.heard) = (true, shared.heard + report.len());
-                shared.tracker.hear(cell, report);
+                shared.has_news = true;
+                match shared.tracker.hears_everything() {
+                    true => shared.unheard.push((cell, report)),
+                    false => shared.tracker.hear(cell, report),
+                }
             }
         }
     }
@@ -262,6 +269,7 @@ impl Standing {
             if shared.is_deserted(self.tried) {
                 deserted.push(id);
             } else if !shared.is_open {
+                shared.unheard.clear();
                 shared.tracker.open(links);
                 (shared.is_open, shared.has_news) = (true, true);
             }

@@ -10,9 +10,9 @@ mod succession;
 
 use std::sync::Arc;
 
-use skewproof_aggregate::Count;
+use skewproof_aggregate::{Count, Group};
 use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_query::{Expr, Row, Selection, Shape, SqlError};
+use skewproof_query::{Expr, Row, Selection, Shape, SqlError, Value};
 
 use crate::compile::compile;
 use crate::held::{Held, narrow};
@@ -167,19 +167,10 @@ impl Tracker {
         {
             self.held.set_whole(cell, key, outcome);
         }
-        for (key, part) in report
+        let view = self.selection.view.clone();
+        report
             .parts
-            .into_iter()
-            .filter(|(key, _)| key.len() == width)
-        {
-            if self.search.parts == Parts::Streamed || self.held.contains(&key) {
-                self.held.set_part(cell, key, part);
-            } else {
-                // The cell takes this group for one that is followed, and so does not nominate it.
-                let rank = self.search.rank_part(&self.selection.view, &key, &part);
-                self.nominate(key, rank);
-            }
-        }
+            .unpack(&view, |key, part| self.hear_part(cell, key, part));
         for (key, rank) in report
             .nominees
             .into_iter()
@@ -194,6 +185,20 @@ impl Tracker {
             .filter(|(key, _)| key.len() == width)
         {
             self.tally.add(key, rise, bar);
+        }
+    }
+
+    fn hear_part(&mut self, cell: CellIndex, key: &[Value], part: &mut Group) {
+        if self.held.swap_part(cell, key, part) {
+            return;
+        }
+        if self.search.parts == Parts::Streamed {
+            self.held.touch(key.into());
+            self.held.swap_part(cell, key, part);
+        } else {
+            // The cell takes this group for one that is followed, and so does not nominate it.
+            let rank = self.search.rank_part(&self.selection.view, key, part);
+            self.nominate(key.into(), rank);
         }
     }
 

@@ -197,12 +197,12 @@ impl Watch {
     ) {
         match self.span(&local, marks) {
             1 => self.judge_whole(local, key, &group, followed),
-            _ if self.search.parts == Parts::Streamed => self.report.parts.push((key, group)),
+            _ if self.search.parts == Parts::Streamed => self.report.parts.push(&key, group),
             span => {
                 let rank = self.search.rank_part(local.view, &key, &group);
                 let is_followed = followed.may_have_for(self.id, marks.digest);
                 if is_followed {
-                    self.report.parts.push((key.clone(), group));
+                    self.report.parts.push(&key, group);
                 }
                 self.judge_part(key, marks.id, rank, span, is_followed);
             }
