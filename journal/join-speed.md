@@ -175,3 +175,86 @@ Pushing aggregates down by hand made Flink *slower* here: 24 to 33 thousand even
 against 40 to 48. In five seconds of the feed a task has only about five events, so aggregating
 first probably saves few matches, and it turns inserts into retractions. Without mini-batches it
 did 32 and 37. On 2M events the same jobs did only 14 to 29, so short runs are unfair to a JVM.
+
+## A third round: what a miss costs
+
+The join was 7.8 to 8.6 times differential-dataflow on `peaks` and 6.7 to 7.0 on `task_peaks`, against a
+target of 8. And a real worker spent three times as long on an event as the cell did in the race. The host
+was the shared Xeon again, **at a load average of 30 to 160**.
+
+**Measuring.** Variants again took turns on one core. That still moved by 5 to 10%, because whichever first
+touched a page paid for it. With 550 MB touched and freed beforehand, and `MIMALLOC_PURGE_DELAY=-1`, steps
+that no variant changed mostly agreed within 2%. The figures below are such runs of `one_core`, in nanoseconds an
+event, and so **leave out page faults**. Compare them only within a row.
+
+**Why rolling prefetches kept failing.** In C, touching 8,192 lines that fit the second cache, each in
+another 4 KB of a huge page, took 5 to 6 ns each. So the machine under this VM seems to map small pages, and
+every random access is also a page walk. A prefetch probably cannot retire until its walk ends, and then a
+long loop body leaves room for few at once. We could not confirm that without counters, but it predicts the
+first rows here. I had guessed the opposite, and built the first row to hide the wait behind the additions.
+
+| tried | `peaks` | `task_peaks` | kept |
+|---|---|---|---|
+| check keys, add, and prefetch the next table's row in one loop; undo copies without a branch (fcfff3a) | 124 to 113 | 198 to 187 | in part |
+| that prefetch in a loop that does nothing else | 108 to 103 | 145 to 139 | yes |
+| the same for a star's other prefetches (83a8092) | 105 to 100 | 134 to 123 | yes |
+| and for buckets and guessed rows | 100 to 102 | 123 to 125 | no |
+| no prefetch of a row's second line | 108 to 123 | 145 to 187 | no |
+| rows of seven words padded to a whole line | 105 to 105 | 128 to 127 | no |
+| strides of 128 | 114 to 117 | 126 to 129 | no |
+| strides of 512 | 108 to 109 | 145 to 145 | no |
+| one codegen unit | 114 to 115 | 126 to 125 | no |
+| lone counts multiplied while filtering; new keys appended together (d084cee) | 111 to 108 | 104 to 102 | yes |
+| undo pages used again | 108 to 108 | 102 to 101 | yes |
+| new rows linked into lookups 256 at a time, not some 25 (c82e1fc) | 102 to 99 | 117 to 113 | yes |
+| a spoke's first children paired in one pass (256879b) | | 113 to 111 | yes |
+| a spoke's row holds its only child's count and target, which saves a miss (b7f2428) | | 156 to 154 | no |
+
+Fault noise is in the first row, and decoding in the last three. I expected the last to gain 6%; keeping the
+shortcut true cost nearly what it saved, and it took 8 bytes a task. Sorting a batch by address was tried
+only in C. It saved 3 ns of 10 a miss, less than sorting would cost.
+
+All together, a43579d against 4d27ec1, twice. The projection's gain is the routers' work on columns, not this.
+
+| | project | decode and insert |
+|---|---|---|
+| `peaks` | 26, 30 to 15, 18 | 111, 123 to 85, 93 |
+| `task_peaks` | 25, 26 to 13, 13 | 134, 134 to 105, 103 |
+| `peaks`, 16 cells, 4M events/s | 25, 26 to 15, 15 | 115, 112 to 93, 88 |
+| `task_peaks`, 200 cells | 27, 25 to 15, 14 | 220, 221 to 198, 200 |
+
+In [the race](../benchmarks/README.md) the medians went from 7.1 to 8.2 times on `peaks`, and from 6.2 to 8.6 on `task_peaks`. I aimed
+at 10. Three rounds a few commits earlier gave 10.1, 10.1 and 7.7, and 8.1, 10.0 and 5.1.
+
+**Fresh pages now decide a round of the race.** A run of `task_peaks` touches about 480 MB for its 372 MB of
+state, and the kernel's clearing of that took 107 ms in one round and 665 in another: 5 to 33 ns an event.
+I blamed the surplus on indexes that grow, but with 1,024 small shards the peak was 509 MB against 503. It is
+probably the allocator's 4 MB page for each size of block. The stall of one large cell after a snapshot is the same thing:
+its slowest version took 160 ms on fresh pages and 27 ms on used ones, though the second run was shorter. **That stall remains.**
+
+### Where a worker's time went
+
+Sixteen real workers at 8M events/s spent 379 ns on an event. By the profile, inserting was about 150, decoding 35 and
+standing queries about 100; the rest was the kernel, checkpoints and messages. So there was no one hidden cost. Inserts
+are slower than in the race because each version finds every cache cold.
+
+- Decoding wrote a whole version's rows to cold memory, which it had first cleared, and the insert read them back.
+  It now fills one block of 1,024 rows, which is inserted at once (b355793). Small frames share a block, and
+  must be prefetched together: without that, 200 cells took 220 ns against the old decoder's 210.
+- An undo record cost a call to `memcpy`, a mispredicted branch and a write to a new page. The first reuse of pages kept
+  only those just dropped. Real workers went on clearing new ones, probably because holds move by steps, so spares now stay (b2c3800).
+- A pin reads every undo record that is dropped, which was up to 6% of a worker under the benchmark's checks. Asking a table of
+  row numbers first, in place of the record's stamp, gave 115 ns against 114. The copying is the cost. Not kept.
+
+Afterwards a run at the same rate took 234 ns, with some of the readers' gains in it. Two later runs, new and old in turn, gave
+301 and 377, on a host so busy that neither took all of its input. **Neither pair is a fair comparison.**
+
+### Q5 again
+
+It gained a tenth to a fifth from the above. Prefetching sums only where they are added, and its chains' rows in a loop of their own,
+changed nothing (3.7, 4.0, 4.3, 5.8M/s against 3.5, 3.9, 4.6, 5.8). Its time is still in storing six million items under three indexes.
+
+### Tests
+
+A search now trusts a hash until the loop that adds, and mends the rare wrong guess afterwards. No test was sure to have two
+keys with one hash. One now has some twenty pairs, and it failed with either check of the key removed.
