@@ -16,7 +16,7 @@ A broker binds about 10 s after its ports are chosen, and meanwhile other tests 
 We did not see it happen by chance: 32 new Kafka clusters, started two at a time on six busy cores, all came up.
 But an `up` that is steered to a reserved port takes it, and the broker exits with `Address already in use`, with the
 message that CI gave. So that is the likely cause, and not a proved one. Each now has a range of its own, and the script prints the end
-of the log of a node that exits.
+of the log of a node that exits. Another 57 first starts, at a load of 60 to 170, showed no other cause.
 
 ## Finding nodes
 

@@ -93,6 +93,14 @@ samples at every heartbeat, with the same limits. It also failed once at a load 
 80 MiB of input. Input cannot be trimmed past a lost worker until its cells are back and saved, which is
 the likely cause; traced runs on one and two busy cores kept trimming.
 
+That was not the whole of it. In nine more runs, three of the 27 peaks were 158 to 161 MiB and the rest 185 to 203: sometimes no
+migration meets a step in a whole third. One run had 160 early and 198 late, against a limit of 200, with nothing growing. So the
+test now takes for its base what every step reaches, the 90th percentile, which was 151 to 153 MiB in the four runs that we traced. The late one may be 1.15 times
+the early one, and the late peak 1.5 times: three copies against two. That is a lower ceiling than 1.25 times a peak of three copies.
+
+It is still no test for a swamped host. At a load of 240 on 32 cores, one run went from 160 to 192 MiB, with a peak of 264 against 210,
+which fails both the old limit and the new. A migration then took 1.3 s instead of 0.2. We suppose that steps were late too, which lengthens the range.
+
 We later tried to make it fail. With the whole cluster and the test on one core, it passed (p99 0.83 s; 50, 50 and 49 MiB of
 input). With 65 ms added to each fsync for only 20 s, it failed. Each of its producers has one request in flight and must
 be answered within a tick of 100 ms, and an answer can wait for two fsyncs. So on a slow disk the test's own feed falls

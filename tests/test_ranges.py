@@ -202,10 +202,16 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     assert any("recovering" not in reason and "evening" not in reason for reason in reasons), reasons
 
     # The first 20 s fill the range and the log. The 63 s after are more than ten lengths of the range.
-    thirds = [np.max(part, axis=0) for part in np.array_split(sizes[20 * SIZES_PER_SECOND :], 3)]
+    parts = np.array_split(sizes[20 * SIZES_PER_SECOND :], 3)
+    thirds = [np.max(part, axis=0) for part in parts]
     print("\npeak MiB of state, memory, input and checkpoints in each third:", [(t >> 20).tolist() for t in thirds])
     early, late = thirds[0], thirds[-1]
-    assert all(late[:2] <= 1.25 * early[:2])
+    # Every step holds two copies of the state. There are three only if a migration chances to meet a step.
+    two_copies = [np.percentile(part[:, 0], 90) for part in parts]
+    print("MiB of state around a step:", [int(size) >> 20 for size in two_copies])
+    assert two_copies[-1] <= 1.15 * two_copies[0]
+    assert late[0] <= 1.5 * two_copies[0]
+    assert late[1] <= 1.25 * early[1]
     # The embedded log frees whole segments, in each of its partitions.
     assert all(late[2:] <= 1.25 * early[2:] + [SEGMENT_BYTES / 2, 2 * SEGMENT_BYTES])
 
