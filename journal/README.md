@@ -17,6 +17,7 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 - [The join inside a cell](join.md): its layout, and what it costs in time and memory.
 - [Making the join faster](join-speed.md): the profiles, and the races against other engines.
 - [Serving](serving.md): merging a group's parts on read, and making that cheap for many dashboards.
+- [Groups that span cells](serving-spanning-groups.md): why `task_peaks` grew staler, what it costs the workers, and its second round trip.
 - [Recent ranges](ranges.md): expiry in cells that never delete, and trimming the log.
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.
 - [SQL sessions](sql-sessions.md): PostgreSQL's protocol, transactions, and two paths for a SELECT.

@@ -156,7 +156,7 @@ The shared 32-core host was at a load of 50 to 130. The first and last rows of `
 Not built: one pass shared by all gateways, which are seldom at the same version; and a gateway's index of the cells that
 hold each spanning group. The index would send the second round trip to a few cells and not to 200, but would not remove
 it, as most of a hot job's groups come to have several parts. So a version of `task_peaks` still takes two round
-trips and 800 messages for each gateway.
+trips and 800 messages for each gateway, though [they now overlap](serving-spanning-groups.md).
 
 ## Large reads come in pages
 
