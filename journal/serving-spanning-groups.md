@@ -92,7 +92,8 @@ We delayed every message between nodes by 12 ms, and ran both ways side by side,
 So it gains one round trip, as expected. It publishes more versions too, so the gateway used 5 to 7% more CPU in all.
 
 The random test now reads versions late: 2,000 seeds asked ahead 5,400 times, and opened a watch 1,400 times meanwhile.
-But **it passed with either of two guards removed**: not releasing rows while asked ahead, and ignoring a reopened watch's old reports. They rest on argument.
+But **it passed with either of two guards removed**: not releasing rows while asked ahead, and ignoring a reopened watch's old reports.
+The first now has a test of its own, which gets a wrong row without it. The second rests on argument.
 
 Polls of a spanning row also ask all its cells. By our count that is 11,000 requests a second beside the subscriptions' 14,000. We left them.
 

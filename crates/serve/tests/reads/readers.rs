@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use skewproof_hypercube::Plan;
 use skewproof_query::{SqlError, Value};
 use skewproof_serve::{Feed, ReadError, Subscription, Update};
 
@@ -131,4 +132,31 @@ fn readers_that_keep_up_share_an_update_and_one_that_falls_behind_loses_nothing(
     }
     let (version, changes) = (3, vec![(row(1), -1), (row(3), 1)]);
     assert_eq!(next(&mut slow), Some(Ok(Update { version, changes })));
+}
+
+#[test]
+fn a_row_that_is_overtaken_and_returns_while_cells_are_asked_ahead_is_still_followed() {
+    let mut world = World::new("SELECT k, sum(x) AS total FROM a JOIN b ON a.t = b.t GROUP BY k");
+    let (graph, whole, spanning) = (&world.grid.graph, 1, 0);
+    let span = |plan: &Plan, k: i64| plan.span(&[(graph.grouped[0], k as u64)]);
+    let mut plans = (0..10_000).map(|seed| Plan::arbitrary(graph, seed, 16, &[spanning as u64]));
+    let plan = plans.find(|plan| span(plan, whole) == 1 && span(plan, spanning) > 1);
+    world.migrate(plan.expect("some plan spreads one group alone"));
+    world.insert("b", vec![record(0, 0, 0, 0)[..3].to_vec()]);
+    world.insert("a", vec![record(whole, 0, 0, 100)]);
+    let mut reader = world.subscribe("SELECT * FROM v ORDER BY total DESC LIMIT 1");
+    world.publish();
+
+    for (k, x) in [(spanning, 200), (whole, 200)] {
+        world.insert("a", vec![record(k, 0, 0, x)]);
+        world.grid.seal(2);
+    }
+    for lags in [true, false] {
+        world.grid.lags = lags;
+        world.grid.advance(&mut world.standing).expect("no faults");
+    }
+    assert_eq!(reader.read(), [[whole, 300].map(Value::Int)]);
+    world.insert("a", vec![record(whole, 0, 0, -290)]);
+    world.publish();
+    assert_eq!(reader.read(), [[spanning, 200].map(Value::Int)]);
 }
