@@ -22,5 +22,5 @@ pub use layout::{
     Build, CellId, Deployment, Grid, GridId, Layout, Member, Placement, Source, Start, ViewId,
     WorkerId,
 };
-pub use patch::Patch;
+pub use patch::{Patch, Patched};
 pub use state::ControlState;

@@ -16,7 +16,8 @@ const MOST_LAYOUT_BYTES: u64 = 64 << 20;
 #[derive(Serialize, Deserialize)]
 pub struct Patch {
     /// The earlier layout's epoch.
-    pub since: u64,
+    since: u64,
+    epoch: u64,
     /// The later one's encoding, compressed as if it followed the earlier one's, with a checksum.
     bytes: Bytes,
 }
@@ -31,16 +32,44 @@ impl Patch {
         encoder.write_all(&news)?;
         Ok(Self {
             since: old.epoch,
+            epoch: new.epoch,
             bytes: encoder.finish()?.into(),
         })
     }
+}
 
-    /// The later layout, given the earlier.
-    pub fn apply(&self, old: &Layout) -> anyhow::Result<Layout> {
-        let (known, mut news) = (wire::encode(old), Vec::new());
-        let decoder = zstd::Decoder::with_ref_prefix(&self.bytes[..], &known)?;
-        decoder.take(MOST_LAYOUT_BYTES).read_to_end(&mut news)?;
-        Ok(wire::decode(&news)?)
+/// The newest layout that a worker has been told of, still encoded. Patches are cheap to apply and a
+/// layout is dear to decode, so a worker that has fallen behind decodes only the last of many.
+pub struct Patched {
+    epoch: u64,
+    bytes: Bytes,
+}
+
+impl Patched {
+    pub fn new(layout: &Layout) -> Self {
+        Self {
+            epoch: layout.epoch,
+            bytes: wire::encode(layout),
+        }
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// Ignores a patch to another layout. Its worker is then seen to be behind, and is sent a whole one.
+    pub fn apply(&mut self, patch: &Patch) -> io::Result<()> {
+        if patch.since == self.epoch {
+            let mut bytes = Vec::with_capacity(self.bytes.len());
+            let decoder = zstd::Decoder::with_ref_prefix(&patch.bytes[..], &self.bytes)?;
+            decoder.take(MOST_LAYOUT_BYTES).read_to_end(&mut bytes)?;
+            (self.epoch, self.bytes) = (patch.epoch, bytes.into());
+        }
+        Ok(())
+    }
+
+    pub fn decode(&self) -> Result<Layout, wire::Unreadable> {
+        wire::decode(&self.bytes)
     }
 }
 
@@ -73,10 +102,9 @@ mod tests {
         let new = layout_of((0..1000).filter(|id| id % 200 != 7));
         let patch = Patch::between(&old, &new).unwrap();
         assert!(patch.bytes.len() < 200, "{} bytes", patch.bytes.len());
-        assert_eq!(
-            wire::encode(&patch.apply(&old).unwrap()),
-            wire::encode(&new)
-        );
-        assert!(patch.apply(&layout_of(1..1001)).is_err());
+        let mut patched = Patched::new(&old);
+        patched.apply(&patch).unwrap();
+        assert_eq!(wire::encode(&patched.decode().unwrap()), wire::encode(&new));
+        assert!(Patched::new(&layout_of(1..1001)).apply(&patch).is_err());
     }
 }

@@ -20,6 +20,8 @@ const TAKEOVER_AFTER: Duration = Duration::from_millis(1500);
 const TAKEOVER_AFTER_HANGUP: Duration = Duration::from_millis(300);
 /// A new coordinator listens this long first, so that it knows the living from the dead.
 const LISTEN_FIRST: Duration = Duration::from_millis(300);
+/// Every member reads each new layout, so admissions wait this long for each, up to a thousand.
+const ADMISSION_SPACING: Duration = Duration::from_micros(100);
 
 pub struct Decider {
     node: Node,
@@ -243,6 +245,10 @@ impl Decider {
     fn review(&mut self) -> Vec<Change> {
         let Self { state, roster, .. } = &*self;
         let mut changes = membership::changes(&state.layout, roster, self.positions.len());
+        let members = state.layout.workers.len().min(1000) as u32;
+        if roster.now < self.last.admission + ADMISSION_SPACING * members {
+            changes.retain(|change| !matches!(change, Change::Admit(_)));
+        }
         if !changes.is_empty() {
             return changes;
         }

@@ -25,7 +25,7 @@ use self::assembly::Assembly;
 use self::cells::Cells;
 use self::errands::Errands;
 use self::loader::Loading;
-use crate::control::{CellId, Layout, WorkerId};
+use crate::control::{CellId, Layout, Patched, WorkerId};
 use crate::endpoint::{Caller, HEARTBEAT_INTERVAL, Incoming};
 use crate::message::{Call, Load, Notice, Reply};
 use crate::{Endpoint, Version};
@@ -48,6 +48,7 @@ pub async fn run(
         endpoint,
         memory_limit,
         layout: Arc::default(),
+        patched: Patched::new(&Layout::default()),
         member: None,
         invited_since: None,
         assembly: Assembly::default(),
@@ -77,6 +78,7 @@ pub async fn run(
             (worker.invited_since).is_none_or(|(first, last)| last < first + ORPHANED_AFTER),
             "this worker's cluster is silent, and its coordinators now serve another: restart it"
         );
+        worker.catch_up();
         worker.step()?;
         if ticked {
             worker.tick();
@@ -88,6 +90,7 @@ struct Worker {
     endpoint: Endpoint,
     memory_limit: Option<u64>,
     layout: Arc<Layout>,
+    patched: Patched,
     member: Option<WorkerId>,
     /// The first and the last invitation from another cluster since its own sent anything.
     invited_since: Option<(Instant, Instant)>,
@@ -136,12 +139,12 @@ impl Worker {
                     self.tell(&router, Notice::Resend { worker, after });
                 }
             }
-            Incoming::Notice(_, Notice::Layout(layout)) => self.adopt(layout),
-            // After any other patch this worker is seen to be behind, and is sent the whole layout.
-            Incoming::Notice(_, Notice::Patch(patch)) if patch.since == self.layout.epoch => {
-                match patch.apply(&self.layout) {
-                    Ok(layout) => self.adopt(Arc::new(layout)),
-                    Err(error) => tracing::warn!("dropped a change of layout: {error}"),
+            Incoming::Notice(_, Notice::Layout(layout)) if layout.epoch > self.patched.epoch() => {
+                self.patched = Patched::new(&layout);
+            }
+            Incoming::Notice(_, Notice::Patch(patch)) => {
+                if let Err(error) = self.patched.apply(&patch) {
+                    tracing::warn!("dropped a change of layout: {error}");
                 }
             }
             Incoming::Call(
@@ -169,10 +172,22 @@ impl Worker {
         }
     }
 
-    fn adopt(&mut self, layout: Arc<Layout>) {
-        if layout.epoch <= self.layout.epoch || !layout.is_sound(&self.layout) {
+    /// Moves to the newest layout that has come, or forgets it if it is not sound.
+    fn catch_up(&mut self) {
+        let epoch = self.patched.epoch();
+        if epoch == self.layout.epoch {
             return;
         }
+        let is_next = |layout: &Layout| {
+            layout.epoch == epoch && epoch > self.layout.epoch && layout.is_sound(&self.layout)
+        };
+        match self.patched.decode().ok().filter(is_next) {
+            Some(layout) => self.adopt(Arc::new(layout)),
+            None => self.patched = Patched::new(&self.layout),
+        }
+    }
+
+    fn adopt(&mut self, layout: Arc<Layout>) {
         let member = layout.member(self.endpoint.node());
         self.member = member.map(|(id, _)| id);
         if self.member.is_none() {
