@@ -26,6 +26,7 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 
 - [Versions, fencing and flow control](control-log.md): one meaning for each version, with no consensus of our own.
 - [Recovery](recovery.md): how a lost node's state comes back.
+- [Losing a machine](losing-a-machine.md): several workers at once, and a recovery that reads only its own share.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
 - [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.

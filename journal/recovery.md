@@ -68,7 +68,7 @@ Neither has been timed at 1,000 workers.
 What is left is the replay. Routers read up to 17 s of input again to find one cell's share of it. That took 0.33 s in the first run
 above, but 2.7 to 4.0 s at 2M events/s on 200 workers, with the host at a load of 78 and too busy to keep that feed fresh even before the kill.
 More routers or a shorter `--checkpoint-interval-ms` should shorten it. Routers could also keep their frames since the last
-checkpoint, some 800 MB in all at the full feed, and send one cell's again. We did not build that.
+checkpoint, some 800 MB in all at the full feed, and send one cell's again. We built that [later](losing-a-machine.md).
 
 ## Why recovery slowed in the long run
 
@@ -93,7 +93,7 @@ The first kill took three cells in the first two runs and one in the last. The s
 
 That cannot be the whole story: one recovery of 8.6 s came 49 s after the last eviction or change of routers. **What grew steadily was the two large
 views' state**, and their recoveries' lead over the smallest view's grew with it, from 0.5 s to 3 to 5 s. We found three ways in which state
-costs time, and have removed none.
+costs time, and removed none then. [The first two have gone since](losing-a-machine.md#reading-only-the-owners).
 
 - If the plan has changed since the checkpoint, any page may hold rows of the lost cell, so all are read. With `--feed deep --shrink 10` on
   12 workers that was 567 and 579 blobs, against 51 and 121 under an unchanged plan. The long run changed plans every 20 s, and had one

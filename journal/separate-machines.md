@@ -83,7 +83,7 @@ beside each sender, 17.8M got through.
 others were evicted. The real recovery then took 3.1 s. A minute later the grid was reshaped for 995 workers, which moved 279 MB for no gain.
 
 Next, in order: a first plan that needs no migration, or a first migration without 31,000 new connections; suspecting a machine's
-workers together; and keeping a grid that has lost a few workers in a thousand.
+workers together; and keeping a grid that has lost a few workers in a thousand. The last two are [done](losing-a-machine.md).
 
 Eight runs were spoiled by mistakes in our launcher, among them the only one of `task_peaks` at 10M. Two in the table of growth are unchecked: we
 stopped one too soon, and in the other `bench --give-up` seems to have waited for records that other senders had dropped.

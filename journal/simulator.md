@@ -36,6 +36,7 @@ run. The bugs were in a log that lost data, in nodes that half fail, and in trus
 | loss 291 | Recovery from a leader that could not receive took 9.5 s. It took the silence for everybody else's, and so kept the lead for 6 s. | A leader that hears nobody decides nothing (6f42aa2) |
 | faults 1379 | 8.2 s to recover, with builds stalled. A source doubled its timeout on quick refusals too, so one lost piece could cost 8 s. | Double only on silence (f6f1ce8) |
 | faults 186 | 8.0 s to recover. A read's timeout doubles so that long answers can finish; after a partition a subscription sat out the whole of it. It could reach 32 s. | A caller asks every 500 ms whether its call is still in hand (473f3e6) |
+| faults 1840461866 | 11 s to recover, though the cluster was fresh all along. A gateway read the control log again from a snapshot that already held its own `CREATE`. A repeated order has no effect and had no answer, so the statement waited out its 15 s. | The state keeps the last 16 answers, and a repeat gets the first one's. With that alone the seed took 0.7 s |
 | fuzz 19, 20, 33 (11 panics in 300 seeds) | A cut whose floor was past its version, a view or plan that indexed out of range, a counter that overflowed. | Decisions, snapshots and layouts are checked whole, and a view must be what its own SQL compiles to (aff8c89) |
 
 Three more came from reading the code beside these, and no seed is known to need them. A worker that
@@ -112,7 +113,8 @@ seed shown is the first to finish failing.
 | read-without-marker | 37 | Forward |
 | shared-pages-not-restored | 14 | Exact |
 
-There are now 18, and all were caught again just before 6c22570, the slowest by seed 45.
+There were 18 just before 6c22570, and all were caught again, the slowest by seed 45. Two more, in a router's kept rows, fall to seeds 1 and 10.
+A third, resending rows that the checkpoint holds, survived 1,500 seeds, and we dropped it: a router forgets those rows at once anyway, so the check that it removed matters only for an instant.
 
 Missing fencing is the hardest to find: on an earlier commit it took until seed 879. A stale decision
 that carries a cut is refused by the consistency check even so, which leaves only those without one.
