@@ -46,5 +46,6 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 
 - [Many nodes on one host](processes.md): ports, discovery, and starting 1,000 workers.
 - [Feeding and deploying](feeding-and-deploying.md): topics as streams, producers, and generated units.
+- [Fewer passes over a record](fewer-passes.md): late decoding, routing in columns, and larger entries.
 - [Security](security.md): closing every port, and what that costs.
 - [The console and the metrics](console.md): one page for any view.

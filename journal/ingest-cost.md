@@ -3,6 +3,7 @@
 At the standard feed (2M events/s in 33,000 requests a second) the gateway was the dearest process of all.
 At 10M events/s, gateways, routers and the log took 750 ns an event together, and we aimed for 250.
 **We did not get near that.** Small requests became much cheaper, and large ones a little.
+[A second attempt](fewer-passes.md) replaced the packing described here.
 
 The 32-core host was shared, at a load average of 30 to 130. Load moves even CPU time by a third, since a busy
 host batches wake-ups for free. So compare figures only within a table. Most are single runs. "Before" is 7b2c86c.

@@ -90,3 +90,31 @@ These are runs of `skewproof bench --workers 200 --view task_peaks`, at 2M event
 
 So **the steady cost is 7 to 18% more CPU, 12% on average**, and about half of it is the gateway's. The storm is halved and not gone:
 each of those connections still signs and verifies with P-256, and here 200 workers share 32 cores.
+
+### The steady cost
+
+A profile of 200 workers at 2M events/s, with 400 dashboards, had 8.7% of the cluster's samples in ring, rustls and our
+wrapper. That leaves out their copies and allocations. About a quarter of it was **handshakes, long after the start**:
+
+- A read appends a marker and stops waiting once it has read the marker back. That cancelled the append, which closed its
+  connection to the embedded log, and the next read opened another. Without TLS it cost a thread each time. Now the next caller
+  reads the reply that is owed, and uses the connection.
+- Producers' new connections still used P-384. This time we read the library: a rustls server ranks the groups itself, whatever
+  the order on either side, and puts P-384 first. Our own clients now offer only X25519 and P-256. Others may still use all three.
+
+rustls also reads its socket 4 KiB at a time. A long message is now read 64 KiB at a time, into a buffer that lasts only as long as it does.
+
+Afterwards the profile showed no handshakes, and the same functions had 7.0%. These are ns an event at 06a794f, from second 10 on, with a
+secured and a plain cluster of that size **side by side**, at loads of 65 and 80:
+
+| security | workers | gateway | routers | log | all |
+|---|---|---|---|---|---|
+| off | 1,529 · 1,555 | 867 · 888 | 484 · 476 | 205 · 188 | 3,137 · 3,158 |
+| on | 1,665 · 1,728 | 994 · 1,043 | 517 · 537 | 238 · 243 | 3,469 · 3,608 |
+
+Two pairs that took turns gave 23% more and the same, which says only that the host was noisy.
+
+**The 5% is still missed, at 11 and 14%**, and these runs cannot show that the changes lowered it. The cipher's own loops are about 2%.
+Most of the rest is paid for each message: tens of thousands of small ones a second, each
+on a connection whose state has left the cache. This kernel has no TLS of its own to try. A record layer of ours, on keys from
+rustls's handshake, might save a few percent, but we will not write our own cryptographic framing for that. Nor did we change AES-256 for AES-128.
