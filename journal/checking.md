@@ -61,6 +61,9 @@ moves, the planner followed it, and each move of this view repeats all its joini
 required only that refusals end, which was wrong. The planner now [prices a move by its work](saturation.md), and
 `overload` holds the cluster to the 30 s again.
 
+We later looked for flakiness in it, on the shared 32-core host at a load of 20 to 240. Six runs on four builds all passed, with p99 between 0.40
+and 0.56 s against the limit of 2. On three of those builds, the last of them 24bf6c8, every other scenario passed too.
+
 No acknowledged record was lost, and no node grew by more than 14 MiB from the first half to the second.
 Staleness *during* overload is not bounded by the 3 s at which gateways refuse: they have by then taken 3 s of
 the offered load, which may be many more of work.

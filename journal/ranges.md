@@ -97,9 +97,11 @@ That was not the whole of it. In nine more runs, three of the 27 peaks were 158 
 migration meets a step in a whole third. One run had 160 early and 198 late, against a limit of 200, with nothing growing. So the
 test now takes for its base what every step reaches, the 90th percentile, which was 151 to 153 MiB in the four runs that we traced. The late one may be 1.15 times
 the early one, and the late peak 1.5 times: three copies against two. That is a lower ceiling than 1.25 times a peak of three copies.
+A later run had peaks of 167, 205 and 213 MiB over a level 161, 162 and 163, which the old limit would have failed.
 
 It is still no test for a swamped host. At a load of 240 on 32 cores, one run went from 160 to 192 MiB, with a peak of 264 against 210,
-which fails both the old limit and the new. A migration then took 1.3 s instead of 0.2. We suppose that steps were late too, which lengthens the range.
+which fails both the old limit and the new. A migration then took 1.3 s instead of 0.2. A second cluster on that host swelled too, to 257 MiB.
+We suppose that steps were late too, which lengthens the range.
 
 We later tried to make it fail. With the whole cluster and the test on one core, it passed (p99 0.83 s; 50, 50 and 49 MiB of
 input). With 65 ms added to each fsync for only 20 s, it failed. Each of its producers has one request in flight and must
