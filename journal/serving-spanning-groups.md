@@ -93,7 +93,11 @@ So it gains one round trip, as expected. It publishes more versions too, so the 
 
 The random test now reads versions late: 2,000 seeds asked ahead 5,400 times, and opened a watch 1,400 times meanwhile.
 But **it passed with either of two guards removed**: not releasing rows while asked ahead, and ignoring a reopened watch's old reports.
-The first now has a test of its own, which gets a wrong row without it. The second rests on argument.
+The first now has a test of its own, which gets a wrong row without it. The second has a test that those reports are ignored,
+but we know of no wrong row that it prevents: 3,000 more seeds passed without it.
+
+As first written, the random test let a late reader pass over any number of versions. It now allows no two in a row, and fails
+if overlapping is never held back. It has 480 seeds instead of 400, so that it checks no fewer versions on time than it used to.
 
 Polls of a spanning row also ask all its cells. By our count that is 11,000 requests a second beside the subscriptions' 14,000. We left them.
 

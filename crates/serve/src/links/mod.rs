@@ -1,6 +1,8 @@
 //! A gateway's side of the protocol: gathers orders by cell, and sends them in rounds.
 
 mod rounds;
+#[cfg(test)]
+mod tests;
 
 use std::hash::BuildHasher;
 use std::sync::Arc;

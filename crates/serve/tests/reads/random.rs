@@ -219,6 +219,7 @@ fn run(seed: u64) {
     let mut readers: Vec<Reader> = Vec::new();
     // The groups of a version that is to be read only once the next has been sealed.
     let mut late = None;
+    let mut was_passed_over = false;
     let lateness = *[0.0, 0.3, 0.95].choose(dice).expect("some");
     for step in 0..40 {
         if late.is_none() {
@@ -236,13 +237,17 @@ fn run(seed: u64) {
         let context = |sql: &str| format!("seed {seed}, step {step}: {sql} over {definition}");
         if let Some(groups) = late.take() {
             world.grid.lags = true;
-            advance(dice, &mut world);
+            let has_advanced = advance(dice, &mut world);
+            let may_pass_over = !std::mem::take(&mut was_passed_over);
             for reader in &mut readers {
                 let rows = reader.read();
                 if reader.version == world.grid.version() {
                     let expected = model::answer(&world.selection(&reader.sql), &groups);
                     let expected = sorted(expected.expect(&reader.sql));
                     assert_eq!(rows, expected, "{}", context(&reader.sql));
+                } else if has_advanced {
+                    assert!(may_pass_over, "two in a row, {}", context(&reader.sql));
+                    was_passed_over = true;
                 }
             }
             world.grid.lags = false;
@@ -264,6 +269,7 @@ fn run(seed: u64) {
             continue;
         }
         let has_advanced = advance(dice, &mut world);
+        was_passed_over = false;
         let expected = |sql: &str| model::answer(&world.selection(sql), &groups).expect(sql);
         for reader in readers
             .iter_mut()
@@ -293,7 +299,7 @@ fn run(seed: u64) {
 #[test]
 fn every_read_and_every_version_equals_the_model() {
     let seeds =
-        std::env::var("SKEWPROOF_SEEDS").map_or(400, |seeds| seeds.parse().expect("a number"));
+        std::env::var("SKEWPROOF_SEEDS").map_or(480, |seeds| seeds.parse().expect("a number"));
     std::thread::scope(|scope| {
         for first in 0..4 {
             scope.spawn(move || (first..seeds).step_by(4).for_each(run));
