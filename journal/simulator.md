@@ -115,6 +115,7 @@ seed shown is the first to finish failing.
 
 There were 18 just before 6c22570, and all were caught again, the slowest by seed 45. Two more, in a router's kept rows, fall to seeds 1 and 10.
 A third, resending rows that the checkpoint holds, survived 1,500 seeds, and we dropped it: a router forgets those rows at once anyway, so the check that it removed matters only for an instant.
+That instant is real, when a router hears of a checkpoint and of a build at once, and would count rows twice. So a unit test in `router/recent.rs` holds the check in place.
 
 Missing fencing is the hardest to find: on an earlier commit it took until seed 879. A stale decision
 that carries a cut is refused by the consistency check even so, which leaves only those without one.

@@ -171,7 +171,9 @@ proptest! {
         let mut seen = Seen::default();
         match seen.admit(entry.into()) {
             Ok(fresh) => {
-                let admitted = decode(&fresh, |_| true).unwrap_or_default();
+                // A router reads only some columns, and so may get past a damaged one.
+                let choices: [fn(usize) -> bool; 3] = [|_| true, |at| at % 2 == 1, |_| false];
+                let admitted = choices.map(|choice| decode(&fresh, choice).unwrap_or_default()).concat();
                 for column in admitted.iter().flat_map(|(_, batch)| batch.columns()) {
                     column.to_data().validate_full().unwrap();
                 }

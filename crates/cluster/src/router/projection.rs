@@ -59,3 +59,58 @@ pub fn project(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::RecordBatch;
+    use skewproof_input::{Records, Seen, pack};
+    use skewproof_query::{Catalog, Value, to_array};
+
+    use super::*;
+
+    const SCHEMA: &str = "
+        CREATE STREAM s (k INT, n BIGINT, d DOUBLE PRECISION, p DECIMAL(8,2), t TEXT, unread INT);
+        CREATE MATERIALIZED VIEW v AS SELECT a.t, sum(a.p * 2), max(a.d), avg(b.n), min(b.p)
+        FROM s a JOIN s b ON a.k = b.k WHERE a.n > 0 GROUP BY a.t";
+
+    /// An entry names its own types, so damage can also give a view columns that it does not expect.
+    #[test]
+    fn no_damage_to_one_byte_of_an_entry_makes_a_router_panic() {
+        let mut catalog = Catalog::default();
+        catalog.apply_all(SCHEMA).unwrap();
+        let stream = catalog.stream("s").unwrap();
+        let row = |n: i64| {
+            let (digits, scale) = (i128::from(n) * 25, 2);
+            let (double, decimal) = (Value::Double(n as f64), Value::Decimal { digits, scale });
+            [
+                Value::Int(n % 2),
+                Value::Int(n),
+                double,
+                decimal,
+                "x".into(),
+                Value::Null,
+            ]
+        };
+        let columns = stream.columns.iter().enumerate();
+        let columns = columns.map(|(at, it)| to_array(it.ty, (0..5).map(|n| row(n)[at].clone())));
+        let columns = columns.collect::<Result<_, _>>().unwrap();
+        let entry = pack(&[Records {
+            stream: stream.id,
+            producer: "p".into(),
+            sequence: 0,
+            skipped: 0,
+            batch: RecordBatch::try_new(stream.schema(), columns).unwrap(),
+        }])
+        .unwrap();
+        let program = Program::new(catalog.view("v").unwrap().clone());
+        let mut portions = 0;
+        for (at, byte) in (0..entry.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+            let mut damaged = entry.to_vec();
+            damaged[at] = byte;
+            if let Ok(fresh) = Seen::default().admit(damaged.into()) {
+                let _ = project(&[&program], &[fresh], 1, |_, _| portions += 1);
+            }
+        }
+        assert!(portions > entry.len());
+    }
+}

@@ -126,3 +126,49 @@ impl Recent {
         (start, run)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(offset: u64) -> Position {
+        let checksum = offset as u32;
+        Position { offset, checksum }
+    }
+
+    /// Version `n` of view 1 has offsets `10n` to `10n + 10` of partition 0.
+    fn keeping(versions: &[Version]) -> Recent {
+        let mut recent = Recent::default();
+        for &version in versions {
+            recent.keep(Routed {
+                view: 1,
+                version,
+                partition: 0,
+                input: at(10 * version)..at(10 * version + 10),
+                plan_id: 0,
+                plan: Arc::default(),
+                sections: Vec::new(),
+                rows: Vec::new(),
+            });
+        }
+        recent
+    }
+
+    fn tail(recent: &Recent, from: u64, to: Position) -> (u64, Vec<Version>) {
+        let (start, run) = recent.tail(1, 0, from, to);
+        (start.offset, run.iter().map(|it| it.version).collect())
+    }
+
+    /// A router may hear of a checkpoint and of a build that reads it at the same moment.
+    #[test]
+    fn rows_that_the_checkpoint_holds_are_not_resent_though_they_are_still_kept() {
+        assert_eq!(tail(&keeping(&[1, 2, 3, 4]), 30, at(50)), (30, vec![4, 3]));
+    }
+
+    #[test]
+    fn a_tail_stops_at_a_gap_and_has_no_version_twice_or_from_after_its_end() {
+        let recent = keeping(&[1, 3, 4, 3, 4, 5]);
+        assert_eq!(tail(&recent, 0, at(50)), (30, vec![4, 3]));
+        assert_eq!(tail(&recent, 0, at(70)), (70, vec![]));
+    }
+}
