@@ -1,6 +1,6 @@
 //! One cell's share of a view: its stored inputs, their incremental join, and reads at a version.
 //!
-//! A router calls [`Program::project`] to turn records into [`Inputs`], and encodes some rows for
+//! A router uses a [`Projector`] to turn records into [`Inputs`], and encodes some rows for
 //! each cell. A worker decodes them, inserts them in its [`Cell`], and answers from a [`Reading`].
 //!
 //! The join is never enumerated. A view is compiled to a tree in which each node joins a few

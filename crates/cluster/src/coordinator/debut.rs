@@ -4,7 +4,8 @@
 //! worker, and every cell has a few rows for every other. So the first records stay uncut, in their
 //! routers, until they have been sampled and the plan that they call for is in force.
 //!
-//! In a view's whole life, input waits for no longer than [`LONGEST_SAMPLING`] and [`LONGEST_BUILD`].
+//! All input waits, that of other views too. For one view, one run of a coordinator holds it for no
+//! longer than [`LONGEST_SAMPLING`] and [`LONGEST_BUILD`] in all.
 
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
 //! The `reference` command: a view's answer on one machine, compared with a cluster's.
 //!
 //! The joins and aggregates are DataFusion's, as planned in `plan`. Of the cluster's code it uses the
-//! reader of the log, and what gives a scalar expression its meaning. Duplicates are dropped here.
+//! reader of the log, the parser, the binder of names and types, and what gives a scalar expression
+//! its meaning. Duplicates are dropped here.
 
 mod aggregates;
 pub(crate) mod compare;
