@@ -61,6 +61,12 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     let cores = process::cores();
+    match &command {
+        Command::Node(args) if args.role == node::Role::Gateway => process::forgo_huge_pages(),
+        Command::Bench(args) if args.cluster.is_some() => process::forgo_huge_pages(),
+        Command::Generate(_) => process::forgo_huge_pages(),
+        _ => {}
+    }
     match command {
         Command::Demo(args) => process::block_on(Some(2), demo::run(args)),
         Command::Up(args) => process::block_on(None, up::run(args)),

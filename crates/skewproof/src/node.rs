@@ -63,7 +63,7 @@ impl Role {
 pub struct Args {
     /// What this node does.
     #[arg(long, env = "SKEWPROOF_ROLE")]
-    role: Role,
+    pub role: Role,
     /// Its name, unique in the cluster [default: its role and advertised address].
     #[arg(long, env = "SKEWPROOF_NAME")]
     name: Option<String>,

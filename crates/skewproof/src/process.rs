@@ -33,6 +33,15 @@ pub fn abort_on_panic() {
     }));
 }
 
+/// For a process of many threads that each touch a little new memory at a time. A virtual machine can
+/// take milliseconds to supply a huge page. The children of the process inherit this.
+pub fn forgo_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::debug!("huge pages stay on: {error}");
+    }
+}
+
 /// Runs `work` on this thread, with a pool of `threads` for what it spawns, or with no pool.
 pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = match threads {

@@ -35,7 +35,7 @@ use search::Search;
 pub struct Args {
     /// Use the running cluster that this cluster.json describes, instead of starting one.
     #[arg(long, conflicts_with = "Launch")]
-    cluster: Option<PathBuf>,
+    pub cluster: Option<PathBuf>,
     /// The views to keep, separated by commas, or `both`. [default: the feed's first]
     #[arg(long, value_delimiter = ',')]
     view: Vec<String>,
