@@ -9,6 +9,7 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 - [Detecting hot values](detecting-hot-values.md): a sample of whole rows, instead of a sketch for each variable.
 - [When to change the plan](when-to-replan.md): quick for a hot job, and still for noise or a flapping key.
 - [When the workers are the bottleneck](saturation.md): pricing a move by its work, needing fewer moves, and keeping workers fed.
+- [A feed's first second](first-second.md): planning from the first records, before any is delivered.
 - [Migration](migration.md): moving state to a new plan while input flows.
 - [Amendments](amendments.md): changing a plan without rebuilding every cell.
 

@@ -12,6 +12,7 @@
 //! ```
 
 mod clients;
+mod debut;
 mod dice;
 mod elastic;
 mod lost_machine;

@@ -11,9 +11,10 @@ use futures::future::join;
 use skewproof_cluster::{Client, Role};
 use skewproof_input::Records;
 use skewproof_log::{Partition, Topic};
-use skewproof_query::{Row, Selection, SqlError, Statement, Value, parse};
+use skewproof_query::Value;
 use tokio::time::sleep;
 
+use crate::clients::select;
 use crate::dice::Dice;
 use crate::scenario::Outcome;
 use crate::verdict::Promise;
@@ -74,18 +75,15 @@ pub async fn play(world: &World, dice: &Dice) -> Outcome<Duration> {
 
     sleep(Duration::from_secs(1)).await;
     define(hearing, VIEW).await?;
-    match world.ask(hearing, count).await {
+    match world
+        .ask(hearing, |client| {
+            select(client, "SELECT * FROM total".into())
+        })
+        .await
+    {
         Some(Ok(rows)) if rows == [[Value::Int(1)]] => Ok(Duration::ZERO),
         other => Err((Promise::Exact, format!("one record counts as {other:?}"))),
     }
-}
-
-async fn count(client: Client) -> Result<Vec<Row>, SqlError> {
-    let Some(Statement::Subscribe(query)) = parse("SUBSCRIBE (SELECT * FROM total)")?.pop() else {
-        unreachable!("the statement is a SUBSCRIBE");
-    };
-    let selection = Selection::require(&client.catalog(), &query)?;
-    client.select(&selection).await
 }
 
 /// Sends a record. If it is acknowledged, returns the id of the stream that it went to.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use skewproof_cluster::{Client, Role};
+use skewproof_hypercube::Partitioning;
 use skewproof_log::Partition;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -19,7 +20,7 @@ use crate::verdict::{Promise, Verdict};
 use crate::world::World;
 use crate::world::network::Weather;
 use crate::world::storage::Health;
-use crate::{elastic, lost_machine, redefinition, shortened_log, succession, unheard};
+use crate::{debut, elastic, lost_machine, redefinition, shortened_log, succession, unheard};
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
 pub const RECOVERY_LIMIT: Duration = Duration::from_secs(15);
@@ -31,6 +32,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub enum Scenario {
     /// Plans change, and workers join and drain, but nothing fails. No read may fail either.
     Calm,
+    /// A skewed feed starts at full speed. Its views' plans must fit it before a row is delivered.
+    Debut,
     /// Grows from 8 workers to 16 and drains back to 8, under load. No read may fail.
     Elastic,
     /// Any fault, several at a time.
@@ -69,6 +72,7 @@ impl Run {
         let mut setup = Setup::draw(&dice);
         for (role, count) in &mut setup.nodes {
             match scenario {
+                Scenario::Debut if *role == Role::Worker => *count = debut::WORKERS,
                 Scenario::Elastic if *role == Role::Worker => *count = 8,
                 Scenario::LostMachine if *role == Role::Worker => *count = lost_machine::WORKERS,
                 Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
@@ -78,6 +82,10 @@ impl Run {
         if scenario == Scenario::LostMachine {
             // A change of plan is given up only at an eviction.
             setup.policy.shuffle_plans = None;
+        }
+        if scenario == Scenario::Debut {
+            (setup.policy.partitioning, setup.policy.shuffle_plans) =
+                (Partitioning::SkewAware, None);
         }
         if scenario == Scenario::Expiry {
             setup.ranges = true;
@@ -116,6 +124,10 @@ impl Run {
         if self.scenario == Scenario::Succession {
             succession::replace_another_cluster(&self.world, &self.setup, dice).await;
         }
+        if self.scenario == Scenario::Debut {
+            return (timeout(RECOVERY_LIMIT, debut::play(clients, dice)).await)
+                .unwrap_or(Err((Promise::Converges, "a view is not whole".into())));
+        }
         timeout(RECOVERY_LIMIT, self.define())
             .await
             .map_err(|_| (Promise::Answers, "the schema was never defined".into()))?;
@@ -142,7 +154,9 @@ impl Run {
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::LostMachine => lost_machine::play(clients, self.setup.duration, dice).await?,
             Scenario::ShortenedLog => return shortened_log::play(clients, &self.setup, dice).await,
-            Scenario::Redefinition | Scenario::Unheard => unreachable!("they have returned"),
+            Scenario::Debut | Scenario::Redefinition | Scenario::Unheard => {
+                unreachable!("they have returned")
+            }
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);

@@ -40,6 +40,11 @@ fn every_version_is_exact_while_eight_workers_grow_to_sixteen_and_drain_back() {
 }
 
 #[test]
+fn a_skewed_feed_gets_its_plan_before_a_row_is_delivered() {
+    run(Scenario::Debut, 0..40);
+}
+
+#[test]
 fn promises_hold_under_faults() {
     let events = [
         "builds given up",

@@ -7,7 +7,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use skewproof_cluster::Version;
+use skewproof_cluster::{Client, Version};
+use skewproof_query::{Row, Selection, SqlError, Statement, parse};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -59,8 +60,7 @@ impl Clients {
         tracing::info!("{sql}");
         loop {
             let (gateway, statement) = (self.world.any_gateway(), sql.clone());
-            let define =
-                |client: skewproof_cluster::Client| async move { client.define(&statement).await };
+            let define = |client: Client| async move { client.define(&statement).await };
             match self.world.ask(&gateway, define).await {
                 Some(Ok(_)) => return true,
                 Some(Err(error)) if error.code == "55000" && self.has_trimmed_input() => {
@@ -183,4 +183,13 @@ impl Clients {
             .find(|(subject, reached)| self.is_defined(subject) && lags(reached.get()))?;
         Some(format!("{} is at version {}", subject.sql(), reached.get()))
     }
+}
+
+/// Reads a view of which the oracle knows nothing.
+pub async fn select(client: Client, query: String) -> Result<Vec<Row>, SqlError> {
+    let Some(Statement::Subscribe(query)) = parse(&format!("SUBSCRIBE ({query})"))?.pop() else {
+        unreachable!("the statement is a SUBSCRIBE");
+    };
+    let selection = Selection::require(&client.catalog(), &query)?;
+    client.select(&selection).await
 }
