@@ -161,20 +161,22 @@ impl Endpoint {
 
     /// Sends a call once and waits for its reply. Silence becomes [`Reply::Refused`].
     pub(crate) async fn call(&self, to: &str, call: Call, patience: Duration) -> Reply {
-        self.start_call(to, call).reply(to, patience).await
+        let (message, waiting) = self.prepare_call(call);
+        self.host().send(to, message);
+        waiting.reply(to, patience).await
     }
 
-    /// Sends a call now, whenever its reply is waited for.
-    pub(crate) fn start_call(&self, to: &str, call: Call) -> Waiting {
+    /// A call's message, which the caller must send, and the way to its reply.
+    pub(crate) fn prepare_call(&self, call: Call) -> (Bytes, Waiting) {
         let (sender, receiver) = oneshot::channel();
-        let id = self.unique();
+        let (endpoint, id) = (self.clone(), self.unique());
         lock(&self.0.calls).waiting.insert(id, sender);
-        self.host().send(to, self.encode(Body::Call(id, call)));
-        Waiting {
-            endpoint: self.clone(),
+        let waiting = Waiting {
+            endpoint,
             id,
             receiver,
-        }
+        };
+        (self.encode(Body::Call(id, call)), waiting)
     }
 
     /// The next message for the role. Replies go to their callers on the way, so a role must keep

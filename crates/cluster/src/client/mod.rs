@@ -6,6 +6,7 @@
 //! one marker.
 
 mod backlog;
+mod convoy;
 mod ingest;
 mod pins;
 mod producers;
@@ -28,6 +29,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::backlog::Backlog;
+use self::convoy::Convoy;
 use self::pins::{Pin, Pins};
 use self::remote::Remote;
 pub use self::snapshot::Snapshot;
@@ -59,6 +61,7 @@ struct Shared {
     endpoint: Endpoint,
     control: Control,
     pins: Pins,
+    convoy: Arc<Convoy>,
     appender: Appender,
     backlog: Arc<Backlog>,
     markers: mpsc::Sender<oneshot::Sender<()>>,
@@ -116,6 +119,7 @@ impl Client {
             endpoint,
             control,
             pins,
+            convoy: Arc::default(),
             appender,
             backlog,
             markers,
@@ -208,6 +212,7 @@ impl Client {
         Remote {
             endpoint: &self.0.endpoint,
             control: &self.0.control,
+            convoy: &self.0.convoy,
             pin,
         }
     }

@@ -1,18 +1,22 @@
 //! Asks workers and routers about one version.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join_all;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_input::Progress;
 use skewproof_query::Row;
 use skewproof_serve::{Cells, Request, Response, Responses, Unavailable};
+use tokio::time::sleep;
 
+use super::convoy::{Convoy, LONGEST_WAIT};
 use super::pins::Pin;
 use super::{READ_DEADLINE, producers};
 use crate::control::{Control, ControlState, Grid, ViewId, WorkerId};
 use crate::message::{Call, Reply};
+use crate::node::Address;
 use crate::{Endpoint, Version};
 
 /// How a read reaches other nodes. It waits long for each: a lost message or node shows by itself,
@@ -21,6 +25,7 @@ use crate::{Endpoint, Version};
 pub struct Remote<'a> {
     pub endpoint: &'a Endpoint,
     pub control: &'a Control,
+    pub convoy: &'a Arc<Convoy>,
     pub pin: &'a Pin,
 }
 
@@ -29,13 +34,14 @@ pub struct RemoteCells<'a> {
     remote: Remote<'a>,
     view: ViewId,
     grid: &'a Grid,
-    reader: u64,
+    reader: Option<u64>,
+    has_asked: AtomicBool,
     later: OnceLock<Pin>,
 }
 
 impl<'a> Remote<'a> {
-    /// The cells of `view`, which keep a cache for each `reader`.
-    pub fn cells(self, view: ViewId, reader: u64) -> Result<RemoteCells<'a>, Unavailable> {
+    /// The cells of `view`, which keep a cache for each `reader`. A one-off read is none.
+    pub fn cells(self, view: ViewId, reader: Option<u64>) -> Result<RemoteCells<'a>, Unavailable> {
         let deployment = self.pin.state.layout.views.get(&view);
         let grid = deployment.and_then(|deployment| deployment.grid_at(self.pin.version()));
         let grid = grid.ok_or_else(|| Unavailable("the view was still being built".into()))?;
@@ -44,6 +50,7 @@ impl<'a> Remote<'a> {
             view,
             grid,
             reader,
+            has_asked: AtomicBool::new(false),
             later: OnceLock::new(),
         })
     }
@@ -94,25 +101,47 @@ impl RemoteCells<'_> {
         self.later.into_inner()
     }
 
+    fn address(&self, worker: WorkerId) -> Option<Address> {
+        let member = self.remote.pin.state.layout.workers.get(&worker)?;
+        Some(member.node.address.clone())
+    }
+
+    /// Whether calls to this many workers are to wait for the convoy. A read's later rounds never do.
+    fn may_wait(&self, workers: usize) -> bool {
+        if self.reader.is_some() {
+            self.remote.convoy.note_round(workers);
+            return false;
+        }
+        !self.has_asked.swap(true, Ordering::Relaxed) && self.remote.convoy.takes(workers)
+    }
+
     /// Asks one worker about its cells. Each request and response has its place in the whole ask.
     fn ask_worker(
         &self,
         version: Version,
         worker: WorkerId,
+        may_wait: bool,
         requests: Vec<(usize, (CellIndex, Request))>,
     ) -> impl Future<Output = Result<Vec<(usize, Response)>, Unavailable>> + use<> {
-        let Remote { endpoint, pin, .. } = self.remote;
+        let Remote {
+            endpoint, convoy, ..
+        } = self.remote;
         let (places, requests): (Vec<_>, Vec<_>) = (requests.into_iter())
             .map(|(place, (index, request))| (place, (self.grid.cells[index].id, request)))
             .unzip();
         let call = Call::Read {
             version,
-            reader: self.reader,
+            reader: self.reader.unwrap_or(endpoint.node().incarnation),
             requests,
         };
-        let member = pin.state.layout.workers.get(&worker);
-        let address = member.map(|member| member.node.address.clone());
-        let started = address.map(|address| (endpoint.start_call(&address, call), address));
+        let started = self.address(worker).map(|address| {
+            let (message, waiting) = endpoint.prepare_call(call);
+            match may_wait {
+                true => convoy.board(&address, message),
+                false => convoy.lead(endpoint.host(), &address, message),
+            }
+            (waiting, address)
+        });
         async move {
             let (waiting, address) = started.ok_or_else(worker_lost)?;
             match waiting.reply(&address, READ_DEADLINE).await {
@@ -164,18 +193,28 @@ impl Cells for RemoteCells<'_> {
                 .push((place, request));
         }
         let workers: Vec<WorkerId> = by_worker.keys().copied().collect();
+        let may_wait = self.may_wait(workers.len());
+        let boarded = workers.iter().filter(|_| may_wait);
+        let boarded = Vec::from_iter(boarded.filter_map(|worker| self.address(*worker)));
+        let (convoy, endpoint) = (self.remote.convoy.clone(), self.remote.endpoint.clone());
+        let late_flush = async move {
+            sleep(LONGEST_WAIT).await;
+            convoy.flush(endpoint.host(), boarded.iter());
+            std::future::pending().await
+        };
         let one_is_lost = move |state: &ControlState| {
             workers
                 .iter()
                 .any(|id| !state.layout.workers.contains_key(id))
         };
-        let ask = |(worker, requests)| self.ask_worker(version, worker, requests);
+        let ask = |(worker, requests)| self.ask_worker(version, worker, may_wait, requests);
         let asks = try_join_all(Vec::from_iter(by_worker.into_iter().map(ask)));
         let control = self.remote.control.clone();
         Box::pin(async move {
             let mut responses: Vec<_> = tokio::select! {
                 biased;
                 _ = control.until(one_is_lost) => return Err(worker_lost()),
+                never = late_flush, if may_wait => never,
                 responses = asks => responses?.into_iter().flatten().collect(),
             };
             responses.sort_unstable_by_key(|(place, _)| *place);

@@ -53,8 +53,7 @@ impl Snapshot {
     pub(super) async fn try_select(&self, selection: &Selection) -> Result<Vec<Row>, ReadError> {
         let Self { client, pin } = self;
         readable(&client.0.control.state(), &selection.view).map_err(ReadError::Sql)?;
-        let reader = client.0.endpoint.node().incarnation;
-        let cells = client.remote(pin).cells(selection.view.id, reader);
+        let cells = client.remote(pin).cells(selection.view.id, None);
         skewproof_serve::select(selection, &cells.map_err(ReadError::Unavailable)?).await
     }
 

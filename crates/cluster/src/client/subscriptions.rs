@@ -127,7 +127,7 @@ impl Subject {
                 standing,
                 reader,
             } => {
-                let cells = remote.cells(view.id, *reader)?;
+                let cells = remote.cells(view.id, Some(*reader))?;
                 standing.advance(&cells).await?;
                 Ok(cells.into_later())
             }
