@@ -11,7 +11,7 @@ use super::placement::Loads;
 use super::roster::Roster;
 use super::suspects::{self, Suspects};
 use crate::control::{
-    Build, Change, ControlState, Deployment, Grid, Source, Start, ViewId, WorkerId,
+    Build, Change, ControlState, Deployment, Grid, Placement, Source, Start, ViewId, WorkerId,
 };
 use crate::message::Outcome;
 use crate::{Node, join_graph};
@@ -36,7 +36,16 @@ pub fn conclude(
         return Vec::new();
     }
     let doubted = suspects::doubted(&state.layout, deployment, build);
-    if doubted.is_some_and(|grid| !suspects.hold_part_of(grid)) {
+    // Suspicion also lifts when other workers prove slow, which says nothing of these.
+    let is_heard = |cell: &Placement| {
+        let member = state.layout.workers.get(&cell.worker);
+        member.is_some_and(|member| roster.is_prompt(&member.node))
+    };
+    let is_needless = |grid: &Grid| {
+        let mut places = grid.cells.iter().zip(&build.grid.cells);
+        !suspects.hold_part_of(grid) && places.all(|(old, new)| old.id == new.id || is_heard(old))
+    };
+    if doubted.is_some_and(is_needless) {
         return vec![abort("their workers have been heard again")];
     }
     let mut total = Some(0);

@@ -5,22 +5,29 @@
 //! routers, until they have been sampled and the plan that they call for is in force.
 //!
 //! All input waits, that of other views too. For one view, one run of a coordinator holds it for no
-//! longer than [`LONGEST_SAMPLING`] and [`LONGEST_BUILD`] in all.
+//! longer than [`SAMPLING_LULLS`] and [`BUILDING_LULLS`] in all.
 
 use std::time::Duration;
 
-/// Input that pauses for this long was a trickle, and is let through.
-const LULL: Duration = Duration::from_millis(50);
+use super::cuts;
+use crate::control::Layout;
+
+const SHORTEST_LULL: Duration = Duration::from_millis(50);
 /// A feed that takes longer than this to fill a sample is too slow to swamp a worker.
-pub const LONGEST_SAMPLING: Duration = Duration::from_millis(300);
-const LONGEST_BUILD: Duration = Duration::from_millis(400);
+pub const SAMPLING_LULLS: u32 = 6;
+const BUILDING_LULLS: u32 = 8;
+
+/// Input that pauses for this long was a trickle. A large cluster's routers spend longer on each cut.
+pub fn lull(layout: &Layout) -> Duration {
+    SHORTEST_LULL.max(cuts::default_interval(layout))
+}
 
 #[derive(Clone, Copy)]
 pub enum Debut {
-    /// Input waits `until` then, and may be made to wait for `spare` more.
+    /// Input waits `until` then, which makes `held` in all.
     Sampling {
         until: Duration,
-        spare: Duration,
+        held: Duration,
     },
     Building {
         until: Duration,
@@ -31,19 +38,22 @@ pub enum Debut {
 impl Debut {
     pub const AWAITED: Self = Self::Sampling {
         until: Duration::ZERO,
-        spare: LONGEST_SAMPLING,
+        held: Duration::ZERO,
     };
 
-    pub fn note_input(&mut self, now: Duration) {
-        if let Self::Sampling { until, spare } = self {
-            let from = now.max(*until);
-            let longer = (now + LULL).saturating_sub(from).min(*spare);
-            (*until, *spare) = (from + longer, *spare - longer);
+    pub fn note_input(&mut self, now: Duration, lull: Duration) {
+        if let Self::Sampling { until, held } = self {
+            let (from, spare) = (
+                now.max(*until),
+                (lull * SAMPLING_LULLS).saturating_sub(*held),
+            );
+            let longer = (now + lull).saturating_sub(from).min(spare);
+            (*until, *held) = (from + longer, *held + longer);
         }
     }
 
-    pub fn building(now: Duration) -> Self {
-        let until = now + LONGEST_BUILD;
+    pub fn building(now: Duration, lull: Duration) -> Self {
+        let until = now + lull * BUILDING_LULLS;
         Self::Building { until }
     }
 
@@ -72,7 +82,7 @@ mod tests {
         let is_held = |ms: &u64| {
             let now = Duration::from_millis(*ms);
             if ms.is_multiple_of(gap) {
-                debut.note_input(now);
+                debut.note_input(now, SHORTEST_LULL);
             }
             debut.holds_input(now)
         };

@@ -181,6 +181,11 @@ impl Roster {
         !self.most_are_silent && self.silence(node) > self.suspect_after()
     }
 
+    /// Whether `node` has been heard as recently as a healthy one is.
+    pub fn is_prompt(&self, node: &Node) -> bool {
+        self.silence(node) + FAILED_TOGETHER_WITHIN <= SUSPECT_AFTER
+    }
+
     /// Whether `node` may have failed along with one that is suspected or dead by now.
     pub fn is_fading(&self, node: &Node) -> bool {
         let hung_up = self.heard.get(node).is_some_and(|heard| heard.hung_up);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 
 use super::builds::Extent;
-use super::debut::{Debut, LONGEST_SAMPLING};
+use super::debut::{self, Debut, SAMPLING_LULLS};
 use super::gauges::Gauges;
 use super::placement::Loads;
 use super::roster::Roster;
@@ -48,6 +48,7 @@ struct Steward {
     planner: Planner,
     adopted_at: Duration,
     debut: Debut,
+    lull: Duration,
     next_planning: Duration,
     /// A feed that has just begun gets its plan without waiting for calm, while moving is cheap.
     eager_until: Duration,
@@ -64,6 +65,8 @@ struct Steward {
 impl Views {
     pub fn adopt(&mut self, layout: &Layout, policy: &Policy, now: Duration) {
         self.0.retain(|id, _| layout.views.contains_key(id));
+        let lull = debut::lull(layout);
+        self.0.values_mut().for_each(|steward| steward.lull = lull);
         for (&view, deployment) in &layout.views {
             self.0.entry(view).or_insert_with(|| {
                 let graph = join_graph(&deployment.view);
@@ -73,6 +76,7 @@ impl Views {
                     graph,
                     adopted_at: now,
                     debut: Debut::AWAITED,
+                    lull,
                     next_planning: Duration::ZERO,
                     eager_until: Duration::ZERO,
                     next_build: Duration::ZERO,
@@ -89,7 +93,7 @@ impl Views {
     pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
         if let Some(steward) = self.0.get_mut(&view) {
             steward.planner.observe(now.as_millis() as u64, traffic);
-            steward.debut.note_input(now);
+            steward.debut.note_input(now, steward.lull);
             if traffic.is_urgent() {
                 steward.next_planning = now;
                 steward.eager_until = now + CALM_BEFORE_PLANNING;
@@ -183,7 +187,7 @@ impl Steward {
         }
         let ends = state.cuts.front().zip(state.cuts.back());
         let flows = ends.is_some_and(|(floor, head)| floor.positions != head.positions);
-        (!flows || now >= self.adopted_at + LONGEST_SAMPLING).then_some(grid)
+        (!flows || now >= self.adopted_at + self.lull * SAMPLING_LULLS).then_some(grid)
     }
 
     /// Replaces the guessed plan of an empty view, once the feed that has reached it is sampled.
@@ -196,7 +200,7 @@ impl Steward {
             let now_ms = roster.now.as_millis() as u64;
             self.deferred = self.planner.propose_for_empty(now_ms, &grid.plan, workers);
             self.debut = match self.deferred {
-                Some(_) => Debut::building(roster.now),
+                Some(_) => Debut::building(roster.now, self.lull),
                 None => Debut::Over,
             };
         }
