@@ -21,8 +21,8 @@ Routers *preview* a view's first 48,000 records: they sample them on reading, an
 leader leaves them uncut while reports keep coming, plans once the sample is full, and builds the new cells, which have no history.
 A view that is created while input flows gets its very first plan from the same sample, so its backfill is spread too.
 
-The price is a wait: 50 ms for a lone first record, and at most 0.7 s in a view's whole life. It is paid by every view in the cluster,
-since versions are shared. A feed that ramps up slowly gets nothing from this, and moves as before.
+The price is a wait: 50 ms for a lone first record, and at most 0.7 s for each view; on 1,000 workers, 140 ms and 2 s. It is paid by every view in the cluster,
+since versions are shared, and a restarted coordinator may ask it again. A feed that ramps up slowly gets nothing from this, and moves as before.
 
 ## What it took
 

@@ -87,3 +87,29 @@ workers together; and keeping a grid that has lost a few workers in a thousand. 
 
 Eight runs were spoiled by mistakes in our launcher, among them the only one of `task_peaks` at 10M. Two in the table of growth are unchecked: we
 stopped one too soon, and in the other `bench --give-up` seems to have waited for records that other senders had dropped.
+
+## A third visit
+
+[The start](first-second.md) was cured first, on 13 VMs. On 200 it then took 0.5 to 1 s, and `peaks` gave a p99 of 299 ms, or 375 on capped links.
+
+**`task_peaks` was still 983 ms, with a median of 337.** We expected its second round trip to be the cause. But the gateway's VM was sending and receiving
+26,000 packets a second, its round trips had grown to 22 ms, and a round took 60 to 200 ms. By count, fifty dashboards that poll one row twice a second made
+about as many requests as all 350 subscriptions: a row of the hot job has a part in every cell.
+
+| option | verdict |
+|---|---|
+| More gateways for dashboards | Each repeats the subscriptions' rounds. No gain on the second visit. |
+| An index of the cells that hold each group | As large as the view. |
+| Merge polls with each other | By count it halves them, for a wait of one version. Not built. |
+| **Let a wide read's calls wait for the next round, and go in its packets** | Built (`client/convoy.rs`). Reads wait only while rounds are running. |
+
+The median fell to 244 ms and p99 to 683. The polls themselves got faster, from 263 to 126 ms, though they now wait. **This is not a clean comparison**: we also moved that
+gateway to a VM with less stolen time, and lost the second count of packets. With twelve brokers, and quieter VMs for the other roles, the same code gave 174 and 377.
+
+**At 1,000 workers a recovery was given up for nothing.** Its five workers had not spoken. Suspicion lifts whenever other workers prove slow, or most seem silent,
+and we took that for their return. A recovery now goes on until its own workers are heard. That and larger VMs for the routers took the worst second from 4.1 to 1.3 s.
+
+A debut's waits now grow with the interval between cuts, as the first run at that size had missed its debut. Afterwards `task_peaks` moved no row,
+but **`peaks` still moved 8.5 MB in its first two seconds**, and we do not know why.
+
+Four runs were spoiled by our launcher: two by senders left at their default rate, and two by stopping the cluster before the check had ended.
