@@ -71,8 +71,9 @@ pub async fn play(clients: &Clients, dice: &Dice) -> Outcome<Duration> {
     join3(join_all(feed), late, fault).await;
     send(clients, "jobs", 0, vec![column(0..JOBS)]).await;
 
-    for view in ["early", "late"] {
-        let query = format!("SELECT task FROM {view} WHERE job = 0 AND n = 1");
+    let halves = ["early", "late"].map(|view| [(view, "job = 0"), (view, "job > 0")]);
+    for (view, half) in halves.concat() {
+        let query = format!("SELECT task FROM {view} WHERE {half} AND n = 1");
         let is_whole = |rows: Vec<_>| rows.len() as i64 == REQUESTS * REQUEST_ROWS / 2;
         while !(world
             .ask(&world.any_gateway(), |client| select(client, query.clone()))
