@@ -51,10 +51,9 @@ pub enum Notice {
     Hangup,
     /// Coordinator to the worker with this incarnation, whose heartbeat named no cluster or another.
     Invitation(u64),
-    /// Router to coordinators: how far it has read its input partitions.
-    Positions(Vec<(u32, Position)>),
-    /// Router to coordinators: what it has routed since its last report.
-    Traffic(Vec<(ViewId, Traffic)>),
+    /// Router to coordinators: how far it has read its input partitions, and any traffic that it has
+    /// sampled. They travel together, so that a view's first records are heard of before they can be cut.
+    Positions(Vec<(u32, Position)>, Vec<(ViewId, Traffic)>),
     /// Coordinator to worker.
     Layout(Arc<Layout>),
     /// Coordinator to a worker that was sent the layout before.

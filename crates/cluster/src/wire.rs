@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Raised whenever the meaning of the bytes changes.
-const FORMAT: u8 = 6;
+const FORMAT: u8 = 7;
 
 /// Bytes that this build cannot read.
 #[derive(Debug, thiserror::Error)]

@@ -161,17 +161,15 @@ impl Coordinator {
     fn handle(&mut self, incoming: Incoming) -> bool {
         let decider = &mut self.decider;
         match incoming {
-            Incoming::Notice(_, Notice::Positions(positions)) => {
+            Incoming::Notice(_, Notice::Positions(positions, views)) => {
+                for (view, traffic) in &views {
+                    decider.views.observe(*view, decider.roster.now, traffic);
+                }
                 decider.note_positions(&positions);
                 return true;
             }
             Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
             Incoming::Notice(address, Notice::Hangup) => decider.roster.note_hangup(&address),
-            Incoming::Notice(_, Notice::Traffic(views)) => {
-                for (view, traffic) in &views {
-                    decider.views.observe(*view, decider.roster.now, traffic);
-                }
-            }
             Incoming::Call(caller, Call::Status) => {
                 let status = overview::status(&decider.state, &decider.roster, &decider.views);
                 self.endpoint.reply(&caller, Reply::Status(status));

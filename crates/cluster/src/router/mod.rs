@@ -31,7 +31,7 @@ use self::frames::Framer;
 use self::intake::{Arrival, Intake};
 use self::lane::{Closed, Lane};
 use self::window::Window;
-use crate::control::{Control, ControlState, Cut};
+use crate::control::{Control, ControlState, Cut, Position};
 use crate::endpoint::{Caller, Incoming};
 use crate::message::{Call, Notice, Reply};
 use crate::{Endpoint, Version};
@@ -116,7 +116,6 @@ impl Router {
                 _ = traffic.tick() => {
                     self.probe_workers();
                     self.report_traffic();
-                    self.endpoint.tell_coordinators(self.positions());
                 }
                 incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
                 (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
@@ -202,23 +201,18 @@ impl Router {
         let routers: BTreeSet<_> = self.state.layout.lanes.iter().flatten().collect();
         let spacing = LEAST_REPORT_SPACING.max(REPORT_SPACING * routers.len() as u32);
         (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
-        // The leader must hear of previewed records before it can cut them.
         if self.framer.has_urgent_traffic() {
             self.report_traffic();
-        }
-        if let Some((leader, _)) = &self.state.leader {
-            let report = self.endpoint.seal(self.positions());
+        } else if let Some((leader, _)) = &self.state.leader {
+            let report = Notice::Positions(self.positions(), Vec::new());
+            let report = self.endpoint.seal(report);
             self.endpoint.host().send(&leader.address, report);
         }
     }
 
-    fn positions(&self) -> Notice {
+    fn positions(&self) -> Vec<(u32, Position)> {
         let lanes = self.intake.lanes.iter();
-        Notice::Positions(
-            lanes
-                .map(|(index, lane)| (*index, lane.position()))
-                .collect(),
-        )
+        Vec::from_iter(lanes.map(|(index, lane)| (*index, lane.position())))
     }
 
     /// Closes the oldest version that any lane is ready for, and sends its frames.
@@ -282,8 +276,8 @@ impl Router {
     }
 
     fn report_traffic(&mut self) {
-        let traffic = Notice::Traffic(self.framer.take_traffic());
-        self.endpoint.tell_coordinators(traffic);
+        let report = Notice::Positions(self.positions(), self.framer.take_traffic());
+        self.endpoint.tell_coordinators(report);
     }
 
     fn handle(&mut self, incoming: Incoming) {
