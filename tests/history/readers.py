@@ -29,6 +29,7 @@ class Reader:
         self.transaction, self.commits = None, 0
         # The newest version that it has been given, and the last complete transaction's producers.
         self.version, self.producers = -1, []
+        self.defining_since = 0
 
     def keep(self, way, *arguments):
         while not self.stopping.is_set():
@@ -87,6 +88,7 @@ class Reader:
                     leftovers.pop()
                 view, name = random.choice(list(model.VIEWS)), f"copy_{next(_ids)}"
                 leftovers.append(name)
+                self.defining_since = self.journal.now()
                 connection.execute(f"CREATE MATERIALIZED VIEW {name} AS {model.VIEWS[view]}")
                 began = self.journal.now()
                 other.execute("BEGIN READ ONLY")

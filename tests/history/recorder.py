@@ -54,6 +54,7 @@ class Recorder:
             Producer(self.poster, shift, "machines", "fleet", lambda: 10, 2),
         ]
         self.sending, self.probes, self.holders, self.subscribers = [], [], [], []
+        self.definer = None
 
     def _sampler_rate(self):
         return self.rate * SAMPLES_SHARE / len(SAMPLERS)
@@ -78,19 +79,19 @@ class Recorder:
         self.sending = [_spawn(producer.run, self.input_over) for producer in self.producers]
         self.sending.append(_spawn(spoil, self.poster, self.input_over))
         for n, (sql, http) in enumerate(zip(self.sql_urls, self.http_urls)):
-            self._read(f"poller-{n}", sql, Reader.poll)
-            self.holders.append(self._read(f"holder-{n}", sql, Reader.transact, *((5, 20) if n else (62, 63))))
-            self.probes.append(self._read(f"transaction-{n}", sql, Reader.transact, 0, 0.6))
+            self.read(f"poller-{n}", sql, Reader.poll)
+            self.holders.append(self.read(f"holder-{n}", sql, Reader.transact, *((5, 20) if n else (62, 63))))
+            self.probes.append(self.read(f"transaction-{n}", sql, Reader.transact, 0, 0.6))
             for question in (model.PRODUCERS, "highest_jobs", "busiest_machines" if n else "by_machine"):
-                self.subscribers.append(self._read(f"{question}-{n}", sql, Reader.subscribe, question))
-            self.subscribers.append(self._read(f"events-{n}", http, Reader.listen, "one_task" if n else "few_jobs"))
+                self.subscribers.append(self.read(f"{question}-{n}", sql, Reader.subscribe, question))
+            self.subscribers.append(self.read(f"events-{n}", http, Reader.listen, "one_task" if n else "few_jobs"))
         return self
 
     def keep_defining_views(self):
         """Each new view reads the log from its start, so this is for short runs."""
-        self._read("definer", self.sql_urls[0], Reader.define, self.sql_urls[-1], [])
+        self.definer = self.read("definer", self.sql_urls[0], Reader.define, self.sql_urls[-1], [])
 
-    def _read(self, name, url, *way):
+    def read(self, name, url, *way):
         reader = Reader(self.journal, name, url, self.over)
         _spawn(reader.keep, *way)
         return reader
