@@ -147,6 +147,29 @@ The records leave out the five scenarios that lose the log on purpose. From seed
 (recovery: p99 2.2 s, longest 11.0 s, against a limit of 15) and 500 of each other scenario. It caught all 18 planted bugs, `no-fencing` only by seed 374.
 The memory limit and a real gateway's affinity header had no test. They now have, and both worked.
 
+## The whole suite and a wide cluster, at 464a736
+
+Again by someone who had written none of the code, on one 32-core host. `scripts/test` passed in 18.6 minutes, with other checks running
+beside its first two thirds. Its clusters of four workers never make a read wait for a subscription's round, so we added
+[four scenarios of 32](../tests/faults/wide.py), and ran each once on a release build. A debugger, in a separate run, saw reads wait.
+
+| | faults | records acknowledged | answers checked exactly | and between versions | violations | p99 when calm |
+|---|---|---|---|---|---|---|
+| CI's 33 scenarios | | 20,937,707 | 220,458 | 5,879 | 0 | 0.36 to 0.39 s |
+| `lost-together` | 10 | 7,146,931 | 21,628 | 1,511 | 0 | 0.47 s before, 0.37 s after |
+| `lost-together-shuffled` | 10 | 6,944,287 | 20,976 | 1,506 | 0 | 0.42 s, 0.39 s |
+| `new-views` | 9 | 3,959,941 | 12,974 | 964 | 0 | 0.47 s before |
+| `first-records` | 9 | 2,763,758 | 6,022 | 608 | 0 | not measured |
+
+The last two aim their faults by the clock, so some may have missed the moment. The simulator caught all 20 planted bugs. From seed 1799091047
+it passed 10,000 seeds of `faults` (recovery: p99 2.2 s, longest 3.6 s), and 500 of each other scenario but for **one seed of `debut`**, 1799091301.
+There a router's report of positions overtook its report of traffic, so one entry was cut before input was held, and the first plan moved
+975 bytes. No answer was wrong. The two reports are now one message. `debut` had also checked only the hot half of its rows, and now checks both.
+
+After that fix, 2,000 seeds of `debut`, 3,000 of `faults` and the fixed seeds passed, as did 32 of the 33 scenarios. In `migration-paused` the
+paused worker died without a word, in the second when the shell that had started the suite ended. A stopped `sleep`, started likewise, died of
+SIGHUP, so we blame that. Its 5,518 answers were right, and the scenario passed when run once more, in the foreground. The rest was not repeated.
+
 ## An earlier run on 14 machines
 
 Only half of this was random, and we spoiled part of it. The run above replaces it as evidence.
