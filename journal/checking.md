@@ -170,9 +170,54 @@ After that fix, 2,000 seeds of `debut`, 3,000 of `faults` and the fixed seeds pa
 paused worker died without a word, in the second when the shell that had started the suite ended. A stopped `sleep`, started likewise, died of
 SIGHUP, so we blame that. Its 5,518 answers were right, and the scenario passed when run once more, in the foreground. The rest was not repeated.
 
+## Fifteen minutes of random faults, at 464a736
+
+Someone who had written none of the code repeated [the long run](#thirty-minutes-of-random-faults) once, with a new seed: a release build, on
+14 AMD EPYC VMs of the same sizes, under the same load. **It was half as long**, 47 faults in 881 s, because time ran out. It also came
+before 16da72b, which joined a router's two reports. We chose the rare kinds, and required that workers be lost both early and late.
+The script drew the order, victims, lengths and gaps.
+
+| faults | |
+|---|---|
+| Partitions | 12: one machine cut off both ways (4) or one way (6), or the cluster split (2) |
+| Power loss | 11 on one machine; 2 on all 13 at once, after one of which Kafka's active controller had an old disk |
+| Kills, pauses, lossy links | 2, 3 and 2 |
+| Machines destroyed | a worker and a broker |
+| Full disks, slow disks | 4 and 2; one of each on all three brokers |
+| Clocks, by 5 s or an hour | 4 |
+| Other bad disks | the active controller's, empty; a coordinator's and a worker's, old |
+
+| result | |
+|---|---|
+| violations of any promise | **none** |
+| acknowledged in 1,025 s | 108.8 million recorded records and 10.2 million more: 116,000 a second, outages included |
+| versions, and answers checked exactly | 39,715 and 259,775; 4,168 more were checked between versions |
+| p99 staleness in the minute before the faults, and in that from 20 s after them | 0.40 s and 0.40 s |
+| `peaks` and `task_peaks`, by `skewproof reference` at the end | exact: 831,212 and 832,554 rows |
+| processes that ended by themselves | only brokers whose disks were full |
+
+No subscriber saw a new record for over 2.5 s 15 times, 94 s in all. The longest were 20 s in two, when all brokers' disks were full for 15 s
+and one then lost power, and 16.8 and 11.8 s, when power was off everywhere for 6 and 3 s. The rest took 2.6 to 7.2 s. All but one began with a
+fault that hit a broker.
+
+**Recovery is quicker, but still grows with the state.** These are the times from the start of a rebuild until the slowest view was whole.
+
+| what was lost | seconds into the faults | rebuilt in |
+|---|---|---|
+| one worker | 21, 105, 165, 292 | 0.6, 0.6, 1.7, 0.7 s (the last held a cell of only one view) |
+| one worker, later | 596, 774 | 2.3, 2.3 s |
+| a worker, the leader, a gateway and a broker, in a split | 285 | 1.9 s, which began 4 s after the split |
+| a worker, while a router lost 20% of its packets and delayed the rest 200 ms | 50 | **9.7 s**, until that link healed |
+| a worker, and 3 s later a router, which started one view's rebuild again | 815 | 6.1 s |
+| every worker | 339 | 4.9 s |
+| every worker, and 3 s into the rebuild a split took two of them, a router and a broker | 696 | **14.6 s**; views' subscribers had waited 22 s since the power failed |
+
+Over the same first 15 minutes, the long run's slowest view took 2.8 to 4.8 s, and its smallest 1.2 to 3.0 s. Here, with one worker lost, the smallest
+took 0.3 to 0.4 s, early and late. But the long run's worst came in its second half, so this one cannot show that those 10 s are gone.
+
 ## An earlier run on 14 machines
 
-Only half of this was random, and we spoiled part of it. The run above replaces it as evidence.
+Only half of this was random, and we spoiled part of it. The runs above replace it as evidence.
 
 Three 3-core brokers, two 2-core gateways, one core each for two routers, two coordinators and four workers,
 and a 4-core client; AMD EPYC VMs. The build had debug assertions, and only the first fix above. The recorded

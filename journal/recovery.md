@@ -106,7 +106,7 @@ a large one's pages (db2d3c7). Neither showed a gain: see the first kill above, 
 each router still reads through the whole partition. We took both out. Why the 24 kB view slowed too is not proved; it shares the routers' threads with the rest.
 
 Small blobs were a wrong guess, at least on 200 workers with Kafka at 1M events/s. Before these changes the checkpoint was read in 0.45 s there, and 5 s of input replayed in 0.8 s.
-We have not repeated the long run.
+We have since repeated the long run, but only [at half its length](checking.md#fifteen-minutes-of-random-faults-at-464a736).
 
 ## Losing a broker
 
