@@ -212,7 +212,8 @@ fault that hit a broker.
 | every worker | 339 | 4.9 s |
 | every worker, and 3 s into the rebuild a split took two of them, a router and a broker | 696 | **14.6 s**; views' subscribers had waited 22 s since the power failed |
 
-Over the same first 15 minutes, the long run's slowest view took 2.8 to 4.8 s, and its smallest 1.2 to 3.0 s. Here, with one worker lost, the smallest
+Over the same first 15 minutes, the long run's slowest view took 2.8 to 4.8 s, and its smallest 1.2 to 3.0 s (once, rebuilt alone, 0.4 s).
+Here, with one worker lost, the smallest
 took 0.3 to 0.4 s, early and late. But the long run's worst came in its second half, so this one cannot show that those 10 s are gone.
 
 ## An earlier run on 14 machines
