@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what skew costs when 64 workers, each under a CPU quota, are the bottleneck.
 
-    benchmarks/saturation.py rates DIRECTORY      # skew-aware against uniform, and against the baselines
+    benchmarks/saturation.py rates DIRECTORY      # each skewed feed against its twin without skew, and the baselines
     benchmarks/saturation.py balance DIRECTORY    # the awkward feeds, at 70% of what gets through
 
 Each prints a Markdown table. Every run is one call of stress.py, and needs root. Its JSON and its output
@@ -20,7 +20,9 @@ from typing import NamedTuple
 STRESS = Path(__file__).with_name("stress.py")
 UP = "--workers 64 --routers 2 --cut-interval-ms 200"
 BENCH = "--dashboards 16 --send-every-ms 100 --check-rows 20000"
-SCHEMES = [("uniform", "skew-aware"), *(("corvane", s) for s in ("skew-aware", "static", "hash", "hash:machine_id"))]
+# Each skewed feed, and the feed without skew that it is measured against.
+YARDSTICKS = {"lifecycle": "lifecycle-uniform", "corvane": "uniform"}
+SCHEMES = ["skew-aware", "static", "hash", "hash:machine_id"]
 AWKWARD = ["narrow", "one-task", "roaming", "many"]
 FRESH_MS = 2000
 # The search for the highest fresh rate starts from what gets through, and stops within this factor.
@@ -41,8 +43,12 @@ def parse():
     parser.add_argument("--quota", type=float, default=0.02, help="the share of a core that each worker gets")
     parser.add_argument("--too-much", type=int, default=3_500_000, help="a rate that no case can hold")
     parser.add_argument("--too-many-pairs", type=int, default=4000, help="the same for many-to-many")
-    parser.add_argument("--seconds", type=int, default=32, help="of each run, in which the hot key moves three times")
+    parser.add_argument("--seconds", type=int, default=32, help="of each run")
+    parser.add_argument("--shift-every", type=int, help="seconds between hot keys; by default a quarter of the run")
     parser.add_argument("--views", nargs="+", default=["peaks", "task_peaks"])
+    parser.add_argument("--feeds", nargs="+", choices=YARDSTICKS, default=list(YARDSTICKS), help="for `rates`")
+    parser.add_argument("--schemes", nargs="+", default=SCHEMES, help="the partitionings that `rates` compares")
+    parser.add_argument("--no-search", action="store_true", help="do not search for the highest rate that stays fresh")
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--side-by-side", type=int, default=4, help="clusters at once; each needs about six cores")
     return parser.parse_args()
@@ -56,7 +62,7 @@ def run(args, case, rate, give_up=False, rationed=True):
         command = [STRESS, "--json", figures, "--up", f"{UP} --partitioning {case.scheme}"]
         command += ["--quota", args.quota] * rationed
         command += ["--", *BENCH.split(), "--view", case.view, "--feed", case.feed, "--rate", rate]
-        command += ["--seconds", args.seconds, "--shift-every", args.seconds // 4, "--seed", args.seed]
+        command += ["--seconds", args.seconds, "--shift-every", args.shift_every or args.seconds // 4, "--seed", args.seed]
         command += ["--give-up"] * give_up
         done = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         output.write_bytes(done.stdout)
@@ -87,16 +93,20 @@ def highest_fresh(args, case, ceiling):
 def rates(args, pool):
     def measure(case):
         full = saturate(args, case)
-        return full, highest_fresh(args, case, full["visible_rate"]) if full else 0
+        return full, highest_fresh(args, case, full["visible_rate"]) if full and not args.no_search else 0
 
     def beside(rate, yardstick):
         return f"{rate / 1000:,.0f} ({rate / yardstick:.0%})" if yardstick else "-"
 
-    cases = [Case(view, *scheme) for scheme in SCHEMES for view in args.views]
-    results = dict(zip(cases, pool.map(measure, cases)))
+    yardsticks = {}
+    for view in args.views:
+        for feed in args.feeds:
+            even = Case(view, YARDSTICKS[feed])
+            yardsticks |= {case: even for case in (even, *(Case(view, feed, scheme) for scheme in args.schemes))}
+    results = dict(zip(yardsticks, pool.map(measure, yardsticks)))
     yield "view", "feed", "partitioning", "gets through", "quota used: mean, busiest", "migrations", "holds p99 < 2 s"
-    for case, (full, fresh) in sorted(results.items(), key=lambda item: item[0].view):
-        uniform, fresh_uniform = results[Case(case.view, "uniform")]
+    for case, (full, fresh) in results.items():
+        uniform, fresh_uniform = results[yardsticks[case]]
         names = [f"`{name}`" for name in case]
         if full and uniform:
             through, used = beside(full["visible_rate"], uniform["visible_rate"]), full["quota_used"].values()

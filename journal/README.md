@@ -1,47 +1,96 @@
 # The journal
 
 Each entry is about one decision: the problem, the options tried with their numbers, what failed, and
-the wrong guesses. For how things stand now, read the [architecture](../docs/architecture.md).
+the wrong guesses. It opens with the decision and the numbers that decided it. Entries are not rewritten when the code
+moves on, so some use [older words](#older-words) and older file names. For how things stand now, read the [architecture](../docs/architecture.md).
 
 ## Skew
 
-- [Spreading a hot value](spreading.md): why a hot value lends its axis, and the schemes that lost.
+- [Spreading a hot value](spreading.md): why a hot value is split along its own axis, and the schemes that lost.
 - [Detecting hot values](detecting-hot-values.md): a sample of whole rows, instead of a sketch for each variable.
 - [When to change the plan](when-to-replan.md): quick for a hot job, and still for noise or a flapping key.
 - [When the workers are the bottleneck](saturation.md): pricing a move by its work, needing fewer moves, and keeping workers fed.
-- [A feed's first second](first-second.md): planning from the first records, before any is delivered.
+- [A view's first plan](first-second.md): a guess, replaced through the routers, so that no input waits.
 - [Migration](migration.md): moving state to a new plan while input flows.
-- [Amendments](amendments.md): changing a plan without rebuilding every cell.
+- [In-place repartition](amendments.md): changing a plan without rebuilding every cell.
+- [Cold hot keys](cold-hot-keys.md): why every move rebuilt every cell at full size, and moves that only add splits.
+- [Warm values](warm-values.md): a shape that thins jobs that come and go, splitting a job that fans out, and what a cold hot key costs at saturation.
 
 ## Joins and reads
 
 - [The join inside a cell](join.md): its layout, and what it costs in time and memory.
 - [Making the join faster](join-speed.md): the profiles, and the races against other engines.
+- [Keys that fan out](heavy-keys.md): applying a heavy key's changes on reading, against spreading it.
+- [Rows that leave](signed-rows.md): replacing terms instead of subtracting changes, freeing rows, and what other views pay for it.
 - [Serving](serving.md): merging a group's parts on read, and making that cheap for many dashboards.
 - [Groups that span cells](serving-spanning-groups.md): why `task_peaks` grew staler, what it costs the workers, and its second round trip.
-- [Recent ranges](ranges.md): expiry in cells that never delete, and trimming the log.
+- [Near ties at the top of a large view](near-ties.md): why every subscription stalled, and when a top-N should stream.
+- [Recent ranges](ranges.md): the first way to expire records, which copied the cells, and trimming the log.
+- [Expiry inside the cells](expiry.md): panes against retracting each step's rows, and what a range costs.
+- [Set operations](set-operations.md): `UNION ALL` as one alias that several streams feed, and the rest as rewritings to it.
+- [The types that schemas arrive with](column-types.md): four new types, and no new kind of value.
+- [Views on views](derived-streams.md): changes pulled through routers, and a resync instead of a rebuild after a loss.
+- [Outer joins and subqueries](outer-joins.md): padding the optional side, so that every join stays an inner one.
+- [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
+- [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.
+- [Reads when rows can leave](reads-when-rows-leave.md): what relied on growth, spare rows, and ceilings that fall lazily.
+- [Keeping one subscription from pausing the others](lanes.md): what a tally costs to open, scans across versions, and lanes.
+- [Reminders that wait until they matter](reminder-slack.md): whether the main job had slowed down, where its CPU time goes, and why a top-N by a count grew dearer with age.
+- [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
+- [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.
+- [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.
-- [SQL sessions](sql-sessions.md): PostgreSQL's protocol, transactions, and two paths for a SELECT.
+- [One meaning for an expression](scalar-expressions.md): a table of signatures, decimals of any scale, and a test that draws from the table.
+- [SQL sessions](sql-sessions.md): PostgreSQL's protocol, transactions, and the first paths for a SELECT.
+- [Stock clients](stock-clients.md): what drivers lost when reads moved, and asyncpg's lookup of types.
+- [Ad hoc reads](ad-hoc-reads.md): our own planner and executor in place of DataFusion, and catalogs as ordinary tables.
+
+## Tables
+
+- [Tables](tables.md): a table as a view that keeps each key's greatest record, what "last" means, and when a deletion is forgotten.
+- [A retention for each stream](retention-by-archive.md): copying the long-lived records out of a shared log.
+- [Following a database](change-capture.md): Debezium's events, their types, and what its restarts repeat.
+
+## Many users
+
+- [Sharing](sharing.md): one hidden view for those that differ in constants, when it starts, and whose errors are whose.
+- [Connections, held versions and owners](connections.md): signals without side effects in SQL, and budgets under which the oldest gives way.
 
 ## The log, and failures
 
 - [Versions, fencing and flow control](control-log.md): one meaning for each version, with no consensus of our own.
 - [Recovery](recovery.md): how a lost node's state comes back.
 - [Losing a machine](losing-a-machine.md): several workers at once, and a recovery that reads only its own share.
+- [Recovery under load](recovery-under-load.md): why subscriptions starved a recovery, and how a worker shares its thread.
+- [Second copies](replicas.md): how a slow copy is left behind, and one copy against two at full size.
+- [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
+- [Keeping one view from delaying the others](views-apart.md): a queue for each cell, slices on their own stacks, and deferral on routers.
+- [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
+- [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
+- [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
 - [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
 - [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
 - [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
+- [Whose sequence numbers](whose-numbers.md): numbers for each user, records without numbers, and freeing a dropped stream's producers.
+- [Waiting for visibility](waiting-for-visibility.md): how `wait=visible` and `INSERT` know that reads will see their records.
 - [Kafka](kafka.md): the client, and the guard that holds back a broker with a bad disk.
+- [A damaged log](damaged-log.md): reading round a bad byte, a broker that mends itself, and halts that end.
+- [Checked fetches](checked-fetches.md): why a reader cannot tell that a batch is shifted, and why the broker checks instead.
 - [The embedded log](embedded-log.md): torn tails, shortened logs and full disks.
 
 ## Checking and measuring
 
 - [The simulator](simulator.md): what it found, and what it cannot see.
 - [Checking the promises](checking.md): what clients saw while real nodes failed under load.
+- [Checking again, with input trimmed](checking-trimmed-input.md): S3, power loss, a coordinator that grew, and a review of changed tests.
+- [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
+- [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
 - [Separate machines](separate-machines.md): the cluster across a real network.
+- [The `lifecycle` feed on ten machines](ten-machines.md): what a loss costs the dashboards, tables for 30 minutes, and many views, all at full size.
+- [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
 
 ## Running it
 
@@ -49,4 +98,44 @@ the wrong guesses. For how things stand now, read the [architecture](../docs/arc
 - [Feeding and deploying](feeding-and-deploying.md): topics as streams, producers, and generated units.
 - [Fewer passes over a record](fewer-passes.md): late decoding, routing in columns, and larger entries.
 - [Security](security.md): closing every port, and what that costs.
+- [Web pages and local accounts](browsers-and-files.md): which names a gateway answers to, and who can read its files.
+- [Chosen keys](chosen-keys.md): a secret for every hash of users' data, and why a seed alone is not enough.
+- [Deep statements and bad definitions](deep-statements.md): bounding the tree as it is built, and a log that always replays.
+- [Attacking the fixes](second-attack.md): a limit on what one row may cost, and constants that are equal but not the same.
+- [The health of a stream's input](stream-health.md): counts that any gateway can give, failing topics, and secrets in errors.
 - [The console and the metrics](console.md): one page for any view.
+
+## The code itself
+
+- [Restructuring](restructuring.md): layers, nine crates for the cluster, one timing policy, and one lifecycle for a view.
+
+## Older words
+
+[The glossary](../docs/glossary.md) defines the words that are in use now.
+
+| An older entry says | It is now called |
+|---|---|
+| loan, lending | hot-key split |
+| a loan's factor | digit |
+| strain, of a cell | output skew |
+| amendment | in-place repartition |
+| lane, of a router | partition reader |
+| roster | liveness |
+| floor, of a cut | frontier |
+| a router's window | credit |
+| courier | state sender |
+| errand | background work |
+| round, of a checkpoint | checkpoint attempt |
+| order, in the control log | command |
+| deaf | isolated |
+| exile | quarantine |
+| portion | batch |
+| hub and spoke, of a star join | fact table and dimension |
+| spine | root factor |
+| meeting, of two chains | intersection |
+| cut, of a top-N | threshold |
+| digest, of a group's keys | hash |
+| sieve | Bloom filter |
+| debut, preview | These were removed: see [a view's first plan](first-second.md). |
+| convoy | This was replaced by batching in the transport. |
+| the `cluster` crate | the nine crates in `crates/cluster` |

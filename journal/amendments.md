@@ -1,5 +1,9 @@
 # Changing a plan without rebuilding every cell
 
+**Decision.** When a value turns hot, only the cells that held it are rebuilt. The other cells set aside the rows that they
+gain, and add them when the new plan takes over. On 200 workers and the `many` feed, p99 in three runs fell from 931, 365 and
+399 ms to 339, 361 and 219 ms (the first old run had a busy host). For `peaks`, a move no longer shows in staleness.
+
 ## The problem
 
 Every change of plan built a whole new grid ([migration.md](migration.md)). A move of 7 MB rebuilt 1.3 GB, fed

@@ -1,5 +1,8 @@
 # The baseline
 
+**Decision.** Later builds are measured against the first whole system, 2e1a7bb. In 20 s runs on 200 workers at 2M events/s, its
+p99 was 124 to 213 ms for `peaks` and 265 ms for `task_peaks`, and it did 104,000 to 137,000 events for each CPU-second.
+
 Commit **2e1a7bb** is the first whole system. Later versions are measured against it.
 
     skewproof bench --workers N --view VIEW --seconds 20 --shift-every 5 --check-rows 100000 --seed SEED
@@ -17,7 +20,7 @@ plan no time to settle, so the imbalance is not the settled one.
 | 200 | `peaks` | 33 | 55 | 171 | 210 | 1.50 | 1.09 | 135,000 |
 | 200 | `task_peaks` | 34 | 86 | 265 | 305 | 1.14 | 1.34 | 104,000 |
 
-[Performance](../docs/performance.md) has the later figures.
+[Early results](early-results.md) has later figures.
 
 ## What measuring taught us
 

@@ -1,5 +1,10 @@
 # Measuring staleness, and checking a billion events
 
+**Decision.** Every record is a function of its index, so any prefix of the feed can be made again. Staleness is computed for
+every record from `skewproof.producers`, without sampling. Answers are checked by DataFusion, which shares only names and scalar
+expressions with the cluster. That reference computed `peaks` over 1.2 billion events in 2.5 GB. Sharing the expressions took
+its verdicts on 282 right answers from 236 exact to 281.
+
 Every figure here is from a 32-core host that was busy with compilers (load average 50 to 170), and
 from a build with `opt-level = 2` and assertions. They show that the tools work, not how fast the
 engine is. Only the chosen option was built in each case below; the others were rejected on paper.

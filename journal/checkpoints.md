@@ -1,6 +1,11 @@
 # What a checkpoint costs a worker
 
+**Decision.** A cell drops at once the pages that another cell will save, and spreads the rest evenly over the time that the
+checkpoint takes, in small blobs. A blob of 512 kB used to hold a 20 Mbit/s link for 200 ms. The largest now had 118 kB, which
+is 47 ms. The problem was found by reading the code, and no run isolates it.
+
 [recovery.md](recovery.md) says what a checkpoint holds. This is about writing one without delaying versions.
+It dates from when checkpoints were in the log; [checkpoint-store.md](checkpoint-store.md) says what has changed since.
 
 ## The problem
 
@@ -24,7 +29,7 @@ nearly every live task changes between two rounds.
 ## Bytes on one worker's link
 
 `task_peaks` on 200 workers at 2M events/s, commit d14964c. Checkpoints are from the fourth round of one 45 s run, with
-`RUST_LOG=skewproof_cluster::worker::saver=debug`. Reads are from the `dashboards` example (`--loaded 58`) at 50 versions a
+`RUST_LOG=skewproof_worker::saver=debug`. Reads are from the `dashboards` example (`--loaded 58`) at 50 versions a
 second, for one gateway, without envelopes or TCP. The link was not capped.
 
 | | direction | kB/s | Mbit/s |

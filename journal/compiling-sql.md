@@ -1,5 +1,9 @@
 # Compiling SQL
 
+**Decision.** We parse with `sqlparser`, but bind and evaluate SQL ourselves, and take every expected result from PostgreSQL 15.
+The first run of the recorded cases found six mistakes, all in the parser. Of 10,000 random expressions, 42 differed from
+PostgreSQL, and none by giving a different value. Evaluating in batches took a typical filter from 93 ns a row to 2.3.
+
 The engine needs a view as aliases that bind shared variables, not as a tree of binary joins, and it
 needs PostgreSQL's answers. We parse with `sqlparser` and bind and evaluate ourselves. DataFusion's
 planner was not tried: the reference run uses it, and must share no join with the cluster.

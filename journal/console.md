@@ -1,5 +1,9 @@
 # The console and the metrics
 
+**Decision.** One page serves any view, with two subscriptions. Its status comes from the gateway's own copy of the control log,
+so that it still works when no coordinator answers, and it shows the largest of three measures of staleness. On 16 workers an
+open page cost about a quarter of a core, and nothing measurable beside another subscriber.
+
 Figures are from `skewproof demo` in a development build, on a shared 32-core host at a load of 65 to 150.
 
 ## One page for any view, on two connections

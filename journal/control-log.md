@@ -1,5 +1,10 @@
 # Versions, fencing and flow control
 
+**Decision.** A coordinator's entry counts only if it carries the checksum of all that counted before it, so there is no
+consensus or lease of our own. That allows one decision in flight, which takes 2 ms on the embedded log and 10 ms on Kafka,
+against cuts 20 to 40 ms apart. Gateways refuse input that has waited 3 s, and routers keep about a second of work in flight.
+The latter took an overloaded cluster from 301,000 visible events a second to 751,000.
+
 ## The problem
 
 Any node may be killed, paused or cut off, and a version number must still mean one prefix for ever.

@@ -1,5 +1,9 @@
 # Detecting hot values: a sample of whole rows
 
+**Decision.** Routers keep a sample of whole rows, instead of a sketch for each variable. The sample costs 5.3 ns a row, against
+80 for a sketch that sees every row. It found 110 of 118 hot values, including all 60 above twice the bar. What decided it is
+that only whole rows show how a hot value can be spread.
+
 **The problem.** Routers must find every value above a few hundredths of a worker's fair load, on
 every variable, at almost no cost a row. The plan was a frequent-items sketch for each variable.
 

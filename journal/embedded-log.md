@@ -1,6 +1,10 @@
 # The embedded log
 
-Figures come from `crates/log/examples/latency.rs` (development profile, optimised): 8 input partitions,
+**Decision.** After each fsync, the log notes how far its file is synced, and recovery cuts off a torn tail only beyond that
+mark. Damage is therefore never mistaken for a crash. A run of the power-loss test acknowledged 7,600 entries and lost none. We
+removed writing over preallocated zeros, because it beat a plain append in only three pairs of runs out of six.
+
+Figures come from `crates/storage/log/examples/latency.rs` (development profile, optimised): 8 input partitions,
 16 MB/s of checkpoints in 4 MB entries, and 50 control entries a second. Latency runs from when an
 entry was due to when a reader has it. The 32-core host and its one disk were shared, at a load
 average of 90 to 350, so only large differences mean anything.

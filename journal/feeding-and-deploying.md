@@ -1,5 +1,10 @@
 # Topics as streams, producers, and deployment
 
+**Decision.** A Kafka partition is a producer and its offsets are sequence numbers. A request can say that the numbers before it
+hold nothing, which covers a topic's holes for one byte a request. Bad records go to a stream of their own, and `skewproof
+deploy` only writes files. These were chosen by argument. One thread copied a backlog of 2 million records in 5.9 to 6.7 s on a
+loaded host.
+
 ## Offsets are not dense
 
 The plan was simple: a partition is a producer, an offset is a sequence number, and the duplicate

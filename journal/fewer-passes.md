@@ -1,5 +1,9 @@
 # Fewer passes over a record
 
+**Decision.** Entries stay packed until their cut, routers decode only the columns in use and work a column at a time, and words
+are packed with vector instructions. Gateways, routers and the log together went from 388 to 451 ns an event down to 279 to 334.
+That is 26 to 28% less, where we had aimed for half.
+
 At saturation the cluster took about 780 ns an event, against a target of 455. Gateways, routers and the log had about
 450 of them, and we aimed to halve that. [The first attempt](ingest-cost.md) had mostly helped small requests.
 

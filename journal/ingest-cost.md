@@ -1,5 +1,9 @@
 # From a request to a frame
 
+**Decision.** Ingest bypasses the HTTP router and has four threads of its own, and a producer keeps to the gateway that matches
+its partition. With small requests, the gateway fell from 3.34 cores to 1.93. With six gateways, the log got 13,753 entries
+instead of 39,739. Large requests gained little, so the aim of 250 ns an event was missed.
+
 At the standard feed (2M events/s in 33,000 requests a second) the gateway was the dearest process of all.
 At 10M events/s, gateways, routers and the log took 750 ns an event together, and we aimed for 250.
 **We did not get near that.** Small requests became much cheaper, and large ones a little.

@@ -1,8 +1,12 @@
 # The input log's format
 
+**Decision.** Input entries hold our own bit-packed columns, instead of Arrow IPC with zstd. A record takes 24.0 to 25.6 bytes
+instead of 27.0 to 31.7, and is written about three times as fast. The first reason, though, was that Arrow's reader can panic
+or abort on a bad entry, which would stop every router that replayed it.
+
 Every input byte is written to three disks and read back by a router, so the log's bytes limit the
 rate before anything else does. The plan was Arrow IPC with zstd. We ended with our own columns:
-bit-packed words, with steps or a dictionary where they help (`crates/input/src/words.rs`).
+bit-packed words, with steps or a dictionary where they help (`crates/storage/input/src/words.rs`).
 
 All times are from one core of a 32-core host that was shared, at times heavily. Compare them only
 within a run. Sizes do not depend on the load.

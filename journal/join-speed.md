@@ -1,5 +1,10 @@
 # Making the join faster, and racing it
 
+**Decision.** We kept the changes that save searches and cache misses. The main ones are links between the rows of a star join,
+a cache of intersections at a graph's hubs, and prefetches in loops of their own. By the medians on a loaded host, the join then
+did 8.2 times the work of differential-dataflow for a CPU-second on `peaks`, and 8.6 times on `task_peaks`, against a target of
+8. On TPC-H Q5 it was barely ahead. Rolling prefetches were tried and failed twice.
+
 [benchmarks/README.md](../benchmarks/README.md) has the results. This is how they came about. The
 host was a virtual machine with 32 Xeon cores, **shared, at first with a load average of 75 to 285**.
 

@@ -1,5 +1,9 @@
 # The join inside a cell
 
+**Decision.** A view is compiled to a tree that sums variables out, and the factors at its top are multiplied only when they are
+read. A job event therefore writes one row instead of up to 150,000. This design was chosen by argument. On one core of a loaded
+host it took in 4.02M events a second for `peaks` at 144 bytes a task, and 2.87M for `task_peaks` at 184.
+
 All figures are from `cargo run --release -p skewproof-join --example one_core -- VIEW`, on one
 thread of a virtual machine with 32 Xeon cores. **The host was shared, with a load average of 45 to
 115.** Times are the thread's CPU time, which still moved by up to a third from run to run. Options

@@ -1,5 +1,9 @@
 # Kafka: the client, and the guard on a broker's start
 
+**Decision.** Every broker is started by a guard, which compares its log with the others' before it may lead. After a forced
+full outage, plain Kafka lost 480 of 720 acknowledged entries to an old disk, and all 720 to an empty one. With the guard it
+lost none. The client uses four producers with one request in flight each, a choice made from noisy runs.
+
 Kafka 4.4.0, three brokers on one 32-core host with one disk. The host was shared, at a load average
 of 60 to 350. That spoils latency figures, but it did shake out races.
 
@@ -99,7 +103,7 @@ connection. Readers of different partitions share one consumer. A process that u
 104 threads, of which 32 were its runtime's.
 
 Input latency at 50 MB/s, with 8 partitions and an entry every 10 ms in each (p50 / p99 in ms, from
-`crates/log/examples/latency.rs`; the two constants were varied by hand):
+`crates/storage/log/examples/latency.rs`; the two constants were varied by hand):
 
 | producers | requests in flight | three runs, at a load of 120 to 350 |
 |---|---|---|

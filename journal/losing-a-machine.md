@@ -1,5 +1,9 @@
 # Losing a machine
 
+**Decision.** Workers that fall silent together are rebuilt in one build. Routers keep the rows that they have routed since the
+last checkpoint, a restore reads only the cells that may own the lost rows, and layouts travel as patches. With five of 200
+workers stopped, the longest pause between versions fell from 1,926 to 985 ms, in one run each on a loaded host.
+
 With 1,000 workers, five to a VM, one VM was cut off and [staleness reached 5.7 s](separate-machines.md#a-second-visit). Rebuilding on
 suspicion began with one of the five, and was given up. The real recovery took 3.1 s, and a minute later the grid was reshaped for nothing.
 
@@ -7,7 +11,7 @@ Every figure below is one run on a 32-core host that others were using, at a loa
 
 ## Where the time went
 
-We stopped five of 200 workers with SIGSTOP, and timed each source (`RUST_LOG=skewproof_cluster::router::history=debug`).
+We stopped five of 200 workers with SIGSTOP, and timed each source (`RUST_LOG=skewproof_router::history=debug`).
 
     benchmarks/stress.py --json out.json --silently --kill worker@22 (five times) --up '--workers 200 --routers 4' -- \
         --view peaks --seconds 30 --seed 12 --check-rows 2000
@@ -97,6 +101,24 @@ second for 15 s, under `peaks` at 100,000 events/s on four workers. Every run wa
 
 We had expected no gain, since the slow broker still leads a third of the partitions. We did not record which it led, nor see it leave the set of
 replicas in sync. The default stays: at 500 a pause of half a second on two followers refuses appends, and the guard's tests have not run with it.
+
+A later trial used Kafka alone, with nine partitions taking about 50 appends a second each. For 15 s, one broker's fsyncs each took 100 ms and
+ran one at a time. The host had a load average near 100, so only large differences count. The table gives the longest that an append
+waited in each run. A wait of 11 s includes appends that failed.
+
+| option | the slow broker is not the active controller | it is |
+|---|---|---|
+| as shipped | 11.1, 11.3 s; over a third failed | 5.8, 4.1 s |
+| `replica.lag.time.max.ms=500` | 10.7 s; a third failed | 4.0 s |
+| the guard holds its heartbeats after 1 s of slow trial fsyncs | 3.3, 5.1 s; 0 and 30 of about 7,500 failed | 3.8, 4.5 s |
+
+In the first two rows of the left column, the slow broker still led three of the eight input partitions when the fault ended. A shorter lag
+cannot help with that, since it removes only followers. So giving up leadership is the option to build. About 3 s would remain: one to notice, and two for
+Kafka to fence the broker. To Kafka it looks like a network fault, so it cannot lose acknowledged entries.
+
+The trial was a few lines with a fixed threshold, and was not kept. In its second run the broker was leading again before the fault ended. A real one
+must compare its disk with the other two, so that brokers which are all slow all stay. It must stand aside only while both others are in sync, and wait
+before it returns. It then needs a run of the fault scenarios.
 
 ## What failed
 

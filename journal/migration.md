@@ -1,5 +1,9 @@
 # Moving state while input flows
 
+**Decision.** A new cell takes live records at once, and loads its history alongside them, which is correct because inserts
+commute. Input never pauses, and a failed move just drops the new cells. Stopping to move would have paused input for 0.5 to 8.5
+s. A move sent 6 to 10 MB on average, where rebuilding from a checkpoint and the log would send about 1,100 MB.
+
 ## The problem
 
 A new plan changes which rows each cell needs. Aggregates cannot be rewound or taken apart, versions must

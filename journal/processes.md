@@ -1,5 +1,9 @@
 # Many nodes on one host
 
+**Decision.** `up` takes its ports in blocks from below the kernel's range for outgoing connections, and finds its nodes by
+POSIX locks instead of pid files. Huge pages stay on, because an idle worker takes 13.2 MB with them and 5.9 MB without, against
+a limit of 50. On a loaded host, 1,000 workers were ready in 7 s.
+
 Figures are from a development build on a shared 32-core host.
 
 ## Ports

@@ -1,5 +1,11 @@
 # Recent ranges, and trimming the log
 
+[Expiry inside the cells](expiry.md) has since replaced the copying that this entry describes. What it says of trimming still holds.
+
+**Decision.** Cells still never delete. At each step of a range they are copied without the rows that leave, by the same
+mechanism as a migration. The alternatives were rejected by argument. At 100,000 records a second on a loaded host, a range took
+p99 staleness from 76 to 163 ms, and the workers' CPU time from 18.4 to 31.7 s. A step needs room for two copies of the state.
+
 ## The problem
 
 Cells never delete, and everything rests on that: inserts commute, so history can arrive in any order.

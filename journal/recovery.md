@@ -1,5 +1,9 @@
 # Getting a lost worker's cells back
 
+**Decision.** A lost cell is rebuilt from a checkpoint that holds each row once, and from the input since. We also built a warm
+standby. It saved half a second with small state and two seconds with 8.7 GB, but needed twice the memory and nearly twice the
+network bytes all the time. Starting to rebuild on suspicion cut the longest pause from 2,296 to 1,318 ms.
+
 ## The problem
 
 A worker holds its cells only in memory. When it dies, no version can be published until they exist again,
@@ -73,7 +77,7 @@ checkpoint, some 800 MB in all at the full feed, and send one cell's again. We b
 ## Why recovery slowed in the long run
 
 In the [30-minute fault run](checking.md), getting a worker's cells back went from about 3 s to as much as 10 s. Its logs say nothing of
-checkpoints, so we timed each source of a build (`RUST_LOG=skewproof_cluster::router::history=debug`) in shorter runs. These had 12 cores of a
+checkpoints, so we timed each source of a build (`RUST_LOG=skewproof_router::history=debug`) in shorter runs. These had 12 cores of a
 shared 32-core host, and one run each. Shuffled plans are drawn anew in every run, so the lost cells differ.
 
     SKEWPROOF_CHECKPOINT_PARTITIONS=2 benchmarks/stress.py --json out.json --kafka --kill worker@47 --kill worker@58 \

@@ -1,12 +1,17 @@
 # When the workers are the bottleneck
 
+**Decision.** A move is priced by the joining that it repeats, every busy value is spread ahead of need, and a router limits
+what is in flight by the busiest worker's bytes. Under overload, the first change took throughput from 1,600 to 5,200 records a
+second up to 5,800 to 8,800. Taking the limit from the best second of the last two took a saturated cluster from 1.85M events a
+second to 2.74M. All were single runs on a loaded host.
+
 **The problem.** Skew costs speed only near saturation, and there the engine did badly. With 64 workers at 2% of
 a core each, a plain hash on machine beat the planner by 41% on `peaks`, and `task_peaks` published nothing. A
 cluster overloaded for two minutes was fresh again within 30 s in one run of three.
 
 All runs here are single, on a 32-core VM that was **heavily shared, at a load average of 40 to 150**. Unless it
 says otherwise they used `benchmarks/stress.py` with 64 workers and 16 dashboards. "Got through" is the events a
-second that became visible when too many were offered. [performance.md](../docs/performance.md) has the tables.
+second that became visible when too many were offered. [early-results.md](early-results.md#workers-as-the-bottleneck) has the tables.
 
 ## Two causes were in the measurement
 

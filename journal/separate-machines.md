@@ -1,7 +1,12 @@
 # On separate machines
 
-This is what we learned from two sets of runs, the first at f9eaaf9. The figures of [the second](#a-second-visit) are in
-[performance](../docs/performance.md#separate-machines).
+**Decision.** This entry reports three sets of runs on 200 VMs, and three changes that came of them. A late frame is sent again
+only once it is known to be lost, wide one-off reads share packets with subscriptions, and a recovery goes on until its own
+workers are heard. The p99 of `peaks` at 2M events/s was 351, 743 and 299 ms in the three sets. Sharing packets went with a fall
+from 983 to 683 ms for `task_peaks`, but that was not a clean comparison.
+
+This is what we learned from three sets of runs, the first at f9eaaf9. The figures of [the third](#a-third-visit) are in
+[early results](early-results.md#separate-machines).
 
 ## Where the time goes
 

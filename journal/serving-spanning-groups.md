@@ -1,5 +1,10 @@
 # Serving groups that span cells: the drift, the CPU and the second round trip
 
+**Decision.** Readers net and sort their own updates, parts travel as columns, and a version's second round trip overlaps the
+next version's first. In an aged view, the gateway's dearest version fell from 101 ms of CPU to 63. With 12 ms added to every
+message, overlapping took the median staleness from 198 and 158 ms to 177 and 135. The skewed feed still cost workers 1.35 times
+what the uniform one did, where the target needs about 1.18.
+
 `task_peaks` missed three targets that `peaks` met, and [its reads](serving.md) were behind all three. The 32-core host
 was **shared, at a load average of 40 to 170**, so we went by counts and CPU clocks, and ran old and new side by side.
 

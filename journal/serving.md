@@ -1,5 +1,9 @@
 # Serving: merge on read, and what it takes to make that cheap
 
+**Decision.** A gateway merges a group's parts when it reads them, and workers never exchange parts. For `task_peaks` on 200
+cells, that took 400 requests and 276 kB for each version. Sending parts to an owner instead took 15,473 frames and 1,516 kB.
+The price is a second round trip at each version.
+
 A group may have parts in many cells. Spreading a hot job by task puts each `(machine, job)` group of
 `task_peaks` in any of 200 cells, and the planner spreads about 170 jobs that way. Dashboards want exact
 rows at 40 versions a second.

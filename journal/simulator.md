@@ -1,5 +1,10 @@
 # The simulator: what it found, and what it cannot see
 
+**Decision.** The real roles run on tokio's paused clock behind two traits, and an oracle that reads the log judges every
+answer. 10,000 seeds of faults took 378 s on 8 threads, and checked 4,983,773 reads across 251,019 migrations. Migration and
+recovery were exact from the first run. The bugs that it found were in logs that lose data, in nodes that half fail, and in
+trusting decoded bytes.
+
 [How to run it](../docs/simulator.md). Wall times are from a shared 32-core Xeon at a load average of
 100 to 170, in the dev profile. All other times are virtual. A seed takes another course after any
 change to the nodes, so those below describe the code just before their fix.
@@ -97,7 +102,7 @@ Fuzzing sent 2,875,823 altered messages and 23,837 altered control entries.
 
 ## Planted bugs
 
-Each is a patch in [`planted/`](../crates/simulator/planted). Seeds run from 0 on 8 threads, so the
+Each is a patch in [`planted/`](../crates/testing/simulator/planted). Seeds run from 0 on 8 threads, so the
 seed shown is the first to finish failing.
 
 | bug | caught by seed | as |

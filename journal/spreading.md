@@ -1,5 +1,10 @@
 # Spreading a hot value: lend its axis
 
+**Decision.** The grid stays as it is, and a hot value's coordinate on its own axis is hashed from other variables. On 200
+workers that left the busiest worker with 1.16 times the mean for `peaks` and 1.25 for `task_peaks`, against 7.35 and 43.22 for
+the best fixed grid, with hardly any more copies. A value is spread once it has 0.03 of one worker's fair load. These are counts
+from routing rows in one process.
+
 **The problem.** One job has 30% of the feed, and the other 20,000 follow Zipf's law. On 200
 workers, the best fixed grid leaves one worker with 7 times the mean for `peaks` and 43 times for
 `task_peaks`.

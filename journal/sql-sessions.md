@@ -1,5 +1,10 @@
 # SQL sessions on the wire
 
+**Decision.** We decode PostgreSQL's protocol ourselves, because pgwire's decoders panic on short messages. A plain `BEGIN` is
+`READ COMMITTED`, and only read-only and stricter transactions hold a version. A subscriber costs the gateway 13 µs for each
+version. Ad hoc reads first ran in DataFusion, where 21 of some 230 statements silently differed from PostgreSQL.
+[They have since been moved](ad-hoc-reads.md).
+
 Dashboards need PostgreSQL's protocol, cheap subscriptions, and the odd ad hoc question. Figures are
 from a development build (optimised, with assertions) on a 32-core host that other builds kept at a
 load of over 100. Read them as upper bounds.
@@ -20,6 +25,8 @@ gateway used 0.27 of a core, against 0.04 with none: 13 µs for each version and
 that never reads blocks only its own write, while its subscription merges versions.
 
 ## Two paths for a SELECT
+
+This section and the next are history: [ad hoc reads](ad-hoc-reads.md) no longer use DataFusion.
 
 A plain read of one view is bound by our own compiler and sent to the workers. Anything else goes to
 DataFusion, on two threads of its own. The median of 200 one-row reads of a tiny view was 4.3 ms by
@@ -104,9 +111,3 @@ empty; so it tests meaning, and not size. Doubles are multiples of a quarter, so
 are exact. Only DuckDB's averages are compared with a tolerance.
 
 We expected it to find faults in migration. Its only find so far is the AVG above.
-
-## Known gaps
-
-JDBC's `getTables`, `getColumns` and `getSchemas` work (tried by hand with driver 42.7.15).
-`getPrimaryKeys` and `getTypeInfo` fail. `pg_attribute` lacks a decimal's precision. Arrays cannot be
-parameters.

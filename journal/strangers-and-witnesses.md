@@ -1,5 +1,9 @@
 # Whom to believe: other clusters, unheard gateways and late witnesses
 
+**Decision.** Every message names its cluster. A gateway that the leader does not hear puts the versions that it holds in the
+log. After a full outage, the first coordinator waits up to 30 s for the witnesses that the log lists. Without these three rules
+the simulator failed 131 of 400 seeds (six with a wrong answer), 8 of 8, and 8 of 50.
+
 ## A stall that we saw once
 
 At 1,000 workers, every round of subscriptions failed for 90 s with "a cell no longer has this version"

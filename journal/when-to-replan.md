@@ -1,5 +1,9 @@
 # When to change the plan
 
+**Decision.** The planner moves only for a gain of at least 8%, later lowered to 5%, and only once the gain has lasted long
+enough to repay the move. Where `task_peaks` needed 12 changes of plan, that rule made 12, and moving for any gain made 19. With
+a flapping key they made 2 and 8.
+
 **The problem.** Every change of plan rebuilds cells. A hot job must be spread within a second or
 two, while noise in the sample, or a key that flaps every 2 s, must cause almost no moves.
 

@@ -28,11 +28,31 @@ def eventually(attempt, seconds=PATIENCE):
     return result
 
 
+def patiently(action):
+    """The result of `action`, which is tried again while a busy cluster refuses it or its view lags."""
+
+    def attempt():
+        try:
+            return [action()]
+        except psycopg.errors.InsufficientResources as error:
+            if not ("nothing was saved" in str(error) or "is lagging" in str(error)):
+                raise
+
+    return eventually(attempt)[0]
+
+
 def is_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except OSError:
         return False
+
+
+def threads(pid):
+    try:
+        return len(os.listdir(f"/proc/{pid}/task"))
+    except OSError:
+        return 0
 
 
 def ndjson(records):
@@ -49,8 +69,8 @@ def arrow(table):
 class Kafka:
     """Three real brokers, run by scripts/kafka."""
 
-    def __init__(self, directory):
-        self.directory = directory
+    def __init__(self, directory, *flags):
+        self.directory, self.flags = directory, flags
 
     def script(self, command, *arguments):
         line = [ROOT / "scripts/kafka", command, self.directory, *map(str, arguments)]
@@ -58,7 +78,7 @@ class Kafka:
 
     def __enter__(self):
         try:
-            self.bootstrap = json.loads(self.script("start", "--json"))["bootstrap"]
+            self.bootstrap = json.loads(self.script("start", "--json", *self.flags))["bootstrap"]
         except BaseException:
             self.script("kill")
             raise
@@ -138,7 +158,7 @@ class Cluster:
         pid = self.node(name)["pid"]
         os.kill(pid, number)
         if number == signal.SIGKILL:
-            eventually(lambda: not is_running(pid) and len(list(Path(f"/proc/{pid}/task").glob("*"))) <= 1)
+            eventually(lambda: not is_running(pid) and threads(pid) <= 1)
         return pid
 
     def revive(self, name):

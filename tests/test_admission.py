@@ -15,7 +15,8 @@ def test_at_the_memory_limit_input_is_refused_until_a_view_is_dropped(tmp_path):
     with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
         cluster.sql("CREATE STREAM s (n BIGINT)")
         cluster.sql("CREATE MATERIALIZED VIEW small AS SELECT count(*) FROM s")
-        cluster.sql("CREATE MATERIALIZED VIEW large AS SELECT n, count(*) FROM s GROUP BY n")
+        critical = "WITH (priority = 'critical')"
+        cluster.sql(f"CREATE MATERIALIZED VIEW large {critical} AS SELECT n, count(*) FROM s GROUP BY n")
         numbers, saved = itertools.count(0, BATCH), []
 
         def is_refused_for_memory():

@@ -107,7 +107,7 @@ def test_damaged_arrow(cluster):
         ("SELEC 1", "42601"),
         ("SELECT * FROM missing", "42P01"),
         ("INSERT INTO s VALUES (1, 1), (NULL, 1)", "23502"),
-        ("CREATE MATERIALIZED VIEW v AS SELECT a.id FROM s a LEFT JOIN s b ON a.id = b.id", "0A000"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT id FROM s TABLESAMPLE SYSTEM (10)", "0A000"),
     ],
 )
 def test_bad_sql(cluster, statement, code):

@@ -15,6 +15,7 @@ from playwright.sync_api import expect, sync_playwright
 
 from harness import PATIENCE, Cluster, eventually, ndjson
 from secured import Credentials, SecuredCluster
+from test_kafka_topics import Topic
 
 SCHEMA = """
 CREATE STREAM shops (shop TEXT);
@@ -26,6 +27,7 @@ FROM shops s JOIN sales x ON x.shop = s.shop GROUP BY s.shop, x.item_id
 # It breaks any page that takes it for markup, and any query that does not quote it.
 HOT_SHOP = "<img src=x>'s"
 SHOPS = [HOT_SHOP, *(f"shop {n}" for n in range(2000))]
+ANY = re.compile(".")
 expect.set_options(timeout=PATIENCE * 1000)
 
 
@@ -119,6 +121,20 @@ def test_the_dashboard_follows_its_view_and_drills_down(browser, tmp_path):
             expect(page.locator("#result")).to_contain_text(shown)
 
 
+def test_errors_are_shown_with_their_record(browser, tmp_path):
+    with Cluster(tmp_path) as cluster, console(browser, cluster) as page:
+        open_shops(cluster)
+        cluster.sql("CREATE MATERIALIZED VIEW inverse AS SELECT shop, SUM(1 / price) FROM sales GROUP BY shop")
+        expect(page.locator("#verdict")).to_have_text("Live")
+        expect(page.locator("#error-panel")).to_be_hidden()
+        cluster.sql("INSERT INTO sales VALUES (%s, 1, 0)", [HOT_SHOP])
+        cells = page.locator("#errors td")
+        expect(cells).to_contain_text(["inverse", "reads fail", "division by zero", "1 record", "<img src=x>"])
+        expect(page.locator("#reasons")).to_contain_text("may fail reads of inverse")
+        cluster.sql("ALTER MATERIALIZED VIEW inverse SET (on_error = 'skip')")
+        expect(cells.nth(1)).to_have_text("left out")
+
+
 @pytest.mark.parametrize("partitioning", ["skew-aware", "hash:shop"])
 def test_the_heat_map_shows_whether_a_hot_key_is_spread(browser, tmp_path, partitioning):
     with Cluster(tmp_path, "--partitioning", partitioning, workers=4) as cluster:
@@ -158,6 +174,30 @@ def test_it_says_when_results_are_stale_and_why(browser, tmp_path, node, reason)
             cluster.sql("INSERT INTO sales VALUES ('shop 7', 1, 1)")
             expect(page.locator("#dashboard")).to_contain_text("shop 7")
             expect(verdict).to_have_text("Live")
+
+
+def test_the_badge_is_not_live_while_input_is_failing_or_turned_away(browser, tmp_path, kafka):
+    topic = Topic(kafka, partitions=2)
+    with Cluster(tmp_path, "--gateways", 2) as cluster, console(browser, cluster) as page:
+        verdict, reasons = page.locator("#verdict"), page.locator("#reasons")
+        row = page.locator("#streams tr").nth(1).locator("td")
+        topic.read_into(cluster)
+        topic.write(range(7))
+        expect(row).to_have_text(["s", ANY, re.compile("ago"), "7", "0", "0", "0", "live", "0"])
+        expect(verdict).to_have_text("Live")
+
+        topic.admin.delete_topics([topic.name])[topic.name].result()
+        expect(verdict).to_have_text("Source failing")
+        expect(reasons).to_contain_text("Stream s cannot read its topic: the topic does not exist")
+        topic.create()
+        expect(verdict).to_have_text("Live")
+
+        topic.write(["bad"])
+        for gateway in (0, 1):
+            cluster.produce("s", "restarted", 0, ndjson([{"n": gateway}] * 3), gateway=gateway)
+        expect(row).to_have_text(["s", ANY, ANY, "10", "3", "1", "0", "live", "0"])
+        expect(verdict).to_have_text("Check input")
+        expect(reasons).to_contain_text(re.compile("has rejected input.*started again at 0"))
 
 
 def test_it_asks_for_a_token_until_it_has_a_readers(browser, tmp_path):

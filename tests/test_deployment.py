@@ -86,7 +86,7 @@ def deployed(tmp_path):
     with Kafka(tmp_path / "kafka") as kafka:
         description = f"""
             program = "{BINARY}"
-            settings = {{ kafka = "{kafka.bootstrap}", input-partitions = 4, checkpoint-interval-ms = 2000 }}
+            settings = {{ kafka = "{kafka.bootstrap}", input-partitions = 4, checkpoints = "{tmp_path}/checkpoints", checkpoint-interval-ms = 2000 }}
             machines = [
                 {{ hosts = {fronts}, coordinator = true, gateway = true, routers = 1 }},
                 {{ hosts = ["{network}.3", "{network}.4"], workers = 2 }},

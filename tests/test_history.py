@@ -50,6 +50,13 @@ def faultless():
         facts = {"subscription": 99, "question": "by_machine", "opening": n == 1, "began": 0.5, "ended": n + 0.2}
         events.append({"kind": "update", "client": "s", "version": n, "changes": changes, **facts})
         shown = rows
+    for ticket, status in enumerate([200, None, 429], 1):
+        write = {"ticket": ticket, "size": 2, "manner": "unnumbered", "visible": True, "status": status}
+        events.append({"kind": "ticket", **write, "began": 1, "ended": 2})
+        events.append({"kind": "count", "ticket": ticket, "rows": [[ticket, 2]] * (status != 429), "began": 2, "ended": 3})
+    events.append({"kind": "count", "ticket": None, "rows": [[1, 2], [2, 2]], "began": 9, "ended": 10})
+    tables = {"last_wins": [[1, 5], [2, 7]], "newest_wins": [[1, 5]], "both_rows": [[1, 10]]}
+    events.append({"kind": "rows", "key": 1, "serial": 5, **tables, "began": 2, "ended": 3})
     events.append({"kind": "calm", "began": 3.5, "ended": ROUNDS})
     return [*events, {"kind": "settled", "version": ROUNDS, "clients": ["r", "s"], "ended": 9}]
 
@@ -78,6 +85,12 @@ def failure(sqlstate):
     return {"kind": "error", "client": "r", "sqlstate": sqlstate, "ended": 2}
 
 
+def retract_another_row(events):
+    row = ["other", "p", 0, "", "skewproof"]
+    for version, changes in [(1, [[1, 1, *row, 0]]), (2, [[2, -1, *row, 7]])]:
+        another(events, find(events, "update", version=version), subscription=98, question=model.PRODUCERS, changes=changes)
+
+
 DOCTORED = {
     "a record counted twice": (
         "exact",
@@ -87,6 +100,9 @@ DOCTORED = {
         "exact",
         lambda h: read(h, 2, "by_task").update(rows=answer("by_task", [*upto(2)[:3], ("samples", "p", 1, 2 * BATCH)])),
     ),
+    "a deleted row that came back": ("latest row", lambda h: find(h, "rows").update(serial=None)),
+    "a replaced row that stayed": ("once", lambda h: find(h, "rows")["last_wins"].insert(0, [1, 4])),
+    "a view that kept a deleted row": ("exact", lambda h: find(h, "rows")["both_rows"].append([2, 14])),
     "a row left out": ("exact", lambda h: read(h, 4)["rows"].pop()),
     "a row repeated": ("exact", lambda h: read(h, 4)["rows"].append(read(h, 4)["rows"][0])),
     "a stale top five": ("exact", lambda h: read(h, 2, "highest_jobs").update(rows=read(h, 1, "highest_jobs")["rows"])),
@@ -119,6 +135,13 @@ DOCTORED = {
     "no end": ("converges", lambda h: h.pop()),
     "refusals when healthy": ("fresh", lambda h: another(h, last_post(h), end=9 * BATCH, status=429, retry_after="1")),
     "a slow subscriber": ("fresh", lambda h: find(h, "update", version=ROUNDS).update(ended=ROUNDS + 2)),
+    "a write unseen after its wait": ("visible", lambda h: find(h, "count", ticket=1).update(rows=[])),
+    "a write without numbers lost": ("saved", lambda h: find(h, "count", ticket=None).update(rows=[[2, 2]])),
+    "a write without numbers repeated": ("once", lambda h: find(h, "count", ticket=2).update(rows=[[2, 4]])),
+    "an unanswered write seen and then gone": ("forward", lambda h: find(h, "count", ticket=None).update(rows=[[1, 2]])),
+    "a refused write without numbers saved": ("nothing saved", lambda h: find(h, "count", ticket=3).update(rows=[[3, 2]])),
+    "tickets never counted": ("converges", lambda h: h.remove(find(h, "count", ticket=None))),
+    "a producer's row retracted with other duplicates": ("exact", retract_another_row),
 }
 
 

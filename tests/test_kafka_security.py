@@ -6,6 +6,7 @@ import subprocess
 from contextlib import ExitStack
 from types import SimpleNamespace
 
+import psycopg
 import pytest
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -98,3 +99,25 @@ def test_a_gateway_logs_in_to_read_a_topic(brokers, tmp_path, monkeypatch):
     with Cluster(tmp_path / "up") as cluster:
         cluster.sql("CREATE STREAM s (n INT) WITH (kafka_topic = 'feed'); CREATE MATERIALIZED VIEW v AS SELECT n FROM s")
         cluster.await_rows("SELECT * FROM v", [(7,)])
+
+
+@pytest.mark.parametrize("setting", ["sasl.pasword=sesame", 'sasl.jaas.config=Module required password="sesame";', "sasl.password sesame"])
+def test_a_refused_setting_is_not_quoted(setting, tmp_path):
+    settings = tmp_path / "kafka.properties"
+    settings.write_text(f"sasl.username=ann\n{setting}\n")
+    line = [BINARY, "node", "--role", "router", "--dir", tmp_path / "router", "--kafka", "127.0.0.1:1", "--kafka-settings", settings]
+    said = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE).stderr
+    assert "sesame" not in said and "line 2" in said
+
+
+def test_a_password_in_sql_is_refused_and_appears_nowhere(brokers, tmp_path, monkeypatch):
+    bootstrap, protocol = brokers["clear"]
+    (tmp_path / "source.properties").write_text(f"{protocol}\nsasl.username=ann\nsasl.password=not-sesame")
+    monkeypatch.setenv("SKEWPROOF_SOURCE_KAFKA", bootstrap)
+    monkeypatch.setenv("SKEWPROOF_SOURCE_KAFKA_SETTINGS", str(tmp_path / "source.properties"))
+    with Cluster(tmp_path / "up", workers=1) as cluster:
+        for options in [", kafka_password = 'sesame'", f", kafka_brokers = 'ann:sesame@{bootstrap}'", ""]:
+            with pytest.raises(psycopg.Error) as refusal:
+                cluster.sql(f"CREATE STREAM s (n INT) WITH (kafka_topic = 'feed'{options})")
+            assert "sesame" not in str(refusal.value)
+    assert not [path for path in cluster.directory.rglob("*") if path.is_file() and b"sesame" in path.read_bytes()]

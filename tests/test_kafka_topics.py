@@ -18,8 +18,8 @@ PROGRESS = "SELECT SUM(next_sequence)::BIGINT, MAX(beyond) FROM skewproof.produc
 
 
 class Topic:
-    def __init__(self, kafka, partitions, settings=None):
-        self.name, self.partitions = f"feed-{uuid.uuid4().hex}", partitions
+    def __init__(self, kafka, partitions, settings=None, name=None):
+        self.name, self.partitions = name or f"feed-{uuid.uuid4().hex}", partitions
         self.settings = settings or {}
         self.connection = {"bootstrap.servers": kafka.bootstrap}
         self.admin = AdminClient(self.connection)
@@ -109,13 +109,13 @@ def own_cluster(tmp_path):
 
 def test_bad_records_say_why_and_hold_nothing_back(own_cluster, kafka):
     topic = Topic(kafka, partitions=1)
-    topic.write([1, '{"n": "two"}', "{}", b"\xff\0", None, '{\n  "n": 2\n}', '{"n": 3'])
+    topic.write([1, '{"n": "two"}', '{"n": null}', b"\xff\0", None, '{\n  "n": 2\n}', '{"n": 3'])
     topic.read_into(own_cluster)
     own_cluster.await_rows(PROGRESS, [(7, "")])
     assert own_cluster.sql(COUNTS) == once_each([1, 2])
     expected = [
         (0, 1, 'column "n": expected BIGINT NOT NULL, found "two"', '{"n": "two"}'),
-        (0, 2, 'column "n": expected BIGINT NOT NULL, found NULL or no value', "{}"),
+        (0, 2, 'column "n": expected BIGINT NOT NULL, found NULL or no value', '{"n": null}'),
         (0, 3, "expected UTF-8", "\ufffd\ufffd"),
         (0, 4, "expected a value, found a tombstone: a stream cannot delete", None),
         (0, 6, "expected one whole JSON object, but it ends at byte 7", '{"n": 3'),

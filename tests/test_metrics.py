@@ -11,6 +11,7 @@ from urllib.request import urlopen
 
 from harness import ROOT, eventually, ndjson
 from secured import Credentials, SecuredCluster
+from test_kafka_topics import Topic
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
 DASHBOARD = ROOT / "deploy/grafana/skewproof.json"
@@ -50,7 +51,7 @@ def test_promtool_accepts_the_rules():
     subprocess.run(["promtool", "check", "rules", RULES], check=True)
 
 
-def test_prometheus_sees_the_whole_cluster_and_its_faults(tmp_path):
+def test_prometheus_sees_the_whole_cluster_and_its_faults(tmp_path, kafka):
     credentials = Credentials(tmp_path / "credentials")
     credentials.add_user("prometheus", "--read")
     cluster = SecuredCluster(tmp_path / "cluster", credentials, "--gateways", 2, "--coordinators", 1, "--no-restart")
@@ -76,6 +77,19 @@ def test_prometheus_sees_the_whole_cluster_and_its_faults(tmp_path):
             return ask(f'ALERTS{{alertname="Skewproof{alert}",{labels}}}')
 
         eventually(lambda: ask("absent(ALERTS)"))
+        cluster.produce("s", "p0", 0, ndjson({"k": k} for k in range(100)))
+        assert cluster.post("s", "p0", 100, b"bad")[0] == 400
+        eventually(lambda: all(fires(alert, 'stream="s"') for alert in ("ManyDuplicates", "SteadyDuplicates", "BadInput")))
+        topic = Topic(kafka, partitions=1)
+        cluster.sql(f"CREATE STREAM copied (k BIGINT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        eventually(lambda: ask('skewproof_stream_source_up{stream="copied"}') == [1, 1] and not fires("SourceDown"))
+        topic.admin.delete_topics([topic.name])[topic.name].result()
+        eventually(lambda: fires("SourceDown", 'stream="copied"'))
+        cluster.sql("CREATE MATERIALIZED VIEW inverse AS SELECT MAX(1 / k) FROM s")
+        eventually(lambda: fires("ViewFailing", 'view="inverse"') and ask("max(skewproof_view_errors)") == [2])
+        cluster.sql("ALTER MATERIALIZED VIEW inverse SET (on_error = 'skip')")
+        cluster.sql("INSERT INTO s VALUES (0)")
+        eventually(lambda: fires("ViewSkipping", 'view="inverse"') and not fires("ViewFailing"))
         cluster.kill("worker-1")
         eventually(lambda: fires("NodeDown", 'node="worker-1"'))
         cluster.kill("coordinator-0")

@@ -5,9 +5,11 @@ Run it with -s to see the figures. SKEWPROOF_RANGE_RATE sets the records a secon
 
 import bisect
 import os
+import random
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
@@ -29,7 +31,7 @@ PER_TICK = {
 # A record is stamped at most this many seconds before or after it is sent.
 SKEW = 8
 SEGMENT_BYTES = 32 << 20
-# As often as workers report. The state peaks for only half a second, when a migration meets a step.
+# As often as workers report. The state peaks for only half a second, during a migration.
 SIZES_PER_SECOND = 8
 
 COLUMNS = {
@@ -179,7 +181,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
                 "SELECT (SELECT sum(state_bytes) FROM skewproof.workers),"
                 " (SELECT sum(memory_bytes) FROM skewproof.nodes WHERE role = 'worker')"
             )
-            logs = [size_on_disk(tmp_path / "log", f"{topic}-*/*") for topic in ("input", "checkpoints")]
+            logs = [size_on_disk(tmp_path, files) for files in ("log/input-*/*", "checkpoints/*/*")]
             sizes.append([int(state), int(memory), *logs])
         for producer in producers:
             producer.result()
@@ -206,11 +208,11 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     thirds = [np.max(part, axis=0) for part in parts]
     print("\npeak MiB of state, memory, input and checkpoints in each third:", [(t >> 20).tolist() for t in thirds])
     early, late = thirds[0], thirds[-1]
-    # Every step holds two copies of the state. There are three only if a migration chances to meet a step.
-    two_copies = [np.percentile(part[:, 0], 90) for part in parts]
-    print("MiB of state around a step:", [int(size) >> 20 for size in two_copies])
-    assert two_copies[-1] <= 1.15 * two_copies[0]
-    assert late[0] <= 1.5 * two_copies[0]
+    # A step copies nothing. There are two copies of the state only during a migration.
+    usual = [np.median(part[:, 0]) for part in parts]
+    print("median MiB of state:", [int(size) >> 20 for size in usual])
+    assert usual[-1] <= 1.15 * usual[0]
+    assert late[0] <= 2.5 * usual[0]
     assert late[1] <= 1.25 * early[1]
     # The embedded log frees whole segments, in each of its partitions.
     assert all(late[2:] <= 1.25 * early[2:] + [SEGMENT_BYTES / 2, 2 * SEGMENT_BYTES])
@@ -236,3 +238,78 @@ def test_a_maximum_falls_when_its_reading_leaves_and_the_reference_agrees(cluste
     _, fell_at, _ = eventually(lambda: (read := read_version(cluster, "SELECT * FROM top"))[2] == [(5,)] and read)
     assert fell_at - timedelta(seconds=6) > datetime.fromtimestamp(now / 1e6, fell_at.tzinfo)
     subprocess.run(reference, check=True)
+
+
+def test_a_plain_now_is_exact_at_every_version_beside_a_range_in_steps(cluster):
+    cluster.sql("CREATE STREAM samples (ts TIMESTAMP, k INT, cpu INT)")
+    cluster.sql("CREATE STREAM owners (ts BIGINT, k INT, owner TEXT)")
+    cluster.sql(
+        "CREATE MATERIALIZED VIEW owned AS SELECT owner, count(*), max(cpu) FROM samples r JOIN owners o USING (k)"
+        f" WHERE r.ts > now() - INTERVAL '2 seconds' AND {recent('o', 1, 2)} GROUP BY owner"
+    )
+    explained = "\n".join(line for (line,) in cluster.sql("EXPLAIN MATERIALIZED VIEW owned"))
+    assert "range on r has no steps" in explained
+    assert "range on o moves in steps of 00:00:01" in explained and "at most 3 " in explained
+
+    def version():
+        return eventually(lambda: read_version(cluster, "SELECT * FROM owned"))
+
+    _, start, _ = version()
+    # Each key's readings fall, so its maximum falls with every one that leaves. The last key's never leave.
+    readings = [(start + timedelta(milliseconds=7 * n - 3000), n % 3, -n) for n in range(700)]
+    readings.append((start + timedelta(days=1), 3, 5))
+    owners = [(start + timedelta(seconds=seconds), k, f"owner {k}") for k, seconds in enumerate([0, 1, 9, 86400])]
+    cluster.produce("samples", "p", 0, ndjson({"ts": ts.isoformat(), "k": k, "cpu": cpu} for ts, k, cpu in readings))
+    micros = lambda ts: round(ts.timestamp() * 1e6)
+    cluster.produce("owners", "p", 0, ndjson({"ts": micros(ts), "k": k, "owner": owner} for ts, k, owner in owners))
+    eventually(lambda: version()[0].items() >= {("samples", len(readings)), ("owners", len(owners))})
+
+    now, length = start, timedelta(seconds=2)
+    while now < start + 2 * length:
+        _, now, rows = version()
+        expected = []
+        for since, key, owner in owners:
+            kept = [cpu for ts, k, cpu in readings if k == key and ts > now - length]
+            if kept and since >= now.replace(microsecond=0) - length:
+                expected.append((owner, len(kept), max(kept)))
+        assert rows == expected, now
+    assert rows == [("owner 3", 1, 5)]
+
+
+def test_ranges_are_exact_beside_tables_and_under_other_views(cluster):
+    cluster.sql("CREATE STREAM usage (ts BIGINT, task INT, cpu INT)")
+    cluster.sql("CREATE TABLE tasks (task INT PRIMARY KEY, job INT, seen TIMESTAMP)")
+    views = {
+        "running": f"SELECT job, count(*) AS n, max(cpu) AS peak FROM tasks JOIN usage u USING (task) WHERE {recent('u', 1, 1)} GROUP BY job",
+        "overall": "SELECT count(*) AS jobs, min(peak) AS peak FROM running",
+        "lately": "SELECT job, max(task) AS task FROM tasks WHERE seen > now() - INTERVAL '1 second' GROUP BY job",
+    }
+    for name, select in views.items():
+        cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {select}")
+    _, start, _ = eventually(lambda: read_version(cluster, "SELECT * FROM overall"))
+    dice, second = random.Random(0), timedelta(seconds=1)
+    moment = lambda: start + timedelta(milliseconds=dice.randrange(-2000, 2000))
+    usage = [(moment(), dice.randrange(20), dice.randrange(1000)) for _ in range(300)]
+    lines = ({"ts": round(ts.timestamp() * 1e6), "task": task, "cpu": cpu} for ts, task, cpu in usage)
+    cluster.produce("usage", "p", 0, ndjson(lines))
+    eventually(lambda: (read := read_version(cluster, "SELECT * FROM overall")) and read[0].get("usage") == len(usage))
+
+    now = start
+    while now < start + 4 * second:
+        puts = (f"({task}, {dice.randrange(4)}, '{moment():%F %T.%f}')" for task in dice.sample(range(20), 6))
+        cluster.sql(f"INSERT INTO tasks VALUES {', '.join(puts)}")
+        cluster.sql(f"DELETE FROM tasks WHERE task = {dice.randrange(20)}")
+        with cluster.connect() as connection:
+            connection.execute("BEGIN READ ONLY")
+            [(now,)] = connection.execute("SELECT current_version_time()").fetchall()
+            read = {name: sorted(connection.execute(f"SELECT * FROM {name}").fetchall()) for name in ["tasks", *views]}
+        now, running, lately = now.replace(tzinfo=start.tzinfo), defaultdict(list), {}
+        for task, job, seen in read["tasks"]:
+            running[job] += [cpu for ts, own, cpu in usage if own == task and ts >= now.replace(microsecond=0) - second]
+            if seen.replace(tzinfo=start.tzinfo) > now - second:
+                lately[job] = task
+        running = sorted((job, len(cpus), max(cpus)) for job, cpus in running.items() if cpus)
+        assert read["running"] == running, now
+        assert read["overall"] == [(len(running), min((peak for *_, peak in running), default=None))], now
+        assert read["lately"] == sorted(lately.items()), now
+    assert read["overall"] == [(0, None)]

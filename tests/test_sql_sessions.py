@@ -1,13 +1,16 @@
 """What a PostgreSQL driver can rely on: parameters, transactions, cancellation and limits."""
 
 import asyncio
+import contextlib
 import datetime
 import random
 import socket
 import struct
 import subprocess
 import threading
+import time
 from decimal import Decimal
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import asyncpg
@@ -17,6 +20,7 @@ from psycopg import errors
 from psycopg.pq import TransactionStatus
 
 from drawn.subscriber import Subscriber
+from harness import ROOT, eventually
 
 DAY, INSTANT = datetime.date(1999, 12, 31), datetime.datetime(2031, 2, 3, 4, 5, 6, 789)
 ROWS = [
@@ -24,7 +28,7 @@ ROWS = [
     (2, 2**63 - 1, 1e300, Decimal("0.001"), "", False, DAY, INSTANT),
     (3, None, None, None, None, None, None, None),
 ]
-ENDLESS = "SELECT count(DISTINCT value % 7) FROM generate_series(1, 1000000000000)"
+ENDLESS = "SELECT count(DISTINCT value % 7) FROM generate_series(1, 1000000000000) AS value"
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -68,6 +72,10 @@ def test_a_driver_that_asks_for_types_gets_them(cluster):
         await db.executemany("INSERT INTO asked VALUES ($1, $2, $3)", rows)
         found = await db.fetch("SELECT * FROM answers WHERE k >= $1 ORDER BY k LIMIT $2", 1, 2)
         assert list(map(tuple, found)) == rows[1:3]
+        nested = """SELECT k + $1, lower($2) FROM answers a JOIN (SELECT $3::date AS day) b ON day > $4
+            WHERE k IN (SELECT k FROM answers WHERE d BETWEEN $5 AND 2) AND $6 OFFSET $7"""
+        inferred = [each.name for each in (await db.prepare(nested)).get_parameters()]
+        assert inferred == ["int8", "text", "date", "date", "numeric", "bool", "int8"]
         assert await db.fetchval("SELECT sum(d) + $1::int FROM answers WHERE t = $2", 1, "x") == 8.5
         async with db.transaction(readonly=True):
             cursor = db.cursor("SELECT * FROM answers ORDER BY k", prefetch=2)
@@ -75,6 +83,48 @@ def test_a_driver_that_asks_for_types_gets_them(cluster):
         await db.close()
 
     asyncio.run(run())
+
+
+def test_asyncpg_reads_and_sends_arrays_of_every_type(cluster):
+    samples = {
+        "bool": True, "int2": 1, "int4": 2, "int8": 2**40, "float8": 0.5, "numeric": Decimal("1.50"), "text": "a,b",
+        "date": DAY, "timestamp": INSTANT, "timestamptz": INSTANT.replace(tzinfo=datetime.timezone.utc),
+        "interval": datetime.timedelta(days=1, seconds=2),
+    }
+
+    async def run():
+        db = await asyncpg.connect(cluster.sql_urls[0])
+        # The first lookup of a type happens inside a transaction, which it must not spoil.
+        async with db.transaction(readonly=True):
+            assert await db.fetchval("SELECT array_agg(k ORDER BY k) FROM typed WHERE k = ANY($1)", [1, 3]) == [1, 3]
+        for name, value in samples.items():
+            assert await db.fetchval(f"SELECT $1::{name}[]", [value, None]) == [value, None]
+        with pytest.raises(asyncpg.FeatureNotSupportedError, match="RECURSIVE"):
+            await db.fetch(asyncpg.introspection.INTRO_LOOKUP_TYPES + " LIMIT 1", [1007])
+        await db.close()
+
+    asyncio.run(run())
+
+
+def test_an_asyncpg_pool_resets_a_session_and_uses_it_again(cluster):
+    async def run():
+        async with asyncpg.create_pool(cluster.sql_urls[0], min_size=1, max_size=1) as pool:
+            async with pool.acquire() as db:
+                process_id = db.get_server_pid()
+                await db.execute("SET statement_timeout = '5s'")
+                with pytest.raises(asyncpg.FeatureNotSupportedError, match="set_config"):
+                    await db.execute("SELECT set_config('statement_timeout', '6s', false)")
+            found = await pool.fetchrow("SELECT pg_backend_pid(), current_setting('statement_timeout')")
+            assert tuple(found) == (process_id, "0")
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("zone, is_warned", [("Asia/Tokyo", True), ("Etc/UTC", False)])
+def test_a_zone_in_the_greeting_is_ignored_with_a_warning(cluster, monkeypatch, zone, is_warned):
+    monkeypatch.setenv("PGTZ", zone)
+    done = subprocess.run(["psql", cluster.sql_urls[0], "-XAtc", "SHOW TimeZone"], capture_output=True, text=True)
+    assert done.stdout == "UTC\n" and (f'"{zone}" is ignored' in done.stderr) == is_warned, done
 
 
 def test_ad_hoc_results_have_postgresql_names_and_types(db):
@@ -97,6 +147,7 @@ def test_ad_hoc_results_have_postgresql_names_and_types(db):
         ("SELECT DISTINCT b FROM typed ORDER BY b NULLS FIRST OFFSET 1 FETCH FIRST ROW ONLY", [(False,)]),
         ("SELECT k % 2 FROM typed GROUP BY 1 HAVING max(k) > 1 ORDER BY -count(*)", [(1,), (0,)]),
         ("SELECT k FROM typed GROUP BY k HAVING every(b)", [(1,)]),
+        ("SELECT count(*) FROM skewproof.public.typed", [(3,)]),
         ("SELECT d::int, (f * 15)::int, at::text FROM typed, tally WHERE k = 1", [(-12346, -2, "2031-02-03 04:05:06.000789")]),
     ],
 )
@@ -110,7 +161,7 @@ def test_an_ad_hoc_query_gives_what_postgresql_does(db, sql, expected):
         ("SELECT max(big) + 1 FROM typed", errors.NumericValueOutOfRange),
         ("SELECT max(f) / 0 FROM typed", errors.DivisionByZero),
         ("SELECT k, count(*) FROM typed", errors.GroupingError),
-        ("SELECT * FROM (SELECT k FROM typed EXCEPT ALL SELECT 1) AS rest", errors.FeatureNotSupported),
+        ("SELECT * FROM typed GROUP BY CUBE (k)", errors.FeatureNotSupported),
         ("SELECT * FROM nothing", errors.UndefinedTable),
         ("SELECT nothing FROM typed", errors.UndefinedColumn),
         ("SELECT * FROM raw", errors.WrongObjectType),
@@ -121,7 +172,7 @@ def test_an_ad_hoc_query_gives_what_postgresql_does(db, sql, expected):
         ("CREATE EXTERNAL TABLE x (a TEXT) STORED AS TEXTFILE LOCATION '/etc/passwd'", psycopg.Error),
         ("SELECT 1 INTO x", psycopg.Error),
         ("SELECT * FROM generate_series(1, 1000000000000)", errors.OutOfMemory),
-        ("SELECT repeat('x', 2000000000)", errors.UndefinedFunction),
+        ("SELECT repeat('x', 2000000000)", errors.ProgramLimitExceeded),
     ],
 )
 def test_a_bad_statement_gets_its_error_and_the_session_goes_on(db, sql, error):
@@ -205,6 +256,78 @@ def test_a_statement_can_be_cancelled_or_timed_out(db):
         db.execute(ENDLESS)
 
 
+def test_a_cancel_key_cannot_be_worked_out_from_other_sessions(cluster):
+    url = urlsplit(cluster.sql_urls[0])
+
+    def key():
+        with socket.create_connection((url.hostname, url.port)) as session, session.makefile("rb") as replies:
+            greeting = struct.pack("!i", 3 << 16) + b"user\0skewproof\0\0"
+            session.sendall(struct.pack("!i", len(greeting) + 4) + greeting)
+            while True:
+                tag, length = struct.unpack("!ci", replies.read(5))
+                body = replies.read(length - 4)
+                if tag == b"K":
+                    return int.from_bytes(body)
+
+    # A counter, a clock or a constant would keep some bit the same in all of them.
+    keys = [key() for _ in range(64)]
+    assert all({key >> bit & 1 for key in keys} == {0, 1} for bit in range(63))
+
+
+def test_a_query_ends_with_its_connection_and_delays_no_other(cluster, db):
+    def ticks():
+        """The CPU time of each of the gateway's threads for ad hoc queries."""
+        used = {}
+        for task in Path(f"/proc/{cluster.node('gateway-0')['pid']}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                thread, name, *fields = (task / "stat").read_text().split()
+                if name == "(ad-hoc-query)":
+                    used[thread] = fields[11:13]
+        return used
+
+    def busy_threads():
+        before = ticks()
+        time.sleep(1)
+        return sum(before.get(thread) != used for thread, used in ticks().items())
+
+    endless = [cluster.connect() for _ in range(4)]
+    for connection in endless:
+        connection.pgconn.send_query(ENDLESS.encode())
+    eventually(lambda: busy_threads() >= len(endless))
+    assert one(db, "SELECT count(*) FROM typed a JOIN typed b USING (k)") == 3
+    for connection in endless:
+        connection.close()
+    eventually(lambda: busy_threads() == 0)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM (SELECT * FROM {0} ORDER BY s OFFSET 1) x",
+        "SELECT count(DISTINCT s) FROM {0}",
+        "SELECT count(*) FROM {0} GROUP BY s",
+        "SELECT length(string_agg(s, '')) FROM {0}",
+        "SELECT count(*) FROM typed, {0} WHERE s = t",
+        "SELECT 'x' IN (SELECT s FROM {0})",
+        "SELECT ARRAY(SELECT s FROM {0}) IS NULL",
+        "SELECT 'x' EXCEPT SELECT s FROM {0}",
+        "SELECT s FROM {0}",
+        "SELECT max(lag) FROM (SELECT lag(s) OVER () FROM {0}) x",
+    ],
+)
+def test_whatever_holds_rows_stops_at_the_memory_limit(db, sql):
+    with pytest.raises(errors.OutOfMemory):
+        db.execute(sql.format(f"(SELECT g || '{'x' * 100_000}' AS s FROM generate_series(1, 1000000000000) g) wide"))
+    assert one(db, "SELECT count(DISTINCT g) FROM generate_series(1, 100000) g") == 100_000
+
+
+def test_long_values_count_in_a_plain_read_and_in_constants(db):
+    with pytest.raises(errors.OutOfMemory):
+        db.execute("SELECT " + ", ".join(["repeat('x', 16000000 + k)"] * 100) + " FROM typed")
+    with pytest.raises(errors.StatementTooComplex):
+        db.execute("SELECT " + ", ".join(["repeat('x', 16000000)"] * 100))
+
+
 def test_copy_writes_text_and_csv(db):
     def copied(options):
         sql = f"COPY (SELECT k, t FROM typed ORDER BY k) TO STDOUT {options}"
@@ -246,11 +369,44 @@ def test_explain_describes_a_view_and_a_query(db):
         (r"\d raw", "double precision"),
         (r"\d typed", "timestamp"),
         (r"\d skewproof.workers", "state_bytes"),
+        (r"\d+", "tally"),
+        (r"\d+ raw", "numeric(12,3)"),
+        (r"\d+ tally", "FROM ticks"),
+        (r"\dn+", "public"),
+        (r"\l", "skewproof"),
+        (r"\du", "skewproof"),
+        (r"\df", "0 rows"),
+        (r"\dx", "0 rows"),
+        (r"\des", "0 rows"),
+        (r"\dew", "0 rows"),
+        (r"\dRs+", "0 rows"),
     ],
 )
 def test_psql_describes_the_catalog(cluster, command, expected):
     done = subprocess.run(["psql", cluster.sql_urls[0], "-Xc", command], capture_output=True, text=True)
     assert expected in done.stdout and not done.stderr, done
+
+
+def test_jdbc_describes_the_catalog(cluster, tmp_path):
+    copy = ["dependency:copy-dependencies", f"-DoutputDirectory={tmp_path}"]
+    subprocess.run(["mvn", "-q", "-B", "-f", ROOT / "tests/jdbc/pom.xml", *copy], check=True)
+    url = "jdbc:" + cluster.sql_urls[0].replace("skewproof@", "")
+    command = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", f"{tmp_path}/*", ROOT / "tests/jdbc/Metadata.java", url, "raw"]
+    lines = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    assert {"skewproof", "public", "raw TABLE", "tally VIEW", "d numeric 12", "k int4 10", "float8"} <= set(lines)
+    assert "ilike" in lines[-1].split(",")
+
+
+def test_sqlalchemy_reflects_streams_and_views(cluster):
+    sqlalchemy = pytest.importorskip("sqlalchemy")
+    engine = sqlalchemy.create_engine(cluster.sql_urls[0].replace("postgresql:", "postgresql+psycopg:"))
+    inspector = sqlalchemy.inspect(engine)
+    assert "raw" in inspector.get_table_names() and "typed" in inspector.get_view_names()
+    typed = sqlalchemy.Table("typed", sqlalchemy.MetaData(), autoload_with=engine)
+    assert str(typed.c.d.type) == "NUMERIC(12, 3)"
+    with engine.connect() as connection:
+        assert connection.execute(typed.select().order_by(typed.c.k)).all() == ROWS
+    engine.dispose()
 
 
 def test_grafana_finds_tables_and_columns(db):

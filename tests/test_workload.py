@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -29,6 +30,73 @@ def test_bench_starts_a_cluster_and_checks_its_answers(tmp_path, feed):
     assert len(during) >= 3 and any(check["subscribers_compared"] for check in during)
     assert end["whole"] and end["rows_compared"] == end["rows"] > 0 and end["subscribers_compared"] == 42
     assert "<svg" in (tmp_path / "out.svg").read_text()
+
+
+def bench(tmp_path, *flags):
+    """The report of a small run on a cluster of its own."""
+    own = ["--workers", 4, "--dir", tmp_path, "--dashboards", 16, "--json", tmp_path / "out.json"]
+    run = skewproof("bench", *SMALL, *own, *flags)
+    assert run.returncode == 0, run.stdout + run.stderr
+    report = json.loads((tmp_path / "out.json").read_text())
+    assert report["exact"] and report["never_shown"] == 0
+    return report
+
+
+def test_bench_compares_as_many_rows_as_it_is_asked_to(tmp_path):
+    report = bench(tmp_path, "--rate", 50000, "--check-rows", 8000)
+    end = report["checks"][-1]
+    assert not end["whole"] and 8000 <= end["rows_compared"] < end["rows"]
+    assert report["rows_compared"] == sum(check["rows_compared"] for check in report["checks"])
+
+
+def test_bench_checks_views_of_tables_whose_rows_are_replaced_and_deleted(tmp_path):
+    report = bench(tmp_path, "--feed", "lifecycle", "--tables", "--rate", 20000, "--view", "both", "--resend", 0.1)
+    end = report["checks"][-1]
+    assert end["whole"] and end["rows_compared"] > 1000
+
+
+def test_bench_measures_a_range_once_it_has_filled(tmp_path):
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 20000, "--view", "both", "--range", "12s")
+    assert report["seconds"] == len(report["p99_ms_by_second"]) == 8
+    assert report["rate"] == pytest.approx(20000, rel=0.01)
+    end = report["checks"][-1]
+    assert end["records"] == pytest.approx(20000 * (13 + 8), rel=0.01)
+    assert end["whole"] and end["rows_compared"] == end["rows"] > 0
+    assert any(check["subscribers_compared"] for check in report["checks"])
+    for figure in ["rows_delivered", "p99_over_log_floor", "busiest_worker_state_over_mean"]:
+        assert report[figure] > 0, figure
+
+
+def test_bench_checks_the_engineers_own_views(tmp_path):
+    teams = ["--team-views", 40, "--check-team-views", 40]
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 20000, *teams)
+    assert report["checks"][-1]["rows_compared"] > 100 and report["checks"][-1]["subscribers_compared"] > 0
+    assert report["team_staleness"]["never_shown"] == 0
+
+
+def test_bench_checks_and_times_the_dashboards_that_poll(tmp_path):
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 10000, "--pollers", 10, "--flood", 1)
+    assert report["pollers"]["answered"] > 0 and report["pollers"]["unanswered"] == 0
+
+
+def test_bench_kills_and_pauses_workers_that_hold_preloaded_state(tmp_path):
+    faults = ["--kill-at", 2, "--pause-at", 5, "--pause-for", 2]
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 20000, "--preload", 100000, *faults)
+    injected = [(fault["action"], fault["workers"]) for fault in report["injected_faults"]]
+    assert injected == [("kill", ["worker-0"]), ("pause", ["worker-1"])]
+    assert report["moved_bytes"] > 0 and report["checks"][-1]["records"] > 360000
+
+
+def test_the_benchmark_script_rewrites_only_its_section_of_the_page(tmp_path):
+    page, markers = tmp_path / "page.md", [f"<!-- scripts/benchmark: {end} -->" for end in ("begin", "end")]
+    page.write_text("before\n{}\nold figures\n{}\nafter\n".format(*markers))
+    command = [Path(__file__).parents[1] / "scripts/benchmark", "--binary", BINARY, "--results", tmp_path]
+    command += ["--page", page, *"--small --runs 2 --seconds 3 --only lifecycle-peaks".split()]
+    subprocess.run(command, check=True)
+    text = page.read_text()
+    assert text.startswith("before\n") and text.endswith("\nafter\n") and "old figures" not in text
+    assert "| `lifecycle-peaks` | 2 of 2 |" in text and "GiB of memory" in text
+    assert "<svg" in (tmp_path / "page/lifecycle-peaks.svg").read_text()
 
 
 def test_bench_leaves_a_running_cluster_as_it_was_and_spares_its_data(tmp_path):

@@ -1,10 +1,14 @@
-"""Three times what the cluster can hold, for two minutes, from producers that give up when refused."""
+"""Three times what the cluster can hold, for two minutes, from producers that give up when refused.
+
+Every view is critical. Any other would be left to lag, or be suspended, and then nothing would be overloaded.
+"""
 
 import os
 import statistics
 import time
 from collections import Counter
 
+from history import model
 from history.recorder import SAMPLES_SHARE
 
 from .trial import Trial
@@ -14,7 +18,7 @@ WEIGHTS = 400
 BALLAST = [
     "CREATE STREAM weights (n INT NOT NULL)",
     f"INSERT INTO weights VALUES {', '.join(f'({n})' for n in range(WEIGHTS))}",
-    "CREATE MATERIALIZED VIEW ballast AS SELECT COUNT(*) AS n FROM weights w,"
+    "CREATE MATERIALIZED VIEW ballast WITH (priority = 'critical') AS SELECT COUNT(*) AS n FROM weights w,"
     " samples s WHERE (s.job * 128 + s.task + s.units * 32768 + w.n) % 7 = 0",
 ]
 SECONDS, STEP = 120, 15
@@ -42,6 +46,8 @@ def overload(directory):
     trial = Trial(directory, all_give_up=True)
     clients, nodes = trial.clients, trial.rig.nodes
     clients.fault("the workers share one core")
+    for view in model.VIEWS:
+        clients.sql(f"ALTER MATERIALIZED VIEW {view} SET (priority = 'critical')")
     for statement in BALLAST:
         clients.sql(statement)
     core = max(os.sched_getaffinity(0))

@@ -142,12 +142,15 @@ class Rig:
         self.sql = [f"postgresql://skewproof@{host.address}:{SQL_PORT}/skewproof" for host in self.all("gateway")]
         self.http = [f"http://{host.address}:{HTTP_PORT}" for host in self.all("gateway")]
         log = ["--kafka", self.addresses("broker", KAFKA_PORT)] if kafka else ["--log", self.addresses("log", NODE_PORT)]
+        # As with `up`, checkpoints share the embedded log's disk, and are refused when that is full.
+        checkpoints = (directory if kafka else self.all("log")[0].home / "log") / "checkpoints"
         for host in self.nodes:
             host.command = [
                 *(BINARY, "node", "--role", host.role, "--name", host.name, "--dir", host.disk, "--threads", 2),
                 *("--listen", f"{host.address}:{NODE_PORT}", "--coordinators", self.addresses("coordinator", NODE_PORT)),
                 *("--sql-listen", f"{host.address}:{SQL_PORT}", "--http-listen", f"{host.address}:{HTTP_PORT}"),
-                *("--input-partitions", 4, "--checkpoint-partitions", 2, "--checkpoint-interval-ms", 4000, *tuning),
+                *("--input-partitions", 4, "--checkpoints", checkpoints, "--checkpoints-durable"),
+                *("--checkpoint-interval-ms", 4000, *tuning),
                 *("--log-dir", host.home / "log" / "data", *log, "--allow-unauthenticated-network"),
             ]
         self.create_brokers()

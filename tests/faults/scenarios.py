@@ -161,6 +161,23 @@ def everything_killed(directory, kafka):
     trial.finish()
 
 
+def trimmed_input(directory):
+    """Checkpoints are the only copy of older input. Some writes have no numbers, wait to be visible, or
+    change the rows of tables."""
+    trial = Trial(directory, tuning=SHUFFLE, retention="1 second")
+    rig = trial.rig
+    trial.clients.keep_sending_tickets()
+    trial.clients.keep_changing_rows()
+    assert wait_until(trial.clients.is_trimmed)
+    for role in ("worker", "router", "gateway", "coordinator"):
+        trial.each_fault(role, ["empty disk"])
+    trial.each_fault("broker", ["paused"])
+    blackout = _blackout(rig.hosts, lambda: [node.empty_disk() for node in rig.nodes])
+    trial.suffer("everything killed, and every node's disk emptied", blackout, seconds=1)
+    figures = trial.finish()
+    assert figures["reads right after wait=visible"] > 20 and figures["reads of tables"] > 20
+
+
 def _with(scenario, **arguments):
     return functools.partial(scenario, **arguments)
 
@@ -172,6 +189,7 @@ SCENARIOS = {
     **{f"{role}-crashes": _with(single, role=role, faults=CRASHES) for role in ROLES},
     **{f"{role}-partitions": _with(single, role=role, faults=CUTS) for role in ROLES},
     **{f"two-at-once-{part + 1}": _with(pairs, part=part) for part in range(3)},
+    "trimmed-input": trimmed_input,
     "moving-hot-keys": _with(no_faults, tuning=()),
     "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
     "useless-broker": useless_broker,

@@ -1,6 +1,6 @@
 """Kafka, with its guard bypassed, comes back without entries that it had acknowledged.
 
-The races that bring this about are forced in crates/log/tests/kafka_outage.rs. Here every broker
+The races that bring this about are forced in crates/storage/log/tests/kafka_outage.rs. Here every broker
 is simply given an old disk, which leaves the same log.
 """
 

@@ -128,7 +128,7 @@ def new_views(directory):
 
 
 def first_records(directory):
-    """Each time a new cluster, where a node fails at about the time when the views' first records are held."""
+    """Each time a new cluster, where a node fails at about the time when the views get their first fitted plans."""
     for n, (role, how) in enumerate(itertools.product(["worker", "router", "coordinator"], 2 * ["killed"] + ["stopped"])):
         with wide(directory / f"cluster-{n}", rate=400_000) as run:
             victims = ["worker-0", "worker-1"] if role == "worker" else run.active(role)

@@ -10,7 +10,7 @@ import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from . import model, ranges
+from . import model, ranges, tables, tickets
 from .freshness import staleness
 
 REFUSALS = (400, 404, 413, 415)
@@ -49,6 +49,8 @@ class Check:
         self.times_never_fall()
         if not may_halt:
             self.converges()
+            self.violations += tickets.violations(self.events["ticket"], self.events["count"], self.figures)
+        self.violations += tables.violations(self.events["rows"], self.figures)
         self.fresh(fresh_within)
 
     def broke(self, promise, what):
@@ -83,7 +85,8 @@ class Check:
                 self.broke("exact", f"{client} was told at {version} to remove rows that it lacks: {list(-state)}")
             states[key] = +state
             began = update["began"] if update["opening"] else None
-            yield Sight(client, update["question"], version, list(state.elements()), began, update["ended"], True)
+            rows = [model.checked_columns(update["question"], row) for row in state.elements()]
+            yield Sight(client, update["question"], version, rows, began, update["ended"], True)
 
     def one_prefix_for_each_version(self):
         prefixes = {}
@@ -177,7 +180,7 @@ class Check:
                 self.figures["answers checked exactly"] += 1
                 rows = view(model.QUESTIONS[sight.question].view)
                 if not model.is_answer(sight.question, sight.rows, rows):
-                    right = set(model.QUESTIONS[sight.question].pick(rows))
+                    right = set(model.answer(sight.question, rows))
                     what = f"got {sorted(set(sight.rows) - right)[:3]} for {sorted(right - set(sight.rows))[:3]}"
                     self.broke("exact", f"{sight.client} at {version}, {sight.ended:.1f} s: {sight.question} {what}")
             floors.update((n, view(model.QUESTIONS[self.sights[n].question].view)) for n in lower[version])

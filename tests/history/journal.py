@@ -6,6 +6,9 @@
   read     client, question, rows, version and version_time (null: not asked), transaction
   update   client, subscription, question, version, changes, opening (true for the snapshot)
   error    client, sqlstate (null: the connection failed), message, transaction
+  ticket   ticket, size, manner, status, visible: a write of tickets.py
+  count    ticket (null: all, at the end), rows
+  rows     key, serial (null: deleted), and the rows of each relation of tables.py
   fault    text. Until the first, no read may fail.
   calm     from `began` to `ended` the cluster was healthy
   settled  input has stopped and faults have healed. `version` must hold all that was acknowledged.

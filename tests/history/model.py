@@ -31,9 +31,11 @@ VIEWS = {
     "by_machine": f"SELECT m.machine, {_AGGREGATES} FROM {_JOIN} AND s.machine = t.machine GROUP BY m.machine",
     "by_task": f"SELECT s.task, {_AGGREGATES} FROM samples s GROUP BY s.task",
 }
-SCHEMA = [f"CREATE STREAM IF NOT EXISTS {name} ({columns})" for name, columns in STREAMS.items()] + [
-    f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {query}" for name, query in VIEWS.items()
-]
+
+
+def schema(stream_options=""):
+    streams = [f"CREATE STREAM IF NOT EXISTS {name} ({columns}) {stream_options}" for name, columns in STREAMS.items()]
+    return streams + [f"CREATE MATERIALIZED VIEW IF NOT EXISTS {name} AS {query}" for name, query in VIEWS.items()]
 
 
 class Question(NamedTuple):
@@ -41,10 +43,25 @@ class Question(NamedTuple):
     clauses: str = ""
     # Picks the answer from the view's rows, which are in order of key.
     pick: Callable = list
+    # If set, the view's rows are first added up by the remainder of their key, divided by this.
+    classes: int = 0
 
     @property
     def sql(self):
-        return f"SELECT * FROM {self.view} {self.clauses}".strip()
+        key = VIEWS[self.view].split(",")[0].rpartition(".")[2]
+        totals = "SUM(matches) AS matches, SUM(units) AS units, MAX(peak) AS peak"
+        grouped = f"(SELECT {key} % {self.classes} AS class, {totals} FROM {self.view} GROUP BY 1) classes"
+        return f"SELECT * FROM {grouped if self.classes else self.view} {self.clauses}".strip()
+
+    def grouped(self, rows):
+        """The rows that `pick` chooses from, given the view's."""
+        if not self.classes:
+            return rows
+        groups = {}
+        for key, matches, units, peak in rows:
+            before = groups.get(key % self.classes, (0, 0, 0))
+            groups[key % self.classes] = before[0] + matches, before[1] + units, max(before[2], peak)
+        return [(key, *totals) for key, totals in sorted(groups.items())]
 
 
 def _top(column, count):
@@ -58,11 +75,22 @@ QUESTIONS = {
     "highest_jobs": Question("by_job", "ORDER BY peak DESC, job LIMIT 5", _top(3, 5)),
     "busiest_machines": Question("by_machine", "ORDER BY matches DESC, machine LIMIT 3", _top(1, 3)),
 }
+# What `Reader.poll` and the subscribers choose from. Dashboards also ask for aggregates.
+SELECTIONS = list(QUESTIONS)
+QUESTIONS |= {
+    "job_classes": Question("by_job", classes=4),
+    "busiest_task_classes": Question("by_task", "ORDER BY matches DESC, class LIMIT 3", _top(1, 3), classes=8),
+}
 PRODUCERS = "producers"
 
 
 def sql_of(question):
     return "SELECT * FROM skewproof.producers" if question == PRODUCERS else QUESTIONS[question].sql
+
+
+def checked_columns(question, row):
+    """Of a producer, only its stream, name and numbers. `duplicates` need not belong to the version."""
+    return row[:4] if question == PRODUCERS else row
 
 
 def _scramble(numbers, salt):
@@ -130,13 +158,18 @@ class Reference:
         return [(key, *row) for key, row in enumerate(zip(*(column.tolist() for column in columns))) if row[0]]
 
 
+def answer(question, view_rows):
+    return QUESTIONS[question].pick(QUESTIONS[question].grouped(view_rows))
+
+
 def is_answer(question, rows, view_rows):
-    return Counter(rows) == Counter(QUESTIONS[question].pick(view_rows))
+    return Counter(rows) == Counter(answer(question, view_rows))
 
 
 def lies_between(question, rows, earlier, later):
     """Whether `rows` could be the answer at some point between two states of the view."""
     pick = QUESTIONS[question].pick
+    earlier, later = map(QUESTIONS[question].grouped, (earlier, later))
     low, high = ({row[0]: row for row in state} for state in (earlier, later))
     return (
         len(pick(earlier)) <= len(rows) == len({row[0] for row in rows}) <= len(pick(later))

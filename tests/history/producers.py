@@ -1,15 +1,13 @@
 """Producers that behave as badly as the interface allows, and write down every request."""
 
-import http.client
 import random
 import threading
 import time
 from collections import defaultdict
-from urllib.parse import urlsplit
 
 import pyarrow as pa
 
-from . import model, ranges
+from . import model, ranges, web
 
 TICK = 0.1
 # Short, so that requests are abandoned while a paused gateway still holds them.
@@ -30,7 +28,7 @@ class Poster:
 
     def __init__(self, journal, urls):
         self.journal = journal
-        self.weights = {urlsplit(url).netloc: 1.0 for url in urls}
+        self.weights = dict.fromkeys(urls, 1.0)
         self.acknowledged = defaultdict(list)
 
     def is_within(self, rows):
@@ -41,21 +39,17 @@ class Poster:
     def post(self, stream, producer, first, end, body, kind=ARROW, **facts):
         (gateway,) = random.choices(list(self.weights), list(self.weights.values()))
         began, status, retry_after = self.journal.now(), None, None
-        connection = http.client.HTTPConnection(gateway, timeout=TIMEOUT)
         try:
             path = f"/v1/streams/{stream}/records?producer={producer}&sequence={first}"
-            connection.request("POST", path, body, {"Content-Type": kind})
-            answer = connection.getresponse()
-            status, retry_after = answer.status, answer.getheader("Retry-After")
-            said = answer.read().decode()
-        except (OSError, http.client.HTTPException) as error:
+            with web.request(gateway, "POST", path, TIMEOUT, body, kind) as answer:
+                status, retry_after = answer.status, answer.getheader("Retry-After")
+                said = answer.read().decode()
+        except web.FAILURES as error:
             said = repr(error)
-        finally:
-            connection.close()
         if status == 200:
             self.acknowledged[stream, producer].append((first, end))
         self.weights[gateway] = 0.03 if status in (None, 503) else 1.0
-        request = {"stream": stream, "producer": producer, "first": first, "end": end, "gateway": gateway}
+        request = {"stream": stream, "producer": producer, "first": first, "end": end, "gateway": web.address(gateway)}
         outcome = {"status": status, "retry_after": retry_after, "said": None if status == 200 else said}
         self.journal.write("post", began=began, **request, **outcome, **facts)
         return status

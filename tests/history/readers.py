@@ -5,11 +5,11 @@ import http.client
 import itertools
 import json
 import random
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote
 
 import psycopg
 
-from . import model
+from . import model, web
 
 # A machine that loses power closes no connections.
 KEEPALIVE = {"keepalives_idle": 5, "keepalives_interval": 2, "keepalives_count": 5, "tcp_user_timeout": 15_000}
@@ -19,6 +19,11 @@ _ids = itertools.count(1)
 
 def connect(url):
     return psycopg.connect(url, autocommit=True, connect_timeout=5, prepare_threshold=None, **KEEPALIVE)
+
+
+def _integers(rows):
+    """A sum comes as a decimal."""
+    return [tuple(map(int, row)) for row in rows]
 
 
 class Reader:
@@ -47,16 +52,21 @@ class Reader:
             "read", client=self.name, transaction=self.transaction, question=question, began=began, rows=rows, **facts
         )
 
-    def poll(self):
-        """Single statements. Some ask for their version, which may take another path through the gateway."""
+    def poll(self, is_dashboard=False):
+        """Single statements. Some ask for their version, which may take another path through the gateway.
+
+        A dashboard also asks for aggregates, and has all its reads kept, however cheap they are.
+        """
         with connect(self.url) as connection:
+            if is_dashboard:
+                connection.execute("SET keep_reads = 0")
             while not self.stopping.wait(random.uniform(0, 0.2)):
-                question = random.choice(list(model.QUESTIONS))
+                question = random.choice(list(model.QUESTIONS) if is_dashboard else model.SELECTIONS)
                 sql, began = model.sql_of(question), self.journal.now()
                 if random.random() < 0.3:
-                    self._note(question, began, connection.execute(sql).fetchall())
+                    self._note(question, began, _integers(connection.execute(sql)))
                 elif rows := connection.execute(sql.replace("*", f"{VERSION}, *")).fetchall():
-                    self._note(question, began, [row[2:] for row in rows], *rows[0][:2])
+                    self._note(question, began, _integers(row[2:] for row in rows), *rows[0][:2])
 
     def transact(self, shortest, longest):
         """Reads everything, holds the version for a while, and reads everything again."""
@@ -74,7 +84,7 @@ class Reader:
         answers = {}
         for question in random.sample([model.PRODUCERS, *model.VIEWS], 1 + len(model.VIEWS)):
             began = self.journal.now()
-            answers[question] = connection.execute(model.sql_of(question)).fetchall()
+            answers[question] = [model.checked_columns(question, row) for row in connection.execute(model.sql_of(question))]
             version = connection.execute(f"SELECT {VERSION}").fetchone()
             self._note(question, began, answers[question], *version)
         return version[0], answers[model.PRODUCERS]
@@ -106,9 +116,7 @@ class Reader:
     def listen(self, question):
         """The same, as server-sent events."""
         began = self.journal.now()
-        with contextlib.closing(http.client.HTTPConnection(urlsplit(self.url).netloc, timeout=15)) as connection:
-            connection.request("GET", f"/v1/subscribe?sql={quote(model.sql_of(question))}")
-            answer = connection.getresponse()
+        with web.request(self.url, "GET", f"/v1/subscribe?sql={quote(model.sql_of(question))}", timeout=15) as answer:
             if answer.status != 200:
                 raise http.client.HTTPException(f"{answer.status}: {answer.read().decode()}")
             self._follow(question, began, _events(answer))

@@ -6,13 +6,14 @@ import time
 
 import psycopg
 
-from . import model
+from . import model, tables, tickets
 from .journal import Journal
 from .producers import Poster, Producer, spoil
 from .readers import Reader, connect
 
 # Every wait ends as soon as it can. This bounds it, generously enough for two busy cores.
 PATIENCE = 180
+INPUT_IS_GONE = "55000"
 SHIFT_SECONDS = 6
 # Samples come from six producers: (requests in flight, whether it gives up on 429).
 SAMPLERS = [(1, False), (1, False), (4, False), (4, False), (4, True), (1, True)]
@@ -36,9 +37,10 @@ def _spawn(target, *arguments):
 
 
 class Recorder:
-    """`rate`, in records a second, may be changed while it runs."""
+    """`rate`, in records a second, may be changed while it runs. With a `retention`, input gets trimmed."""
 
-    def __init__(self, path, sql_urls, http_urls, rate, all_give_up=False):
+    def __init__(self, path, sql_urls, http_urls, rate, all_give_up=False, retention=None):
+        self.stream_options = f"WITH (retention = '{retention}')" if retention else ""
         self.journal, self.sql_urls, self.http_urls, self.rate = Journal(path), sql_urls, http_urls, rate
         self.input_over, self.over = threading.Event(), threading.Event()
         shift = int(rate * SHIFT_SECONDS / len(SAMPLERS))
@@ -54,7 +56,7 @@ class Recorder:
             Producer(self.poster, shift, "machines", "fleet", lambda: 10, 2),
         ]
         self.sending, self.probes, self.holders, self.subscribers = [], [], [], []
-        self.definer = None
+        self.definer, self.ticket_senders = None, []
 
     def _sampler_rate(self):
         return self.rate * SAMPLES_SHARE / len(SAMPLERS)
@@ -68,13 +70,13 @@ class Recorder:
                     with connect(url) as connection:
                         cursor = connection.execute(statement)
                         return cursor.fetchall() if cursor.description else None
-                except psycopg.OperationalError:
-                    if time.monotonic() > deadline:
+                except psycopg.OperationalError as error:
+                    if error.sqlstate == INPUT_IS_GONE or time.monotonic() > deadline:
                         raise
             time.sleep(0.2)
 
     def start(self):
-        for statement in model.SCHEMA:
+        for statement in model.schema(self.stream_options):
             self.sql(statement)
         self.sending = [_spawn(producer.run, self.input_over) for producer in self.producers]
         self.sending.append(_spawn(spoil, self.poster, self.input_over))
@@ -90,6 +92,47 @@ class Recorder:
     def keep_defining_views(self):
         """Each new view reads the log from its start, so this is for short runs."""
         self.definer = self.read("definer", self.sql_urls[0], Reader.define, self.sql_urls[-1], [])
+
+    def keep_polling(self):
+        """Adds two dashboards to each gateway, whose reads the cluster keeps."""
+        for n, url in enumerate(self.sql_urls * 2):
+            self.read(f"dashboard-{n}", url, Reader.poll, True)
+
+    def replace_view(self, name):
+        """Replaces a view by itself, which drops all that is kept for its readers."""
+        self.sql(f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS {model.VIEWS[name]}")
+
+    def keep_sending_tickets(self, tokens=None):
+        """`tokens` has, by name, the users of a secured cluster who may send to any stream."""
+        self.sql(f"CREATE STREAM IF NOT EXISTS {tickets.STREAM} {self.stream_options}")
+        self.sql(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {tickets.VIEW}")
+        gateways = list(zip(self.sql_urls, self.http_urls))
+        for manner in [(tickets.UNNUMBERED,)] * 3 + [(tickets.INSERT,), ("skewproof",), *(tokens or {}).items()]:
+            self.ticket_senders.append(tickets.Sender(self.journal, gateways, *manner))
+            self.sending.append(_spawn(self.ticket_senders[-1].run, self.input_over))
+
+    def keep_changing_rows(self):
+        for statement in tables.SCHEMA:
+            self.sql(statement)
+        gateways = list(zip(self.sql_urls, self.http_urls))
+        self.sending += [_spawn(tables.Writer(self.journal, gateways, key).run, self.input_over) for key in range(4)]
+
+    def _count_tickets(self):
+        """On every gateway, once the writes that did not wait have had time to show."""
+        saved = set().union(*(sender.saved for sender in self.ticket_senders))
+        wait_until(lambda: saved <= {ticket for (ticket,) in self.sql("SELECT ticket FROM by_ticket")})
+        for url in self.sql_urls:
+            with connect(url) as connection:
+                tickets.count(self.journal, connection)
+
+    def is_trimmed(self):
+        """Whether the log has forgotten some input, which a new view then cannot be built from."""
+        try:
+            self.sql("CREATE MATERIALIZED VIEW IF NOT EXISTS probe AS SELECT COUNT(*) FROM jobs")
+        except psycopg.errors.ObjectNotInPrerequisiteState:
+            return True
+        self.sql("DROP MATERIALIZED VIEW IF EXISTS probe FORCE")
+        return False
 
     def read(self, name, url, *way):
         reader = Reader(self.journal, name, url, self.over)
@@ -124,6 +167,8 @@ class Recorder:
             version = max(probe.version for probe in self.probes)
             wait_until(lambda: all(reader.version >= version for reader in self.probes + self.subscribers))
             self.journal.write("settled", version=version, clients=[r.name for r in self.probes + self.subscribers])
+            if self.ticket_senders:
+                self._count_tickets()
         self.stop()
 
     def stop(self):

@@ -3,6 +3,14 @@
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{Date32Type, Decimal128Type, Float64Type, Int32Type, Int64Type};
 
+use crate::churn::WEIGHT;
+
+/// Each row's weight, which is one unless the stream is signed.
+pub fn weights(batch: &RecordBatch) -> impl Fn(usize) -> isize {
+    let weights = batch.column_by_name(WEIGHT).map(|_| bigints(batch, WEIGHT));
+    move |row| weights.map_or(1, |weights| weights[row] as isize)
+}
+
 pub fn bigints<'a>(batch: &'a RecordBatch, name: &str) -> &'a [i64] {
     batch[name].as_primitive::<Int64Type>().values()
 }

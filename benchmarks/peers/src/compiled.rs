@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use skewproof_aggregate::Group;
 use skewproof_join::{Cell, Program, Reading};
-use skewproof_query::Value;
+use skewproof_query::{OnError, Value};
 
+use crate::churn::WEIGHT;
+use crate::columns::bigints;
 use crate::outcome::{Answer, Outcome, timed};
 use crate::workload::Workload;
 
@@ -23,8 +25,11 @@ pub fn run(workload: &Workload) -> Result<Outcome> {
     let time = timed(|| {
         for (number, version) in (1..).zip(&workload.versions) {
             for (index, alias) in workload.view.aliases.iter().enumerate() {
-                let inputs =
-                    program.project(index, slice::from_ref(version.of(&alias.stream.name)));
+                let batch = version.of(&alias.stream.name);
+                let inputs = match alias.stream.is_signed {
+                    true => program.project_signed(index, batch, bigints(batch, WEIGHT)),
+                    false => program.project(index, slice::from_ref(batch)),
+                };
                 cell_time += timed(|| cell.insert(&inputs));
             }
             cell_time += timed(|| {
@@ -43,9 +48,9 @@ pub fn run(workload: &Workload) -> Result<Outcome> {
 }
 
 fn read(reading: &Reading<'_>) -> Result<Answer> {
-    let (mut answer, mut failure) = (Answer::default(), reading.failure().cloned());
+    let (mut answer, mut failure) = (Answer::default(), None);
     reading.scan(&[], |entry| {
-        match Group::new(&[], entry.partial()).finish(reading.view(), &entry.key()) {
+        match Group::new(&[], entry.partial()).finish(reading.view(), &entry.key(), OnError::Fail) {
             Ok(Some((row, _))) => answer.add(row.iter().map(word)),
             Ok(None) => {}
             Err(error) => failure = Some(error),
@@ -62,6 +67,6 @@ pub fn word(value: &Value) -> i64 {
         Value::Double(double) => double.to_bits() as i64,
         Value::Decimal { digits, .. } => digits as i64,
         Value::Date(days) => days.into(),
-        _ => value.fingerprint() as i64,
+        _ => value.fingerprint(&Default::default()) as i64,
     }
 }

@@ -4,6 +4,7 @@
 //! ready to read before it takes the next. Making the records and reading the answer are not timed.
 
 mod by_hand;
+mod churn;
 mod columns;
 mod compiled;
 mod csv;
@@ -20,7 +21,7 @@ use clap::{Parser, ValueEnum};
 
 use differential::Aggregates;
 use outcome::{Outcome, name};
-use workload::{Query, Workload};
+use workload::{Query, Signed, Workload};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -35,6 +36,9 @@ struct Args {
     /// Multiplies the input: 20M events of the feed, 2M edges, or TPC-H at scale factor 1.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    /// In these streams of the feed, a third of the changes are deletions or replacements.
+    #[arg(long, conflicts_with = "export")]
+    signed: Option<Signed>,
     /// Runs only these contestants.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Contestant>,
@@ -67,6 +71,13 @@ impl Contestant {
             )
     }
 
+    fn can_retract(self) -> bool {
+        matches!(
+            self,
+            Self::Skewproof | Self::DifferentialReduce | Self::DifferentialReduce8
+        )
+    }
+
     fn run(self, workload: &Arc<Workload>) -> Result<Outcome> {
         match self {
             Self::Skewproof => compiled::run(workload),
@@ -87,9 +98,15 @@ fn return_freed_memory() {
 }
 
 fn race(query: Query, args: &Args) -> Result<()> {
-    let workload = Arc::new(Workload::new(query, args.scale)?);
+    let mut workload = Workload::new(query, args.scale)?;
+    if let Some(signed) = args.signed {
+        ensure!(query.has_tasks(), "only peaks and task_peaks can be signed");
+        workload.sign(signed)?;
+    }
+    let workload = Arc::new(workload);
     let mut entries: Vec<_> = (Contestant::value_variants().iter())
         .filter(|contestant| contestant.enters(query))
+        .filter(|contestant| args.signed.is_none() || contestant.can_retract())
         .filter(|contestant| args.only.is_empty() || args.only.contains(contestant))
         .map(|&contestant| (contestant, Vec::new()))
         .collect();

@@ -11,7 +11,7 @@ use skewproof_query::{Catalog, View};
 
 use crate::columns::{bigints, ints, placed};
 use crate::outcome::name;
-use crate::tpch;
+use crate::{churn, tpch};
 
 /// At two million events a second, a version has 80,000.
 const VERSIONS_A_SECOND: u64 = 25;
@@ -32,6 +32,14 @@ impl Query {
     }
 }
 
+/// The streams whose records can leave.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Signed {
+    All,
+    /// All but the readings.
+    Tables,
+}
+
 /// The records that arrive between two versions, by stream.
 pub struct Version(pub Vec<(&'static str, RecordBatch)>);
 
@@ -47,6 +55,8 @@ pub struct Workload {
     pub view: Arc<View>,
     /// Only of the streams that the view reads.
     pub versions: Vec<Version>,
+    /// Each takes two rows, and counts as one event.
+    replacements: usize,
 }
 
 impl Workload {
@@ -65,12 +75,30 @@ impl Workload {
             query,
             view,
             versions,
+            replacements: 0,
         })
+    }
+
+    /// Mixes deletions and replacements into some streams. No stream may have two aliases.
+    pub fn sign(&mut self, signed: Signed) -> Result<()> {
+        for alias in &mut Arc::make_mut(&mut self.view).aliases {
+            let stream = Arc::make_mut(&mut alias.stream);
+            stream.is_signed = signed == Signed::All || stream.name != "task_usage";
+            if stream.is_signed {
+                let batches = self.versions.iter().map(|it| it.of(&stream.name).clone());
+                let (mixed, replacements) = churn::mix(&stream.name, &Vec::from_iter(batches))?;
+                let places = self.versions.iter_mut().flat_map(|version| &mut version.0);
+                let places = places.filter(|(name, _)| *name == stream.name);
+                (places.zip(mixed)).for_each(|((_, place), batch)| *place = batch);
+                self.replacements += replacements;
+            }
+        }
+        Ok(())
     }
 
     pub fn events(&self) -> usize {
         let batches = self.versions.iter().flat_map(|version| &version.0);
-        batches.map(|(_, batch)| batch.num_rows()).sum()
+        batches.map(|(_, batch)| batch.num_rows()).sum::<usize>() - self.replacements
     }
 
     /// How many tasks have a record that could join: usage, or an event that names a machine.
@@ -89,11 +117,12 @@ impl Workload {
 }
 
 fn feed(catalog: &mut Catalog, variant: Variant, seconds: f64) -> Result<Vec<Version>> {
-    catalog.apply_all(variant.schema())?;
-    let feed = Feed::new(Settings {
+    let settings = Settings {
         variant,
         ..Settings::default()
-    });
+    };
+    catalog.apply_all(settings.schema())?;
+    let feed = Feed::new(settings);
     let tick = SECOND / VERSIONS_A_SECOND;
     let version = |number: u64| {
         let streams = feed.streams().iter().enumerate();

@@ -7,7 +7,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the library's bindings do not name.
 const PURGE_DELAY: c_int = 15;
-/// Several checkpoints long, since a router frees the rows that it has kept at each.
+/// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
+/// rows at each one.
 const KEPT_MILLISECONDS: c_long = 60_000;
 
 #[allow(unsafe_code)]

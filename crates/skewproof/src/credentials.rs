@@ -5,9 +5,15 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
-use skewproof_security::{Credentials, Rights};
+use skewproof_http::{HostPattern, Hosts};
+use skewproof_security::{ConnectionLimits, Credentials, Rights, ViewQuota};
+
+use crate::{private, process};
 
 const FIRST_USER: &str = "skewproof";
+const DEFAULT_MAX_CONNECTIONS: u32 = 30_000;
+/// Open files that clients cannot take: enough for links to and from 1,000 workers, and to the log.
+const FILES_FOR_THE_CLUSTER: usize = 2_500;
 const WAIVER: &str = "--allow-unauthenticated-network";
 
 #[derive(clap::Subcommand)]
@@ -39,6 +45,15 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         roles: Roles,
+        /// The most connections to one gateway [default: a quarter of the gateway's limit].
+        #[arg(long, value_name = "N")]
+        max_connections: Option<u32>,
+        /// With --create-views, how many views the user may have.
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        max_views: u32,
+        /// With --create-views, how much memory those may hold together, over the whole cluster.
+        #[arg(long, value_name = "MIB", default_value_t = 4096)]
+        max_view_memory_mib: u32,
     },
     /// Remove a user. Gateways that read this folder close its sessions.
     RemoveUser {
@@ -58,6 +73,9 @@ pub struct Roles {
     /// May add records to these streams, or with '*' to all.
     #[arg(long, value_name = "STREAM,...", value_delimiter = ',')]
     produce: Vec<String>,
+    /// May read, create views, and change and drop its own.
+    #[arg(long)]
+    create_views: bool,
     /// May do anything.
     #[arg(long)]
     administer: bool,
@@ -66,19 +84,33 @@ pub struct Roles {
 pub fn run(command: Command) -> Result<()> {
     let token = match command {
         Command::Init { dir, hosts } => {
+            private::create_dir(&dir)?;
             let folder = Credentials::at(&dir);
             folder.create_authority()?;
             folder.issue_node(&folder, &hosts)?;
             folder.add_user(FIRST_USER, Rights::all())?
         }
         Command::Node { dir, out, hosts } => {
+            private::create_dir(&out)?;
             return Credentials::at(&dir).issue_node(&Credentials::at(&out), &hosts);
         }
-        Command::AddUser { dir, name, roles } => {
+        Command::AddUser {
+            dir,
+            name,
+            roles,
+            max_connections,
+            max_views,
+            max_view_memory_mib: max_memory_mib,
+        } => {
             let rights = Rights {
                 read: roles.read,
                 produce: roles.produce.into_iter().collect(),
+                create_views: roles.create_views.then_some(ViewQuota {
+                    max_views,
+                    max_memory_mib,
+                }),
                 administer: roles.administer,
+                max_connections,
             };
             Credentials::at(&dir).add_user(&name, rights)?
         }
@@ -103,6 +135,26 @@ pub struct Security {
     /// A file of librdkafka's name=value settings for TLS and SASL to Kafka.
     #[arg(long, env = "SKEWPROOF_KAFKA_SETTINGS", value_name = "FILE", value_parser = absolute)]
     pub kafka_settings: Option<PathBuf>,
+    /// The most SQL and HTTP connections that a gateway admits [default: 30000, or as many as its
+    /// limit on open files allows].
+    #[arg(long, env = "SKEWPROOF_MAX_CONNECTIONS", value_name = "N")]
+    max_connections: Option<u32>,
+    #[command(flatten)]
+    pub names: AllowedHosts,
+}
+
+/// The one security setting that `demo` takes too.
+#[derive(Default, clap::Args)]
+pub struct AllowedHosts {
+    /// More names by which HTTP clients reach gateways, such as a proxy's or *.example.com. IP
+    /// addresses, localhost and a gateway's own names are always allowed.
+    #[arg(
+        long,
+        env = "SKEWPROOF_ALLOWED_HOSTS",
+        value_name = "NAME,...",
+        value_delimiter = ','
+    )]
+    allowed_hosts: Vec<HostPattern>,
 }
 
 fn absolute(path: &str) -> std::io::Result<PathBuf> {
@@ -114,7 +166,7 @@ impl Security {
         self.credentials.as_deref().map(Credentials::at)
     }
 
-    /// Refuses to let strangers in by accident.
+    /// Refuses to listen beyond loopback without credentials, unless that was explicitly allowed.
     pub fn check_listening_on(&self, ip: IpAddr) -> Result<()> {
         if self.credentials.is_none() && !ip.to_canonical().is_loopback() {
             ensure!(
@@ -127,6 +179,32 @@ impl Security {
         Ok(())
     }
 
+    /// The names that a gateway answers to: the one in its `advertised` address, its machine's, its
+    /// certificate's, and those that were allowed.
+    pub fn hosts(&self, advertised: &str) -> Result<Hosts> {
+        let certified = self.folder().map(|folder| folder.host_names());
+        let mut own = certified.transpose()?.unwrap_or_default();
+        own.extend(advertised.rsplit_once(':').map(|(host, _)| host.to_owned()));
+        own.extend(std::fs::read_to_string("/proc/sys/kernel/hostname"));
+        Ok(Hosts {
+            own: own.iter().flat_map(|name| name.trim().parse()).collect(),
+            allowed: self.names.allowed_hosts.clone(),
+        })
+    }
+
+    /// A gateway's limits, which leave enough open files for its links to other nodes.
+    pub fn connection_limits(&self) -> ConnectionLimits {
+        let wanted = self.max_connections.unwrap_or(DEFAULT_MAX_CONNECTIONS);
+        let files = process::open_file_limit();
+        let for_clients = files - FILES_FOR_THE_CLUSTER.min(files / 2);
+        let limits = ConnectionLimits::new(wanted as usize).within(for_clients);
+        if limits.max_admitted() < wanted as usize {
+            let most = limits.max_admitted();
+            tracing::info!("the limit of {files} open files allows only {most} connections");
+        }
+        limits
+    }
+
     /// The flags that were given, as words of a command.
     pub fn words(&self) -> Vec<String> {
         let paths = [
@@ -137,6 +215,9 @@ impl Security {
             .into_iter()
             .filter_map(|(flag, path)| Some([flag.into(), path.as_ref()?.display().to_string()]));
         let waiver = self.allow_unauthenticated_network.then(|| WAIVER.into());
-        pairs.flatten().chain(waiver).collect()
+        let hosts = self.names.allowed_hosts.iter();
+        let hosts = hosts.map(|host| format!("--allowed-hosts={}", host.as_str()));
+        let limit = (self.max_connections).map(|limit| format!("--max-connections={limit}"));
+        (pairs.flatten().chain(waiver).chain(hosts).chain(limit)).collect()
     }
 }

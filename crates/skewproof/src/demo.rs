@@ -6,9 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use skewproof_workload::{Endpoints, demo};
+use skewproof_benchmark::{Endpoints, demo};
 use tokio_postgres::SimpleQueryMessage;
 
+use crate::credentials::AllowedHosts;
 use crate::{process, up};
 
 #[derive(clap::Args)]
@@ -19,6 +20,8 @@ pub struct Args {
     /// Events a second [default: 5,000 a core, up to 100,000].
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     rate: Option<u64>,
+    #[command(flatten)]
+    names: AllowedHosts,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -30,7 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
         .tempdir()?;
     println!("Starting {workers} workers...");
     up::with_cluster(
-        &up::Args::new(dir.path().into(), workers),
+        &up::Args::new(dir.path().into(), workers, args.names),
         async |cluster| {
             demo::create_schema(cluster).await?;
             println!("\nConsole: {}", cluster.http[0]);

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Parser;
 use serde::Deserialize;
+use skewproof_checkpoint::Location;
 
 use crate::Command;
 use crate::node::{HTTP_PORT, Role, SQL_PORT};
@@ -20,7 +21,7 @@ const SERVICE: &str = include_str!("../../../deploy/systemd/node.service");
 const TARGET: &str = include_str!("../../../deploy/systemd/skewproof.target");
 const FIRST_ROUTER_PORT: u16 = 6880;
 const FIRST_WORKER_PORT: u16 = 6900;
-const MOST_WORKERS: u16 = 1000;
+const MAX_WORKERS: u16 = 1000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,7 +91,15 @@ fn units(description: &Description) -> Result<BTreeMap<PathBuf, String>> {
         let command = command.with_context(|| format!("{} on {}", node.unit, node.host))?;
         let name = format!("skewproof-{}.service", node.unit);
         let text = SERVICE.replace("{unit}", &node.unit);
-        let text = text.replace("{command}", &command);
+        let mut text = text.replace("{command}", &command);
+        // The unit makes every other folder read-only.
+        let store = description
+            .settings
+            .get("checkpoints")
+            .and_then(toml::Value::as_str);
+        if let Some(Ok(Location::Folder(folder))) = store.map(str::parse) {
+            text += &format!("ReadWritePaths={}\n", folder.display());
+        }
         let earlier = files.insert(Path::new(node.host).join(&name), text);
         ensure!(earlier.is_none(), "{} has {} twice", node.host, node.unit);
         wants.entry(node.host).or_default().push(name);
@@ -107,12 +116,16 @@ fn nodes(description: &Description) -> Result<Vec<Node<'_>>> {
         description.settings.contains_key("kafka"),
         "[settings] must name the brokers, as kafka = \"HOST:PORT,...\""
     );
+    ensure!(
+        description.settings.contains_key("checkpoints"),
+        "[settings] must say where checkpoints go, as checkpoints = \"s3://BUCKET/PREFIX\""
+    );
     let mut nodes = Vec::new();
     for machines in &description.machines {
         let most_routers = FIRST_WORKER_PORT - FIRST_ROUTER_PORT;
         ensure!(
-            machines.routers <= most_routers && machines.workers <= MOST_WORKERS,
-            "a machine has ports for {most_routers} routers and {MOST_WORKERS} workers"
+            machines.routers <= most_routers && machines.workers <= MAX_WORKERS,
+            "a machine has ports for {most_routers} routers and {MAX_WORKERS} workers"
         );
         let single = |role: Role, wanted: bool| (role, wanted.into(), role.default_port());
         let counts = [
@@ -184,7 +197,7 @@ impl Node<'_> {
         let start = [description.program.clone(), "node".into()];
         let words = Vec::from_iter(start.iter().chain(&flags));
         // With only these, nothing needs quoting from systemd.
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.,:/@=+[]".contains(c);
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.,:/@=+[]*".contains(c);
         if let Some(word) = words.iter().find(|word| !word.chars().all(is_plain)) {
             bail!("{word:?} has a space or an unusual character");
         }

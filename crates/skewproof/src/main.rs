@@ -1,10 +1,15 @@
-//! The `skewproof` command: every role of a cluster, and the tools around it.
+//! The `skewproof` command, which runs every role of a cluster and the tools around it.
+//!
+//! This crate only parses flags and connects the other crates. Start with `node.rs`, which runs one
+//! role, and then read `up/mod.rs`, which runs a whole cluster on one host.
 
 mod allocator;
+mod checkpoints;
 mod credentials;
 mod demo;
 mod deploy;
 mod node;
+mod private;
 mod process;
 mod tuning;
 mod up;
@@ -14,7 +19,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use skewproof_workload::{bench, generate, reference};
+use skewproof_benchmark::{bench, generate, reference};
 use tracing_subscriber::EnvFilter;
 
 /// Standing SQL joins, kept live and exact under skew.
@@ -26,7 +31,7 @@ enum Command {
     /// Start a whole cluster on this host, and stay in the foreground.
     Up(up::Args),
     /// Run one node of a cluster.
-    Node(node::Args),
+    Node(Box<node::Args>),
     /// Make the certificates and users that secure a cluster.
     #[command(subcommand)]
     Credentials(credentials::Command),
@@ -37,7 +42,7 @@ enum Command {
     /// Compute a view with an independent engine, and compare it with the cluster's.
     Reference(reference::Args),
     /// Measure staleness and throughput, with every answer checked.
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
 }
 
 fn main() -> ExitCode {
@@ -67,14 +72,18 @@ fn run(command: Command) -> Result<()> {
         Command::Generate(_) => process::forgo_huge_pages(),
         _ => {}
     }
+    if let Command::Demo(_) | Command::Up(_) | Command::Node(_) | Command::Credentials(_) = command
+    {
+        private::restrict_new_files();
+    }
     match command {
         Command::Demo(args) => process::block_on(Some(2), demo::run(args)),
         Command::Up(args) => process::block_on(None, up::run(args)),
-        Command::Node(args) => process::block_on(args.threads(), node::run(args)),
+        Command::Node(args) => process::block_on(args.threads(), node::run(*args)),
         Command::Credentials(command) => credentials::run(command),
         Command::Deploy(args) => deploy::run(args),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(args) => process::block_on(Some(cores), reference::run(args)),
-        Command::Bench(args) => process::block_on(Some(cores), bench::run(args)),
+        Command::Bench(args) => process::block_on(Some(cores), bench::run(*args)),
     }
 }

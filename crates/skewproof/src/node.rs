@@ -9,18 +9,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use skewproof_cluster::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
+use skewproof_connectors::Topics;
+use skewproof_coordinator::Policy;
 use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
+use skewproof_node::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
 use skewproof_security::{Listener, NodeTls, bind};
 
+use crate::checkpoints::Checkpoints;
 use crate::credentials::Security;
-use crate::process;
 use crate::tuning::Tuning;
+use crate::{private, process};
 
 pub const SQL_PORT: u16 = 6875;
 pub const HTTP_PORT: u16 = 6876;
 
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
+const MAX_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -89,7 +92,9 @@ pub struct Args {
     /// A file to keep locked while it runs, so that a second copy refuses to start.
     #[arg(long, env = "SKEWPROOF_LOCK_FILE")]
     lock_file: Option<PathBuf>,
-    /// The memory that a worker may use. Input is refused as it nears this.
+    /// The memory that a worker may use for views. At this size a large view is suspended or, if
+    /// none can be, input is refused. For a gateway, the memory for the rows that its reads fetch
+    /// [default: 4096].
     #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
     memory_limit_mib: Option<u32>,
     /// Threads for the log, or for each of a gateway's two pools [default: one a core, up to 4 for
@@ -126,6 +131,8 @@ pub struct Args {
     #[command(flatten)]
     log: LogArgs,
     #[command(flatten)]
+    checkpoints: Checkpoints,
+    #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
     security: Security,
@@ -154,9 +161,6 @@ struct LogArgs {
     /// Partitions of a new log's input. Routers share them, so choose a multiple of their number.
     #[arg(long, env = "SKEWPROOF_INPUT_PARTITIONS", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=1024))]
     input_partitions: u32,
-    /// Partitions of a new log's checkpoints.
-    #[arg(long, env = "SKEWPROOF_CHECKPOINT_PARTITIONS", default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=1024))]
-    checkpoint_partitions: u32,
 }
 
 impl Args {
@@ -197,13 +201,16 @@ impl Args {
             .try_for_each(|address| self.security.check_listening_on(address.ip()))
     }
 
-    fn source_brokers(&self) -> Result<Option<Brokers>> {
+    fn source_topics(&self) -> Result<Topics> {
         let (addresses, settings) = match &self.source_kafka {
             Some(_) => (&self.source_kafka, &self.source_kafka_settings),
             None => (&self.log.kafka, &self.security.kafka_settings),
         };
         let brokers = |addresses| Brokers::new(addresses, settings.as_deref());
-        Ok(addresses.clone().map(brokers).transpose()?)
+        Ok(Topics {
+            default_brokers: addresses.clone().map(brokers).transpose()?,
+            log_prefix: (self.log.kafka.as_ref()).map(|_| self.log.kafka_prefix.clone()),
+        })
     }
 
     async fn open_log(&self, create: bool) -> Result<Arc<dyn Log>> {
@@ -218,8 +225,10 @@ impl Args {
                 tls: self.tls()?,
             },
         };
-        patiently(async || Ok(skewproof_log::open(&location, log.partitions(), create).await?))
-            .await
+        retry_while_unavailable(async || {
+            Ok(skewproof_log::open(&location, log.partitions(), create).await?)
+        })
+        .await
     }
 
     fn config(&self) -> Result<NodeConfig> {
@@ -238,7 +247,7 @@ impl Args {
             .dir
             .clone()
             .unwrap_or_else(|| std::env::temp_dir().join(format!("skewproof-{name}")));
-        std::fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
+        private::create_dir(&dir)?;
         let memory_limit = self.memory_limit_mib.map(|mib| u64::from(mib) << 20);
         Ok(NodeConfig {
             name,
@@ -256,13 +265,12 @@ impl LogArgs {
     fn partitions(&self) -> Partitions {
         Partitions {
             input: self.input_partitions,
-            checkpoints: self.checkpoint_partitions,
         }
     }
 }
 
 /// Tries again for as long as the log is unavailable, so that nodes can start in any order.
-async fn patiently<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+async fn retry_while_unavailable<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let mut pause = Duration::from_millis(20);
     loop {
         match attempt().await {
@@ -272,7 +280,7 @@ async fn patiently<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
             outcome => return outcome,
         }
         tokio::time::sleep(pause).await;
-        pause = LONGEST_RETRY.min(2 * pause);
+        pause = MAX_RETRY.min(2 * pause);
     }
 }
 
@@ -294,15 +302,21 @@ async fn play(args: &Args) -> Result<()> {
         crate::allocator::keep_freed_memory();
     }
     match args.role {
-        Role::Worker => run_worker(args.config()?).await?,
-        Role::Router => run_router(args.config()?, args.open_log(false).await?).await?,
+        Role::Worker => run_worker(args.config()?, args.checkpoints.open()?).await?,
+        Role::Router => {
+            let store = args.checkpoints.open()?;
+            run_router(args.config()?, args.open_log(false).await?, store).await?
+        }
         Role::Coordinator => {
-            run_coordinator(
-                args.config()?,
-                args.open_log(true).await?,
-                args.tuning.policy(),
-            )
-            .await?
+            let (store, on_kafka) = (args.checkpoints.open()?, log.kafka.is_some());
+            if let Some(notice) = args.checkpoints.notice(on_kafka) {
+                tracing::info!("{notice}");
+            }
+            let policy = Policy {
+                durable_checkpoints: args.checkpoints.may_replace_input(on_kafka),
+                ..args.tuning.policy()
+            };
+            run_coordinator(args.config()?, args.open_log(true).await?, store, policy).await?
         }
         Role::Gateway => {
             let gate = args
@@ -310,23 +324,27 @@ async fn play(args: &Args) -> Result<()> {
                 .folder()
                 .map(|folder| folder.gate())
                 .transpose()?;
-            let http_pool = process::unhurried_pool("http", args.http_threads())?;
+            let hosts = args.security.hosts(&args.config()?.advertise)?;
+            let limits = args.security.connection_limits();
+            let http_pool = process::batching_pool("http", args.http_threads())?;
             let address = args.http_listen;
             let http = http_pool.spawn(async move { bind(address) }).await??;
             let sql = bind(args.sql_listen)?;
             let client = run_client(args.config()?, args.open_log(false).await?).await?;
-            let copying =
-                skewproof_source::run(client.clone(), args.config()?.name, args.source_brokers()?);
+            let topics = args.source_topics()?;
+            skewproof_connectors::check_new_topics(&client, topics.clone());
+            let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
             tokio::select! {
                 outcome = tokio::spawn(copying) => outcome??,
-                outcome = tokio::spawn(skewproof_sql::serve(sql, client.clone(), gate.clone())) => outcome??,
-                outcome = http_pool.spawn(skewproof_gateway::serve(http, client, gate)) => outcome??,
+                outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,
+                outcome = http_pool.spawn(skewproof_http::serve(http, client, gate, hosts, limits)) => outcome??,
             }
         }
         Role::Log => {
             let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
+            private::create_dir(dir)?;
             let tls = args.tls()?.map(|tls| tls.acceptor);
-            patiently(async || {
+            retry_while_unavailable(async || {
                 let listener = Listener::new(bind(args.listen())?, tls.clone());
                 Ok(skewproof_log::serve(dir, log.partitions(), listener).await?)
             })

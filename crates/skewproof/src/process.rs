@@ -15,6 +15,8 @@ use tokio::signal::unix::{SignalKind, signal};
 pub const PARENT_VARIABLE: &str = "SKEWPROOF_PARENT";
 
 const MAX_BLOCKING_THREADS: usize = 64;
+/// Many times what the deepest statement that is accepted needs. Only the part in use takes memory.
+const STACK_BYTES: usize = 16 << 20;
 const REST: Duration = Duration::from_millis(1);
 
 pub fn cores() -> usize {
@@ -22,12 +24,16 @@ pub fn cores() -> usize {
 }
 
 /// Ends the process at a panic, since a node with a dead task may be wrong and a restart is safe.
-/// Only an ad hoc query may unwind: DataFusion holds no state of ours, and clients choose its input.
+/// Only an ad hoc query may unwind: it changes no shared state, and clients choose its input.
+/// So may the parsing and trying of a statement: see [`skewproof_query::contain`]. And so may one
+/// view's work, whose state is then dropped: see [`skewproof_slice::contain`].
 pub fn abort_on_panic() {
+    skewproof_slice::enable_containment();
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if std::thread::current().name() != Some(skewproof_sql::QUERY_THREAD) {
+        let is_query = std::thread::current().name() == Some(skewproof_postgres::QUERY_THREAD);
+        if !is_query && !skewproof_query::is_contained() && !skewproof_slice::is_contained() {
             std::process::abort();
         }
     }));
@@ -54,6 +60,7 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
     };
     let runtime = builder
         .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(work);
@@ -61,14 +68,16 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
     outcome
 }
 
-/// A second pool of `threads`, for the rest of the process's life, whose threads rest a moment
-/// whenever they run out of work. Each waking then finds many small requests, and not one.
-pub fn unhurried_pool(name: &str, threads: usize) -> Result<Handle> {
+/// Creates a second runtime, whose threads sleep briefly whenever they run out of work. Each
+/// wake-up then handles many small requests instead of one. The runtime lasts as long as the
+/// process.
+pub fn batching_pool(name: &str, threads: usize) -> Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
         .on_thread_park(|| std::thread::sleep(REST))
         .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())
@@ -86,6 +95,12 @@ pub fn raise_open_file_limit() {
     ) {
         tracing::warn!("cannot raise the limit on open files: {error}");
     }
+}
+
+/// How many files this process may have open.
+pub fn open_file_limit() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    (limit.and_then(|limit| limit.try_into().ok())).unwrap_or(usize::MAX)
 }
 
 /// Catches SIGTERM and Ctrl-C from now on. The future ends when either comes.

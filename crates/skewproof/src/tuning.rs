@@ -1,9 +1,10 @@
 //! The coordinator's settings, which `up` takes too and passes on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_cluster::Policy;
-use skewproof_hypercube::Partitioning;
+use skewproof_coordinator::Policy;
+use skewproof_hypercube::{Partitioning, Shuffle};
 
 #[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "Tuning (read by coordinators)")]
@@ -21,6 +22,9 @@ pub struct Tuning {
     /// be the only one to know that the log has lost entries [default: 30000].
     #[arg(long, env = "SKEWPROOF_WITNESS_WAIT_MS")]
     witness_wait_ms: Option<u64>,
+    /// A view that is not critical is suspended once it is this far behind [default: 60000].
+    #[arg(long, env = "SKEWPROOF_SUSPEND_AFTER_MS", value_parser = clap::value_parser!(u64).range(1..))]
+    suspend_after_ms: Option<u64>,
     /// For tests: move every view to an arbitrary new plan this often.
     #[arg(long, env = "SKEWPROOF_SHUFFLE_PLANS_MS")]
     shuffle_plans_ms: Option<u64>,
@@ -35,10 +39,15 @@ impl Tuning {
             checkpoint_interval: self
                 .checkpoint_interval_ms
                 .map_or(default.checkpoint_interval, Duration::from_millis),
-            shuffle_plans: self.shuffle_plans_ms.map(Duration::from_millis),
-            witness_patience: self
+            replanning: match self.shuffle_plans_ms {
+                Some(every_ms) => Arc::new(Shuffle(Duration::from_millis(every_ms))),
+                None => default.replanning,
+            },
+            witness_timeout: self
                 .witness_wait_ms
-                .map_or(default.witness_patience, Duration::from_millis),
+                .map_or(default.witness_timeout, Duration::from_millis),
+            suspend_after: (self.suspend_after_ms)
+                .map_or(default.suspend_after, Duration::from_millis),
             ..default
         }
     }
@@ -57,6 +66,7 @@ impl Tuning {
                 millis(self.checkpoint_interval_ms),
             ),
             ("--witness-wait-ms", millis(self.witness_wait_ms)),
+            ("--suspend-after-ms", millis(self.suspend_after_ms)),
             ("--shuffle-plans-ms", millis(self.shuffle_plans_ms)),
         ];
         flags

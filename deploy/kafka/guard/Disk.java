@@ -7,25 +7,66 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
-/** Reads from Kafka's files how far each log will go once Kafka has recovered it. */
+/** A node's data directory: how far each log in it goes, and what must be done to it before Kafka may start. */
 record Disk(Path dir) {
-    // Where the fields of a record batch start. The checksum covers everything from the attributes on.
-    private static final int LENGTH = 8;
-    private static final int LEADER_EPOCH = 12;
-    private static final int CHECKSUM = 17;
-    private static final int ATTRIBUTES = 21;
-    private static final int LAST_OFFSET_DELTA = 23;
-    private static final int HEADER_BYTES = 61;
-    private static final String METADATA = "__cluster_metadata-0";
+    static final String METADATA = "__cluster_metadata-0";
+    private static final String SKEWPROOF_PARTITION = ".*-(control|input|checkpoints)-\\d+";
+    /**
+     * Kafka believes these files, and nothing checks them. It is safe without each.
+     *
+     * <ul>
+     *   <li>The first says that the broker stopped cleanly, so that it may lead without being compared with the
+     *       others. That was true of the files that were there then, and not of a backup that is copied over them.
+     *   <li>If the second is too high, a leader trims the log, and its followers do likewise.
+     *   <li>If the third is too high, entries that were never committed can be read.
+     * </ul>
+     */
+    private static final List<String> UNTRUSTED =
+            List.of(".kafka_cleanshutdown", "log-start-offset-checkpoint", "replication-offset-checkpoint");
+
+    /** Leaves Kafka only what has been checked. Kafka must not be running. */
+    void mend(Copy.Others others) throws IOException {
+        for (String name : UNTRUSTED) {
+            Files.deleteIfExists(dir.resolve(name));
+        }
+        Map<String, Long> recoveryPoints = offsets("recovery-point-offset-checkpoint");
+        if (recoveryPoints.isEmpty()) {
+            Files.deleteIfExists(dir.resolve("recovery-point-offset-checkpoint"));
+        }
+        checkedCopies().parallelStream().forEach(copy -> {
+            try {
+                copy.mend(recoveryPoints.getOrDefault(copy.name(), 0L), others);
+            } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+            }
+        });
+        sync(dir);
+    }
+
+    /** The controller's log and Skewproof's partitions. Other topics may have gaps, and are left to Kafka. */
+    List<Copy> checkedCopies() throws IOException {
+        Predicate<String> isChecked = skewproofPartitions().or(METADATA::equals);
+        return list(dir, ".*").stream()
+                .map(folder -> new Copy(folder, false))
+                .filter(copy -> isChecked.test(copy.name()))
+                .toList();
+    }
+
+    /** Accepts the names of partitions that are named like Skewproof's, and have never been compacted. */
+    Predicate<String> skewproofPartitions() throws IOException {
+        Map<String, Long> compacted = offsets("cleaner-offset-checkpoint");
+        return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
+    }
 
     /**
      * Moves a stopped controller past an epoch that it led. Kafka crashes if it is told that it leads an epoch
@@ -44,16 +85,14 @@ record Disk(Path dir) {
                 "votedId", -1,
                 "appliedOffset", 0,
                 "currentVoters", List.of());
-        Path draft = file.resolveSibling("quorum-state.tmp");
-        Files.write(draft, Peers.JSON.writeValueAsBytes(state), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        Files.move(draft, file, ATOMIC_MOVE);
+        replace(file, Peers.JSON.writeValueAsBytes(state));
     }
 
     /** The controller's log, or its latest snapshot. */
     Position metadata() throws IOException {
         Path folder = dir.resolve(METADATA);
-        Position position = lastBatch(folder);
-        for (Path snapshot : newestFirst(folder, "\\d+-\\d+\\.checkpoint")) {
+        Position position = new Copy(folder, false).lastBatch();
+        for (Path snapshot : list(folder, "\\d+-\\d+\\.checkpoint")) {
             String[] name = snapshot.getFileName().toString().split("[-.]");
             long offset = Long.parseLong(name[0]);
             if (offset > 0) {
@@ -66,70 +105,49 @@ record Disk(Path dir) {
     /** A partition's log. A folder left from an earlier topic of the same name counts as empty. */
     Position partition(String name, String topicId) throws IOException {
         Path folder = dir.resolve(name);
-        List<Path> segments = newestFirst(folder, "\\d+\\.log");
-        Path label = folder.resolve("partition.metadata");
-        if (segments.isEmpty() || (Files.exists(label) && !Files.readString(label).contains(topicId))) {
+        Copy checked = new Copy(folder, false);
+        if (Files.exists(folder.resolve("partition.metadata")) && !checked.topicId().equals(topicId)) {
             return Position.EMPTY;
         }
-        Position last = lastBatch(folder);
-        if (last.equals(Position.EMPTY)) { // Everything may have been trimmed.
-            last = new Position(-1, Long.parseLong(segments.get(0).getFileName().toString().replace(".log", "")));
-        }
-        // An epoch counts from when it began here, even with no entry yet: its leader had all that was
-        // acknowledged before. So a deposed leader's unacknowledged tail does not put it ahead.
-        Path epochs = folder.resolve("leader-epoch-checkpoint");
-        for (String line : Files.exists(epochs) ? Files.readAllLines(epochs) : List.<String>of()) {
-            String[] epochAndStart = line.split(" ");
-            if (epochAndStart.length == 2 && Long.parseLong(epochAndStart[1]) == last.offset()) {
-                last = last.furthest(new Position(Integer.parseInt(epochAndStart[0]), last.offset()));
-            }
-        }
-        return last;
+        return (checkedCopies().contains(checked) ? checked : new Copy(folder, true)).position();
     }
 
-    private static Position lastBatch(Path folder) throws IOException {
-        for (Path segment : newestFirst(folder, "\\d+\\.log")) {
-            Position position = lastIntactBatch(segment);
-            if (!position.equals(Position.EMPTY)) {
-                return position;
-            }
-        }
-        return Position.EMPTY;
+    /** See {@link Copy#batch}. */
+    byte[] batch(String name, String topicId, long offset) throws IOException {
+        Copy copy = new Copy(dir.resolve(name), false);
+        return copy.topicId().equals(topicId) ? copy.batch(offset) : new byte[0];
     }
 
-    /** Stops at the first bad checksum, as Kafka's recovery will. */
-    private static Position lastIntactBatch(Path segment) throws IOException {
-        Position position = Position.EMPTY;
-        try (FileChannel file = FileChannel.open(segment)) {
-            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-            ByteBuffer chunk = ByteBuffer.allocate(1 << 16);
-            for (long start = 0; file.read(header.clear(), start) == HEADER_BYTES; ) {
-                long end = start + LEADER_EPOCH + header.getInt(LENGTH);
-                CRC32C checksum = new CRC32C();
-                long at = start + ATTRIBUTES;
-                while (at < end && file.read(chunk.clear().limit((int) Math.min(chunk.capacity(), end - at)), at) > 0) {
-                    at += chunk.position();
-                    checksum.update(chunk.flip());
-                }
-                if (at != end || end < start + HEADER_BYTES || (int) checksum.getValue() != header.getInt(CHECKSUM)) {
-                    break;
-                }
-                long lastOffset = header.getLong(0) + header.getInt(LAST_OFFSET_DELTA);
-                position = new Position(header.getInt(LEADER_EPOCH), lastOffset + 1);
-                start = end;
-            }
+    private Map<String, Long> offsets(String file) throws IOException {
+        Map<String, Long> offsets = new HashMap<>();
+        for (String[] row : Table.read(dir.resolve(file), "[\\w.-]+ \\d{1,9} \\d{1,18}")) {
+            offsets.put(row[0] + "-" + row[1], Long.parseLong(row[2]));
         }
-        return position;
+        return offsets;
     }
 
-    private static List<Path> newestFirst(Path folder, String pattern) throws IOException {
+    /** The files whose names match, in order. */
+    static List<Path> list(Path folder, String pattern) throws IOException {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
+        var matches = Pattern.compile(pattern).asMatchPredicate();
         try (var files = Files.list(folder)) {
-            return files.filter(file -> file.getFileName().toString().matches(pattern))
-                    .sorted(Comparator.reverseOrder())
-                    .toList();
+            return files.filter(file -> matches.test(file.getFileName().toString())).sorted().toList();
+        }
+    }
+
+    /** After a crash the file is either as it was or whole. */
+    static void replace(Path file, byte[] content) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.write(draft, content, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        Files.move(draft, file, ATOMIC_MOVE);
+        sync(file.getParent());
+    }
+
+    static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
         }
     }
 }

@@ -3,14 +3,18 @@ package skewproof;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import kafka.Kafka;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +30,16 @@ import org.slf4j.LoggerFactory;
  * GET  /report                       a {@link Report}
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /ends                         where each of its broker's logs ends
+ * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
+ * GET  /fsyncs                       {@link SlowDisk.Times}, if its broker is in service
  * POST /recover/ID                   go on without that node; answers what is still awaited, or ""
  * </pre>
  */
 public final class Guard {
     private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
-    private static final long POLL_MS = 100;
+    private static final Duration POLL = Duration.ofMillis(100);
 
     private final int self;
     private final List<Integer> voters;
@@ -40,15 +47,20 @@ public final class Guard {
     private final Node node;
     private final Peers peers;
     private final BrokerGate brokerGate;
+    private final List<Integer> others;
     private final Reach reach;
+    private final SlowDisk slowDisk;
+    private final Scrubber scrubber;
+    /** Until then the disk may be cut short, so nobody is told how far it goes. */
+    private volatile boolean isMended;
     private volatile Report.Stage stage = Report.Stage.HELD;
-    private volatile String waitingFor = "";
+    private volatile String waitingFor = "its disk to be checked";
 
     private interface Gate {
         void check() throws Hold, IOException;
     }
 
-    private Guard(Properties settings) throws IOException, ReflectiveOperationException {
+    private Guard(Properties settings) throws Exception {
         self = Integer.parseInt(settings.getProperty("node.id"));
         voters = List.copyOf(addresses(settings, "controller.quorum.voters").keySet());
         disk = new Disk(Path.of(settings.getProperty("log.dirs")));
@@ -59,8 +71,12 @@ public final class Guard {
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
         brokerGate = new BrokerGate(self, voters, peers, new Elections(brokers));
+        Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
+        others = brokers.keySet().stream().filter(id -> id != self).toList();
+        scrubber = new Scrubber(disk, node, peers, others);
         reach = new Reach(self, brokers, peers, node);
+        slowDisk = new SlowDisk(disk, others, peers, node);
 
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
@@ -80,7 +96,9 @@ public final class Guard {
         System.exit(0);
     }
 
-    private void run() throws InterruptedException, IOException {
+    private void run() throws IOException {
+        disk.mend(this::awaitBatches);
+        isMended = true;
         if (voters.contains(self)) {
             await(new ControllerGate(self, voters, peers, disk)::check);
         }
@@ -94,13 +112,31 @@ public final class Guard {
         Runtime.getRuntime().addShutdownHook(new Thread(node::shutdown));
         stage = Report.Stage.SERVING;
         LOG.info("Serving");
-        Thread watch = new Thread(reach::watch, "skewproof-reach");
-        watch.setDaemon(true);
-        watch.start();
+        startDaemon(reach::watch, "skewproof-reach");
+        startDaemon(slowDisk::measure, "skewproof-fsync-trials");
+        startDaemon(slowDisk::watch, "skewproof-slow-disk");
+        startDaemon(scrubber::run, "skewproof-scrubber");
         node.awaitShutdown();
     }
 
-    private void await(Gate gate) throws InterruptedException, IOException {
+    private static void startDaemon(Runnable task, String name) {
+        Thread thread = new Thread(task, name);
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** What follows a damaged batch may be nowhere else, so a copy is not cut while a silent node may have the batch. */
+    private List<byte[]> awaitBatches(Copy copy, long offset) {
+        List<byte[]> batches = new ArrayList<>();
+        try {
+            await(() -> batches.addAll(peers.batches(others, voters, copy, offset)));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        return batches;
+    }
+
+    private void await(Gate gate) throws IOException {
         while (true) {
             try {
                 gate.check();
@@ -112,32 +148,51 @@ public final class Guard {
                 }
                 waitingFor = hold.getMessage();
             }
-            Thread.sleep(POLL_MS);
+            LockSupport.parkNanos(POLL.toNanos());
         }
     }
 
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
+            // Only a browser sends these, and no web page may give a guard orders.
+            var headers = exchange.getRequestHeaders();
+            if (headers.containsKey("Origin") || headers.containsKey("Sec-Fetch-Site")) {
+                exchange.sendResponseHeaders(403, -1);
+                return;
+            }
             String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
             String[] path = request.split("/");
             Object answer;
             if (request.equals("GET /report")) {
-                String awaited = node.holdsHeartbeats() ? "other nodes to get answers from its broker" : waitingFor;
-                answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum());
+                String awaited = node.awaited().stream().findFirst().orElse(waitingFor);
+                answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum(), scrubber.damage());
+            } else if (request.equals("GET /ends")) {
+                answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
+            } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
+            } else if (request.startsWith("GET /position/") && !isMended) {
+                exchange.sendResponseHeaders(503, -1);
+                return;
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
                 answer = disk.partition(path[2], path[3]);
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
+            } else if (request.equals("GET /fsyncs")) {
+                if (stage != Report.Stage.SERVING || !node.awaited().isEmpty()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
+                answer = slowDisk.times();
             } else if (request.matches("POST /recover/\\d{1,9}")) {
                 answer = recoverWithout(Integer.parseInt(path[2]));
             } else {
                 exchange.sendResponseHeaders(404, -1);
                 return;
             }
-            byte[] body = Peers.JSON.writeValueAsBytes(answer);
-            exchange.sendResponseHeaders(200, body.length);
+            byte[] body = answer instanceof byte[] bytes ? bytes : Peers.JSON.writeValueAsBytes(answer);
+            exchange.sendResponseHeaders(200, body.length == 0 ? -1 : body.length);
             exchange.getResponseBody().write(body);
         }
     }

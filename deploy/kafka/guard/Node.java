@@ -3,37 +3,47 @@ package skewproof;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.CountDownLatch;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
 import org.apache.kafka.raft.LeaderAndEpoch;
+import org.apache.kafka.server.BrokerLifecycleManager;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
 import scala.Option;
 
 /**
- * An unmodified Kafka server in this process, whose controller and broker are started separately.
+ * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>This is the only class that uses Kafka's internals, and the one to check when Kafka is upgraded.
+ * <p>This and {@link Fetches} are the only classes that use Kafka's internals. Check them when Kafka is upgraded.
  */
 final class Node {
     private final int id;
     private final KafkaRaftServer server;
     private final Option<ControllerServer> controller;
     private final Option<BrokerServer> broker;
-    private CountDownLatch held = new CountDownLatch(0);
+    private final Set<String> awaited = new TreeSet<>();
+    private final Field readyToUnfence = BrokerLifecycleManager.class.getDeclaredField("readyToUnfence");
 
     Node(int id, Properties settings) throws ReflectiveOperationException {
         this.id = id;
         server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), new SteadyTime());
         controller = part("controller");
         broker = part("broker");
+        readyToUnfence.setAccessible(true);
     }
 
     @SuppressWarnings("unchecked")
@@ -52,28 +62,68 @@ final class Node {
         broker.get().startup();
     }
 
-    /** Keeps the broker from sending heartbeats, so that Kafka fences it, until {@link #resumeHeartbeats}. */
-    synchronized void holdHeartbeats() {
-        var resumed = new CountDownLatch(1);
-        held = resumed;
-        broker.get().lifecycleManager().eventQueue().append(resumed::await);
+    /**
+     * Has the broker ask to be fenced in its heartbeats, until {@link #comeBack} has been called for everything that
+     * it is waiting for. It does the same while it starts, and Kafka then moves its partitions at once.
+     */
+    synchronized void standAside(String waitingFor) {
+        awaited.add(waitingFor);
+        var lifecycle = broker.get().lifecycleManager();
+        lifecycle.eventQueue().append(() -> readyToUnfence.setBoolean(lifecycle, false));
     }
 
-    synchronized void resumeHeartbeats() {
-        held.countDown();
+    synchronized void comeBack(String waitingFor) {
+        if (awaited.remove(waitingFor) && awaited.isEmpty()) {
+            broker.get().lifecycleManager().setReadyToUnfence();
+        }
     }
 
-    synchronized boolean holdsHeartbeats() {
-        return held.getCount() > 0;
+    /** What the broker is standing aside for. */
+    synchronized List<String> awaited() {
+        return List.copyOf(awaited);
+    }
+
+    /** Whether each partition that has three or more replicas has two in sync on other brokers. */
+    boolean othersAreInSync() {
+        return broker.get().metadataCache().currentImage().topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().values().stream())
+                .filter(partition -> partition.replicas.length >= 3)
+                .allMatch(partition -> Arrays.stream(partition.isr).filter(other -> other != id).count() >= 2);
     }
 
     void shutdown() {
-        resumeHeartbeats();
         server.shutdown();
     }
 
     void awaitShutdown() {
         server.awaitShutdown();
+    }
+
+    /** The offset at which each of the broker's logs ends, by the name of its folder. */
+    Map<String, Long> ends() {
+        Map<String, Long> ends = new HashMap<>();
+        broker.get().logManager().allLogs().forEach(log -> ends.put(log.dir().getName(), log.logEndOffset()));
+        return ends;
+    }
+
+    /** The offset before which one of the broker's logs is committed, or 0 if it has no such log. */
+    long committed(String partition) {
+        return log(partition).map(UnifiedLog::highWatermark).orElse(0L);
+    }
+
+    /** The broker's own list, which damage to the file cannot reach. */
+    Optional<Epochs> epochs(String partition) {
+        return log(partition).map(log -> {
+            var byStart = new TreeMap<Long, Integer>();
+            log.leaderEpochCache().epochEntries().forEach(entry -> byStart.put(entry.startOffset(), entry.epoch()));
+            return new Epochs(byStart, false);
+        });
+    }
+
+    private Optional<UnifiedLog> log(String partition) {
+        int dash = partition.lastIndexOf('-');
+        var name = new TopicPartition(partition.substring(0, dash), Integer.parseInt(partition.substring(dash + 1)));
+        return broker.get().logManager().getLog(name).filter(log -> !log.config().compact);
     }
 
     Report.Quorum quorum() {

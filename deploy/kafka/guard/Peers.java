@@ -1,10 +1,12 @@
 package skewproof;
 
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,44 @@ final class Peers {
         return get(id, "/reaches/" + broker, Boolean.class, timeoutMs);
     }
 
+    /** How long a node's fsyncs take, if it says. One whose broker is not in service does not. */
+    Optional<SlowDisk.Times> diskTimes(int id) {
+        return get(id, "/fsyncs", SlowDisk.Times.class, REPORT_TIMEOUT_MS);
+    }
+
+    /** The offset at which each of a serving node's copies ends. There are none if it does not say. */
+    Map<String, Long> ends(int id) {
+        try {
+            return JSON.readValue(fetch(id, "/ends", REPORT_TIMEOUT_MS), new TypeReference<Map<String, Long>>() {});
+        } catch (IOException silent) {
+            return Map.of();
+        }
+    }
+
+    /** See {@link Copy#batch}. */
+    Optional<byte[]> batch(int id, Copy copy, long offset) {
+        try {
+            return Optional.of(fetch(id, "/batch/" + copy.name() + "/" + copy.topicId() + "/" + offset, DISK_TIMEOUT_MS));
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
+    }
+
+    /** What these nodes have as a batch. Unless one has it, each of {@code awaited} must have answered. */
+    List<byte[]> batches(List<Integer> ids, List<Integer> awaited, Copy copy, long offset) throws Hold {
+        List<byte[]> batches = new ArrayList<>();
+        Hold hold = null;
+        for (int id : ids) {
+            Optional<byte[]> batch = report(id).flatMap(alive -> batch(id, copy, offset));
+            batch.filter(bytes -> bytes.length > 0).ifPresent(batches::add);
+            hold = batch.isEmpty() && awaited.contains(id) && !gone.contains(id) ? silence(id) : hold;
+        }
+        if (batches.isEmpty() && hold != null) {
+            throw hold;
+        }
+        return batches;
+    }
+
     Map<Integer, Position> metadataPositions(List<Integer> voters) throws Hold {
         return positions(voters, "/position/metadata");
     }
@@ -67,21 +107,29 @@ final class Peers {
             if (position.isPresent()) {
                 positions.put(id, position.get());
             } else if (!gone.contains(id)) {
-                throw new Hold("node " + id + " to say what its disk holds. If it is gone for good, run recover");
+                throw silence(id);
             }
         }
         return positions;
     }
 
+    private static Hold silence(int id) {
+        return new Hold("node " + id + " to say what its disk holds. If it is gone for good, run recover");
+    }
+
+    private byte[] fetch(int id, String path, int timeoutMs) throws IOException {
+        var url = URI.create("http://" + addresses.get(id) + path).toURL();
+        var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+        connection.setConnectTimeout(REPORT_TIMEOUT_MS);
+        connection.setReadTimeout(timeoutMs);
+        try (var body = connection.getInputStream()) {
+            return body.readAllBytes();
+        }
+    }
+
     private <T> Optional<T> get(int id, String path, Class<T> type, int timeoutMs) {
         try {
-            var url = URI.create("http://" + addresses.get(id) + path).toURL();
-            var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(REPORT_TIMEOUT_MS);
-            connection.setReadTimeout(timeoutMs);
-            try (var body = connection.getInputStream()) {
-                return Optional.of(JSON.readValue(body, type));
-            }
+            return Optional.of(JSON.readValue(fetch(id, path, timeoutMs), type));
         } catch (IOException silent) {
             return Optional.empty();
         }

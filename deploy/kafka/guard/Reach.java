@@ -19,11 +19,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Kafka judges a broker by the heartbeats that it sends. So one that can connect out, but accepts no
  * connections or answers no requests, goes on leading partitions that nobody can write to. This asks other guards
- * to try the broker, and holds its heartbeats back while they fail. To Kafka that is a network fault like any
- * other, so a wrong judgement costs a failover and nothing more.
+ * to try the broker, and has Kafka fence it while they fail. Kafka does the same after a network fault, so a wrong
+ * judgement costs a failover and nothing more.
  */
 record Reach(int self, Map<Integer, String> brokers, Peers peers, Node node) {
     private static final Logger LOG = LoggerFactory.getLogger(Reach.class);
+    private static final String REASON = "other nodes to get answers from its broker";
     private static final int PROBE_TIMEOUT_MS = 1000;
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration TOLERATED = Duration.ofSeconds(3);
@@ -38,13 +39,13 @@ record Reach(int self, Map<Integer, String> brokers, Peers peers, Node node) {
         for (long reached = System.nanoTime(); ; LockSupport.parkNanos(PAUSE.toNanos())) {
             if (!isShutOut()) {
                 reached = System.nanoTime();
-                if (node.holdsHeartbeats()) {
+                if (node.awaited().contains(REASON)) {
                     LOG.info("Serving again");
-                    node.resumeHeartbeats();
+                    node.comeBack(REASON);
                 }
-            } else if (!node.holdsHeartbeats() && System.nanoTime() - reached > TOLERATED.toNanos()) {
+            } else if (!node.awaited().contains(REASON) && System.nanoTime() - reached > TOLERATED.toNanos()) {
                 LOG.warn("Other nodes get no answer from this broker, so it stands aside until they do");
-                node.holdHeartbeats();
+                node.standAside(REASON);
             }
         }
     }

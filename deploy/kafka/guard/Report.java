@@ -7,8 +7,9 @@ import java.util.List;
  *
  * @param waitingFor why the node is held back, if it is
  * @param quorum what its controller knows, or null if none is running here
+ * @param damage what is wrong with its copies, and could not be repaired
  */
-record Report(Stage stage, String waitingFor, Quorum quorum) {
+record Report(Stage stage, String waitingFor, Quorum quorum, List<String> damage) {
     enum Stage {
         /** Neither the controller nor the broker has started. */
         HELD,

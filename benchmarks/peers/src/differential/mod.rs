@@ -30,7 +30,7 @@ use crate::workload::{Query, Version, Workload};
 /// How MAX is computed. Sums and counts are always in the differences.
 #[derive(Clone, Copy)]
 pub enum Aggregates {
-    /// As a semigroup. This is the fastest way, and like the compiled join it cannot retract.
+    /// As a semigroup. This is the fastest way, but it cannot retract.
     InDifferences,
     /// By `reduce`, the usual way, which keeps every value.
     ByReduce,

@@ -4,14 +4,15 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use arrow::array::RecordBatch;
+use differential_dataflow::ExchangeData;
 use differential_dataflow::difference::{IsZero, Multiply, Semigroup};
-use differential_dataflow::{AsCollection, ExchangeData};
+
 use serde::{Deserialize, Serialize};
 use timely::dataflow::Scope;
-use timely::dataflow::operators::vec::Map;
 
 use super::{Aggregates, Collection, Ends, Rows};
-use crate::columns::{bigints, ints, placed, readings};
+use crate::columns::{bigints, ints, placed, readings, weights};
 use crate::workload::Query;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -60,9 +61,8 @@ pub fn build(scope: Scope<'_, u64>, ends: &mut Ends, query: Query, aggregates: A
     }
     for (stream, column) in [("machine_events", "machine_id"), ("job_events", "job_id")] {
         let ids = ends.input(scope, stream, move |batch, input| {
-            bigints(batch, column)
-                .iter()
-                .for_each(|&id| input.insert(id));
+            let (ids, weight) = (bigints(batch, column).iter().enumerate(), weights(batch));
+            ids.for_each(|(row, &id)| input.update(id, weight(row)));
         });
         ends.output(ids, |id, count| vec![id, count as i64]);
     }
@@ -78,25 +78,17 @@ fn groups<K: ExchangeData + Hash, V: ExchangeData>(
 ) {
     let events = ends.input(scope, "task_events", move |batch, input| {
         let (jobs, indexes) = (bigints(batch, "job_id"), ints(batch, "task_index"));
-        let machines = bigints(batch, "machine_id");
-        placed(batch).for_each(|row| input.insert(split(jobs[row], indexes[row], machines[row])));
-    });
-    let usage = ends.input(scope, "task_usage", move |batch, input| {
-        let (jobs, indexes) = (bigints(batch, "job_id"), ints(batch, "task_index"));
-        let machines = bigints(batch, "machine_id");
-        let (cpu, memory) = (readings(batch, "cpu"), readings(batch, "memory"));
-        for row in 0..batch.num_rows() {
-            let peak = Peak {
-                count: 1,
-                cpu: cpu[row],
-                memory: memory[row],
-            };
-            input.update(split(jobs[row], indexes[row], machines[row]).0, peak);
+        let (machines, weight) = (bigints(batch, "machine_id"), weights(batch));
+        for row in placed(batch) {
+            input.update(split(jobs[row], indexes[row], machines[row]), weight(row));
         }
     });
     let row = |(machine, job), peak: Peak| vec![machine, job, peak.cpu, peak.memory, peak.count];
     match aggregates {
         Aggregates::InDifferences => {
+            let usage = ends.input(scope, "task_usage", move |batch, input| {
+                usage(batch, split).for_each(|(key, peak)| input.update(key, peak));
+            });
             let joined = usage
                 .arrange_by_self()
                 .join_core(events.arrange_by_key(), move |key, (), rest| {
@@ -105,12 +97,33 @@ fn groups<K: ExchangeData + Hash, V: ExchangeData>(
             ends.output(joined, row);
         }
         Aggregates::ByReduce => {
-            let usage = usage.inner.map(|(key, time, peak)| ((key, peak), time, 1));
-            let joined = (reduce(usage.as_collection()))
-                .join_map(events, move |key, &peak, rest| (group(key, rest), peak));
+            let usage = ends.input(scope, "task_usage", move |batch, input| {
+                let (readings, weight) = (usage(batch, split).enumerate(), weights(batch));
+                readings.for_each(|(row, reading)| input.update(reading, weight(row)));
+            });
+            let joined =
+                reduce(usage).join_map(events, move |key, &peak, rest| (group(key, rest), peak));
             ends.output(reduce(joined), move |(key, peak), _| row(key, peak));
         }
     }
+}
+
+/// Each reading, under the join's key.
+fn usage<K, V>(
+    batch: &RecordBatch,
+    split: impl Fn(i64, i32, i64) -> (K, V),
+) -> impl Iterator<Item = (K, Peak)> {
+    let (jobs, indexes) = (bigints(batch, "job_id"), ints(batch, "task_index"));
+    let machines = bigints(batch, "machine_id");
+    let (cpu, memory) = (readings(batch, "cpu"), readings(batch, "memory"));
+    (0..batch.num_rows()).map(move |row| {
+        let peak = Peak {
+            count: 1,
+            cpu: cpu[row],
+            memory: memory[row],
+        };
+        (split(jobs[row], indexes[row], machines[row]).0, peak)
+    })
 }
 
 fn reduce<K: ExchangeData + Hash>(peaks: Collection<'_, (K, Peak)>) -> Collection<'_, (K, Peak)> {

@@ -9,6 +9,7 @@ use serde::Serialize;
 use skewproof_security::Credentials;
 
 use super::Args;
+use crate::checkpoints::Checkpoints;
 use crate::node::Role;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
@@ -17,7 +18,7 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'-')
     .remove(b'_');
 
-pub struct Layout {
+pub struct LocalCluster {
     pub gateways: Vec<Gateway>,
     /// The folder that secures it, if one does.
     pub credentials: Option<PathBuf>,
@@ -61,11 +62,12 @@ fn input_partitions(args: &Args) -> u32 {
         .unwrap_or(least.next_multiple_of(routers(args)))
 }
 
-impl Layout {
+impl LocalCluster {
     pub fn new(
         args: &Args,
         dir: &Path,
         kafka_prefix: Option<&str>,
+        checkpoints: &Checkpoints,
         mut port: impl FnMut() -> Result<u16>,
     ) -> Result<Self> {
         let ip = if args.listen.is_unspecified() {
@@ -113,6 +115,11 @@ impl Layout {
             nodes,
         };
         layout.add_flags(args, dir, kafka_prefix);
+        for node in &mut layout.nodes {
+            if matches!(node.role, Role::Coordinator | Role::Router | Role::Worker) {
+                node.command.extend(checkpoints.words());
+            }
+        }
         Ok(layout)
     }
 

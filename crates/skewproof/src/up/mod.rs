@@ -3,7 +3,8 @@
 //! ```text
 //! D/cluster.json     addresses and processes; there only while the cluster is
 //! D/up.json          what the next `up` must know: which log, and the ports to prefer
-//! D/log/             the embedded log: the only thing that must not be lost
+//! D/log/             the embedded log, which must not be lost
+//! D/checkpoints/     the checkpoints, which must not be lost once input has been trimmed
 //! D/output/ID.log    what each node prints
 //! D/locks/ID         held by that node while it runs, whoever started it
 //! D/ID/              a node's own files
@@ -15,21 +16,21 @@ mod ready;
 mod saved;
 mod supervisor;
 
-use std::fs;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::value_parser;
-use skewproof_workload::{Access, Endpoints};
+use skewproof_benchmark::{Access, Endpoints};
 
-use self::layout::Layout;
+use self::layout::LocalCluster;
 use self::ports::Ports;
 use self::saved::Saved;
 use self::supervisor::Supervisor;
-use crate::credentials::Security;
-use crate::process;
+use crate::checkpoints::Checkpoints;
+use crate::credentials::{AllowedHosts, Security};
 use crate::tuning::Tuning;
+use crate::{private, process};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,12 +61,15 @@ pub struct Args {
     /// Partitions of a new log's input [default: a multiple of the routers; at least 4, or 8 from 64 workers].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     input_partitions: Option<u32>,
-    /// The memory that each worker may use. Input is refused as one nears it.
+    /// The memory that each worker may use for views. At this size a large view is suspended or, if
+    /// none can be, input is refused.
     #[arg(long)]
     memory_limit_mib: Option<u32>,
     /// Leave dead nodes dead.
     #[arg(long)]
     no_restart: bool,
+    #[command(flatten)]
+    checkpoints: Checkpoints,
     #[command(flatten)]
     tuning: Tuning,
     #[command(flatten)]
@@ -74,7 +78,9 @@ pub struct Args {
 
 impl Args {
     /// The defaults, on the embedded log.
-    pub fn new(dir: PathBuf, workers: u32) -> Self {
+    pub fn new(dir: PathBuf, workers: u32, names: AllowedHosts) -> Self {
+        let mut security = Security::default();
+        security.names = names;
         Self {
             dir,
             workers,
@@ -87,8 +93,9 @@ impl Args {
             input_partitions: None,
             memory_limit_mib: None,
             no_restart: false,
+            checkpoints: Checkpoints::default(),
             tuning: Tuning::default(),
-            security: Security::default(),
+            security,
         }
     }
 }
@@ -123,16 +130,24 @@ pub async fn with_cluster(
         .transpose()?;
     let mut told_to_stop = std::pin::pin!(process::told_to_stop()?);
     let dir = std::path::absolute(&args.dir)?;
-    for part in ["locks", "output"] {
-        fs::create_dir_all(dir.join(part))
-            .with_context(|| format!("creating {}", dir.display()))?;
+    for folder in [&dir, &dir.join("locks"), &dir.join("output")] {
+        private::create_dir(folder)?;
     }
     let _lock = process::lock(&dir.join("up.lock"))?;
     supervisor::stop_all(&dir)?;
 
     let mut saved = Saved::load(&dir, args)?;
+    let checkpoints = args.checkpoints.or_in(&dir.join("checkpoints"))?;
+    // A mistake in its settings is shown here, and not only in the nodes' output.
+    checkpoints.open()?;
     let mut ports = Ports::new(args.listen, saved.first_port);
-    let layout = Layout::new(args, &dir, saved.kafka_prefix.as_deref(), || ports.take())?;
+    let layout = LocalCluster::new(
+        args,
+        &dir,
+        saved.kafka_prefix.as_deref(),
+        &checkpoints,
+        || ports.take(),
+    )?;
     saved.first_port = ports.first();
     saved.store(&dir)?;
     if args.kafka.is_none() {
@@ -140,6 +155,9 @@ pub async fn with_cluster(
             "Using the embedded log in {}. It is fsynced, but not replicated.",
             dir.join("log").display()
         );
+    }
+    if let Some(notice) = checkpoints.notice(args.kafka.is_some()) {
+        eprintln!("{notice}");
     }
 
     let mut supervisor = Supervisor::new(&dir, &layout, !args.no_restart)?;

@@ -5,22 +5,22 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use skewproof_workload::{Access, Connection};
+use skewproof_benchmark::{Access, Connection};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::SimpleQueryMessage;
 
-use super::layout::Layout;
+use super::layout::LocalCluster;
 use crate::node::Role;
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long one check may take, and how often the reason for waiting is printed.
-const PATIENCE: Duration = Duration::from_secs(5);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A cluster that stays overloaded or halted is announced after this, so that it can be looked into.
-const LONGEST_UNREADY: Duration = Duration::from_secs(60);
+const MAX_UNREADY: Duration = Duration::from_secs(60);
 
 /// Returns once every node has joined and every gateway is ready.
-pub async fn wait(layout: &Layout, access: Option<&Access>) {
+pub async fn wait(layout: &LocalCluster, access: Option<&Access>) {
     until(async || all_joined(layout, access).await).await;
     let all_ready = until(async || {
         for gateway in &layout.gateways {
@@ -30,10 +30,7 @@ pub async fn wait(layout: &Layout, access: Option<&Access>) {
         }
         Ok(())
     });
-    if tokio::time::timeout(LONGEST_UNREADY, all_ready)
-        .await
-        .is_err()
-    {
+    if tokio::time::timeout(MAX_UNREADY, all_ready).await.is_err() {
         tracing::warn!("every node has joined, but the cluster is not healthy");
     }
 }
@@ -41,11 +38,11 @@ pub async fn wait(layout: &Layout, access: Option<&Access>) {
 async fn until(check: impl AsyncFn() -> Result<()>) {
     let mut last_word = Instant::now();
     loop {
-        let outcome = tokio::time::timeout(PATIENCE, check()).await;
+        let outcome = tokio::time::timeout(CHECK_TIMEOUT, check()).await;
         let Err(reason) = outcome.context("a gateway has not answered").flatten() else {
             return;
         };
-        if last_word.elapsed() >= PATIENCE {
+        if last_word.elapsed() >= CHECK_TIMEOUT {
             eprintln!("Waiting: {reason:#}");
             last_word = Instant::now();
         }
@@ -53,9 +50,9 @@ async fn until(check: impl AsyncFn() -> Result<()>) {
     }
 }
 
-async fn all_joined(layout: &Layout, access: Option<&Access>) -> Result<()> {
+async fn all_joined(layout: &LocalCluster, access: Option<&Access>) -> Result<()> {
     let joined = joined(&layout.sql_url(&layout.gateways[0]), access).await?;
-    // The log is no member, but no gateway is ready without it.
+    // The log's node is not listed among the cluster's nodes, but no gateway is ready without it.
     let mut missing = layout
         .nodes
         .iter()

@@ -15,18 +15,18 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{self, SignalKind};
 
-use super::layout::{Layout, Node};
+use super::layout::{LocalCluster, Node};
 use crate::process;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// The pause before a restart doubles up to this while a node keeps failing by itself.
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Dropping it stops every node.
 pub struct Supervisor<'a> {
     dir: &'a Path,
-    layout: &'a Layout,
+    layout: &'a LocalCluster,
     members: Vec<Member<'a>>,
     restart: bool,
     /// Whether the cluster has been ready. Until then a node's failure is the cluster's.
@@ -50,7 +50,7 @@ struct Member<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(dir: &'a Path, layout: &'a Layout, restart: bool) -> Result<Self> {
+    pub fn new(dir: &'a Path, layout: &'a LocalCluster, restart: bool) -> Result<Self> {
         let member = |node| Member {
             node,
             pid: 0,
@@ -190,9 +190,9 @@ impl Member<'_> {
         let status = self.child.as_mut()?.try_wait().ok()??;
         let killed =
             std::os::unix::process::ExitStatusExt::signal(&status) == Some(Signal::KILL.as_raw());
-        let keeps_failing = !killed && self.since.elapsed() < LONGEST_PAUSE;
+        let keeps_failing = !killed && self.since.elapsed() < MAX_PAUSE;
         self.pause = if keeps_failing {
-            LONGEST_PAUSE.min(2 * self.pause)
+            MAX_PAUSE.min(2 * self.pause)
         } else {
             FIRST_PAUSE
         };
@@ -208,7 +208,7 @@ impl Member<'_> {
             && let Err(error) = self.start()
         {
             tracing::warn!("{error:#}");
-            self.pause = LONGEST_PAUSE;
+            self.pause = MAX_PAUSE;
         }
     }
 }

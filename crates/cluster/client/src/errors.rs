@@ -1,0 +1,58 @@
+//! A view's errors at one version.
+
+use std::sync::Arc;
+
+use skewproof_query::{Selection, SqlError, View};
+use skewproof_serve::{self as serve, Errors, ReadError};
+
+use crate::lag::lagging;
+use crate::remote::Provider;
+use crate::{Snapshot, readable};
+
+/// Where errors are looked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorSource {
+    /// The count of failed records, which one cell gives at once.
+    Records,
+    /// A scan for failed combinations and groups.
+    Groups,
+}
+
+impl ErrorSource {
+    /// Whether `view` can have any errors there.
+    pub fn applies_to(self, view: &View) -> bool {
+        match self {
+            Self::Records => serve::records_can_fail(view),
+            Self::Groups => serve::groups_can_fail(view),
+        }
+    }
+}
+
+impl Snapshot {
+    /// The errors of `view` from one source. A view that has no cells yet, or any more, has none.
+    /// Nor has one that is lagging, which would hold up the report of the others.
+    pub async fn errors(&self, view: &Arc<View>, source: ErrorSource) -> Result<Errors, SqlError> {
+        self.with_retries(|| self.try_errors(view, source)).await
+    }
+
+    /// The same, without trying again after a fault.
+    pub async fn try_errors(
+        &self,
+        view: &Arc<View>,
+        source: ErrorSource,
+    ) -> Result<Errors, ReadError> {
+        let is_wanted = source.applies_to(view)
+            && readable(&self.pin.state, view).is_ok()
+            && lagging(&self.pin.state, view).is_none();
+        let cells = self
+            .client
+            .remote(&self.pin)
+            .cells(Provider::of(&self.pin.state, view.id), None);
+        let all = self.pin.state.provided(&Selection::all(view.clone()));
+        match (cells.ok().filter(|_| is_wanted), source) {
+            (None, _) => Ok(Errors::new()),
+            (Some(cells), ErrorSource::Records) => serve::record_errors(&all, &cells).await,
+            (Some(cells), ErrorSource::Groups) => serve::group_errors(&all, &cells).await,
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Saving records, refusing them when the cluster cannot keep up, and waiting until reads see them.
+
+use futures::future::try_join;
+use skewproof_control::{ControlState, timing};
+use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack};
+use skewproof_log::{Log, Partition};
+use skewproof_net::lock;
+use skewproof_query::{SqlError, Stream, Table};
+use tokio::time::sleep;
+
+use crate::{Client, halted};
+
+fn dropped() -> Refusal {
+    Refusal::Unknown("the stream was dropped meanwhile".into())
+}
+
+/// The producer whose partition takes these records. An ordered table has one partition for all.
+fn placed_as<'a>(stream: &Stream, producer: &'a Producer) -> &'a Producer {
+    static ALL: Producer = Producer::ALL;
+    match stream.table.as_ref().is_some_and(Table::is_ordered) {
+        true => &ALL,
+        false => producer,
+    }
+}
+
+impl Client {
+    /// Where a producer's records for a stream fall among the input partitions.
+    pub fn affinity(&self, stream: &Stream, producer: &Producer) -> u16 {
+        affinity_of(
+            &self.catalog().seed(),
+            stream.id,
+            placed_as(stream, producer),
+        )
+    }
+
+    /// Saves records in the log, unless the cluster or their views are too far behind to take more.
+    pub async fn save(&self, records: Records) -> Result<Receipt, Refusal> {
+        self.save_together(vec![records]).await
+    }
+
+    /// The same for several requests of one producer for one stream. They enter the stream in this
+    /// order, and in one version.
+    pub async fn save_together(&self, requests: Vec<Records>) -> Result<Receipt, Refusal> {
+        let state = self.0.control.state();
+        halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
+        let first = requests.first().expect("there is a request");
+        let count: u64 = requests.iter().map(|it| it.batch.num_rows() as u64).sum();
+        // The caller found the stream in this state or an earlier one, so the cluster's seed has
+        // been set.
+        let (stream, seed) = (first.stream, state.catalog.seed());
+        let known = (state.catalog.streams()).find(|known| known.id == stream);
+        let placed_as = placed_as(known.ok_or_else(dropped)?, &first.producer);
+        let partition = self.0.appender.partition_of(&seed, stream, placed_as);
+        let saving = self.0.appender.save_in(partition, requests);
+        let outcome = match state.refusal(stream).or_else(|| self.overload(&state)) {
+            Some(why) => Err(Refusal::Overloaded(why)),
+            None => try_join(saving, self.confirm(stream))
+                .await
+                .map(|(receipt, ())| receipt),
+        };
+        let mut report = self.0.endpoint.report();
+        let admission = report.admission.get_or_insert_default();
+        match outcome {
+            Ok(_) => admission.saved += count,
+            Err(Refusal::Overloaded(_)) => admission.refused += count,
+            Err(Refusal::Unknown(_)) => admission.unconfirmed += count,
+        }
+        outcome
+    }
+
+    /// Checks, against a sufficiently recent catalog, that `stream` has not been dropped. Otherwise
+    /// the records might have been meant for a new stream with the same name.
+    async fn confirm(&self, stream: u64) -> Result<(), Refusal> {
+        let marked_at = *lock(&self.0.marked_at);
+        if marked_at.is_none_or(|at| at.elapsed() >= timing::CATALOG_TRUSTED_FOR) {
+            // The future is boxed so that the many requests that skip this branch stay small.
+            let fresh = Box::pin(self.fresh_state()).await;
+            fresh.map_err(|error| Refusal::Unknown(error.message))?;
+        }
+        match self.catalog().streams().any(|known| known.id == stream) {
+            true => Ok(()),
+            false => Err(dropped()),
+        }
+    }
+
+    /// Puts the backlog's age in the next heartbeat.
+    pub(super) fn report_lag(&self, state: &ControlState) {
+        let lag = self.0.backlog.age(state).as_secs_f64();
+        let mut report = self.0.endpoint.report();
+        report.admission.get_or_insert_default().lag_seconds = lag;
+    }
+
+    /// Why all input must be refused, if it must. Views that have been left behind do not count.
+    pub(super) fn overload(&self, state: &ControlState) -> Option<String> {
+        let lag = self.0.backlog.age(state);
+        let behind = || format!("the views are {:.1} s behind the input", lag.as_secs_f64());
+        (lag > timing::MAX_INGEST_LAG).then(behind)
+    }
+
+    /// The producer of the records that come to this gateway without numbers.
+    pub fn unnumbered_producer(&self) -> Producer {
+        Producer::unnumbered(&self.0.endpoint.node().name)
+    }
+
+    /// Returns once a read on any gateway will see the records of `receipt`. It has no time limit,
+    /// and fails only if the cluster halts.
+    ///
+    /// It waits for a cut that holds their entry. Every later read is served at that cut or a later
+    /// one, because its marker follows the cut in the control log. Records that were duplicates are
+    /// seen too, since their first copies are earlier in the same partition.
+    pub async fn until_visible(&self, receipt: Receipt) -> Result<(), SqlError> {
+        let offset = match receipt.offset {
+            Some(offset) => offset,
+            None => self.later_offset(receipt.partition).await?,
+        };
+        let is_cut =
+            |state: &ControlState| state.newest_position(receipt.partition).offset > offset;
+        let has_ended = |state: &ControlState| is_cut(state) || halted(state).is_err();
+        halted(&*self.0.control.until(has_ended).await)
+    }
+
+    /// An offset after every entry that has been saved in an input partition. Asking for the
+    /// partition's end would not do, since a deposed broker may put that too early.
+    async fn later_offset(&self, partition: u32) -> Result<u64, SqlError> {
+        let no_records = pack(&[]).map_err(SqlError::internal)?;
+        loop {
+            let append = (self.0.backlog).append(Partition::input(partition), no_records.clone());
+            if let Ok(Some(offset)) = append.await {
+                return Ok(offset);
+            }
+            sleep(timing::READ_RETRY_PAUSE).await;
+        }
+    }
+}

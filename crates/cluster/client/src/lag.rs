@@ -1,0 +1,91 @@
+//! What clients are told about views that cannot keep up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skewproof_control::{ControlState, ViewId, ViewState, timing};
+use skewproof_net::{Status, ViewStatus};
+use skewproof_query::{SqlError, View};
+use tokio::time::{sleep, timeout};
+
+use crate::{Client, Snapshot};
+
+/// A view's row of `skewproof.views`.
+pub struct ViewHealth {
+    /// Whether it keeps up.
+    pub state: ViewState,
+    /// What is wrong with it, if anything.
+    pub reason: Option<String>,
+    /// Its progress and costs, unless the leading coordinator did not answer.
+    pub status: Option<ViewStatus>,
+    /// The user who created it, unless that was an administrator.
+    pub owner: Option<Arc<str>>,
+    /// The name of the shared view that it is read from, whose progress and costs `status` then gives.
+    pub shared: Option<String>,
+}
+
+impl ViewHealth {
+    fn of(state: &ControlState, status: Option<&Status>, view: ViewId) -> Option<Self> {
+        let provider = state.provider(view)?;
+        let owner = state.owners.of(view).map(|owner| owner.name.clone());
+        let (state, reason) = state.view_state(provider);
+        Some(Self {
+            state,
+            owner,
+            shared: (provider.view.id != view).then(|| provider.view.name.clone()),
+            reason: reason.map(String::from),
+            status: status.and_then(|status| status.views.get(&provider.view.id).copied()),
+        })
+    }
+}
+
+/// The error for a read of `view`, if it is lagging. Its class tells a client to try again, unlike
+/// that of a view which is suspended.
+pub(crate) fn lagging(state: &ControlState, view: &View) -> Option<SqlError> {
+    let reason = &state.lagging.get(&state.provider(view.id)?.view.id)?.reason;
+    let message = format!("view \"{}\" is lagging: {reason}", view.name);
+    Some(SqlError::new("53000", message))
+}
+
+/// The same, if it has been detached.
+pub(crate) fn detached(state: &ControlState, view: &View) -> Option<SqlError> {
+    state
+        .lagging
+        .get(&state.provider(view.id)?.view.id)?
+        .detached_at?;
+    lagging(state, view)
+}
+
+impl Client {
+    /// Awaits `reading`, but fails with the reason if it has to wait long for `view` to catch up.
+    pub(crate) async fn unless_lagging<T>(
+        &self,
+        view: &View,
+        reading: impl Future<Output = Result<T, SqlError>>,
+    ) -> Result<T, SqlError> {
+        let giving_up = async {
+            sleep(timing::LAGGING_READ_DEADLINE).await;
+            loop {
+                if let Some(error) = lagging(&self.0.control.state(), view) {
+                    return error;
+                }
+                sleep(timing::LAG_REVIEW_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = reading => outcome,
+            error = giving_up => Err(error),
+        }
+    }
+}
+
+impl Snapshot {
+    /// The health of each view of this version's catalog, by its id.
+    pub async fn views(&self) -> BTreeMap<ViewId, ViewHealth> {
+        let status = timeout(timing::HEALTH_TIMEOUT, self.client.status()).await;
+        let (status, state) = (status.ok().and_then(Result::ok), &self.pin.state);
+        let health = |view| Some((view, ViewHealth::of(state, status.as_ref(), view)?));
+        (state.catalog.views().filter_map(|it| health(it.id))).collect()
+    }
+}

@@ -1,0 +1,68 @@
+//! Numbers a view's lanes, and remembers which of them has each costly selection.
+//!
+//! A lane is one series of rounds (see [`Lane`]). Every new subscriber goes to the shared lane, which
+//! passes it on if its selection has moved. Lanes apart run on other tasks than shared ones do, so
+//! their work on the gateway delays no cheap selection either.
+
+use std::collections::HashMap;
+
+use skewproof_control::ViewId;
+use skewproof_query::Selection;
+use skewproof_serve::{Lane, Leaver, Presence};
+
+/// The number of the shared lane. The lanes apart follow it.
+pub const SHARED: usize = 0;
+/// Each lane costs a call to every worker at each version, so further costly selections share these.
+const MAX_LANES_APART: usize = 8;
+
+/// Shared lanes are divided among this many tasks, so that a heavy view seldom delays another.
+const SHARED_TASKS: usize = 4;
+const APART_TASKS: usize = 4;
+/// The task for subscriptions to `skewproof.producers`, which is the last.
+pub const PRODUCERS_TASK: usize = SHARED_TASKS + APART_TASKS;
+
+pub fn kind(lane: usize) -> Lane {
+    match lane {
+        SHARED => Lane::Shared,
+        _ => Lane::Apart,
+    }
+}
+
+/// The task that runs one lane of a view.
+pub fn task(view: ViewId, lane: usize) -> usize {
+    match kind(lane) {
+        Lane::Shared => view as usize % SHARED_TASKS,
+        Lane::Apart => SHARED_TASKS + (view as usize % APART_TASKS + lane) % APART_TASKS,
+    }
+}
+
+/// The selections that have left a shared lane. It only keeps equal selections together, so a wrong
+/// entry costs time and nothing else.
+#[derive(Default)]
+pub struct Moved(HashMap<Selection, (usize, Presence)>);
+
+impl Moved {
+    /// The lane apart that has this selection, if any does.
+    pub fn lane_of(&self, selection: &Selection) -> Option<usize> {
+        let (lane, presence) = self.0.get(selection)?;
+        (!presence.has_ended()).then_some(*lane)
+    }
+
+    /// Chooses a lane apart for a selection that is leaving: that of an equal one, or else the lane
+    /// with the fewest.
+    pub fn choose_lane(&mut self, leaver: &Leaver) -> usize {
+        if let Some(lane) = self.lane_of(leaver.selection()) {
+            return lane;
+        }
+        self.0.retain(|_, (_, presence)| !presence.has_ended());
+        let load = |lane: &usize| self.0.values().filter(|(its, _)| its == lane).count();
+        let lane = (1..=MAX_LANES_APART).min_by_key(load).unwrap_or(1);
+        (self.0).insert(leaver.selection().clone(), (lane, leaver.presence()));
+        lane
+    }
+
+    /// Notes that a selection has come back.
+    pub fn forget(&mut self, selection: &Selection) {
+        self.0.remove(selection);
+    }
+}

@@ -1,0 +1,464 @@
+//! A gateway's interface to the cluster. A [`Client`] defines streams and views, saves records,
+//! reads views and subscribes to them.
+//!
+//! The HTTP, PostgreSQL and Kafka front ends are built on it. It depends on `follower` for the
+//! control state, on `input` for appending records, on `serve` for combining the cells' answers,
+//! and on `net`. Start with [`Client`] in this file. Then read `ingest.rs` for writes, and
+//! `snapshot.rs` and `remote.rs` for reads. `polls` keeps the reads that repeat.
+//!
+//! # Why reads never go back in time
+//!
+//! Each read first appends a *marker* to the control log, and waits until this gateway has read it
+//! back. The read is then served at the newest cut that the gateway knows, which is at least the
+//! last cut before the marker.
+//!
+//! Suppose that an earlier read, on any gateway, returned version V before this read began. V's cut
+//! was in the log by then, so it precedes the marker, and this read gets V or a later version. The
+//! argument needs no clock and no leader. Reads that are waiting at the same time share one marker,
+//! but a read never uses a marker that was appended before the read began.
+
+mod backlog;
+mod backoff;
+mod connections;
+mod copies;
+mod errors;
+mod hedging;
+mod ingest;
+mod lag;
+mod lanes;
+mod memory;
+mod pins;
+mod polls;
+mod producers;
+mod remote;
+mod snapshot;
+mod streams;
+mod subscriptions;
+mod summary;
+mod writer;
+
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt};
+pub use skewproof_control::Owner;
+use skewproof_control::{Command, ControlState, Lifecycle, timing, try_definition};
+use skewproof_follower::{Control, Follower};
+use skewproof_input::{Appender, Stamp};
+use skewproof_log::{Log, Topic};
+use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
+use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
+use skewproof_serve::{ReadError, Subscriber, Subscription, Unavailable};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::backlog::Backlog;
+use crate::backoff::Backoff;
+use crate::connections::Connections;
+pub use crate::connections::{ConnectionList, Registration};
+pub use crate::errors::ErrorSource;
+pub use crate::lag::ViewHealth;
+pub use crate::memory::ReadMemory;
+use crate::pins::{Pin, Pins};
+use crate::polls::Polls;
+pub use crate::polls::{Asker, KEEP_ABOVE, KeptRead, Marker};
+use crate::remote::Remote;
+pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
+use crate::streams::TopicCheck;
+pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
+use crate::subscriptions::Subscribe;
+pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
+pub use crate::writer::Writer;
+
+const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";
+const MAX_WAITING: usize = 4096;
+
+/// See the [module's documentation](self). Clones share everything.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    endpoint: Endpoint,
+    control: Control,
+    pins: Pins,
+    polls: Polls,
+    memory: Arc<memory::Pool>,
+    connections: Connections,
+    appender: Appender,
+    backlog: Arc<Backlog>,
+    markers: mpsc::Sender<oneshot::Sender<()>>,
+    /// When this gateway began to append the last marker that it has read back.
+    marked_at: Mutex<Option<Instant>>,
+    subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
+    topic_check: OnceLock<TopicCheck>,
+}
+
+/// Something that must be polled for a [`Client`] to work. If one fails, the client is broken.
+pub type Task = BoxFuture<'static, anyhow::Result<()>>;
+
+fn halted(state: &ControlState) -> Result<(), SqlError> {
+    let error = |why| SqlError::new("XX001", format!("the cluster has halted: {why}"));
+    state.halted.as_ref().map(error).map_or(Ok(()), Err)
+}
+
+/// Fails if `view` will have no other version, unless somebody resumes it.
+fn readable(state: &ControlState, view: &View) -> Result<(), SqlError> {
+    halted(state)?;
+    let dropped = || SqlError::new("42P01", format!("view \"{}\" has been dropped", view.name));
+    let deployment = state.provider(view.id).ok_or_else(dropped)?;
+    let message = match &deployment.lifecycle {
+        Lifecycle::Failed(why) => format!("view \"{}\" cannot be built: {why}", view.name),
+        Lifecycle::Suspended(why) => format!("view \"{}\" is suspended: {why}", view.name),
+        _ => match state.layout.suspended_source(deployment) {
+            Some((source, why)) => {
+                format!(
+                    "view \"{}\" reads \"{source}\", which is suspended: {why}",
+                    view.name
+                )
+            }
+            None => return Ok(()),
+        },
+    };
+    Err(SqlError::new("55000", message))
+}
+
+fn unavailable(why: impl std::fmt::Display) -> SqlError {
+    SqlError::new("57P03", format!("the cluster is unavailable: {why}"))
+}
+
+impl Client {
+    /// A client, and the tasks that drive it.
+    pub fn new(
+        endpoint: Endpoint,
+        inbox: mpsc::Receiver<Bytes>,
+        log: Arc<dyn Log>,
+    ) -> (Self, Vec<Task>) {
+        let (control, follower) = Control::new(log.clone(), endpoint.clone());
+        log.prepare(Topic::Input);
+        let backlog = Arc::new(Backlog::new(log));
+        let writer = endpoint.clone();
+        let (appender, appending) = Appender::new(backlog.clone(), move || Stamp {
+            id: writer.unique(),
+            time_micros: writer.host().wall_micros(),
+        });
+        let (markers, waiting) = mpsc::channel(MAX_WAITING);
+        let (subscribers, requests): (_, Vec<_>) = (0..=lanes::PRODUCERS_TASK)
+            .map(|_| mpsc::unbounded_channel())
+            .unzip();
+        let pins = Pins::new(endpoint.clone(), control.clone());
+        let (polls, poll_tasks) = Polls::new();
+        let shared = Shared {
+            endpoint,
+            control,
+            pins,
+            polls,
+            memory: Arc::default(),
+            connections: Connections::default(),
+            appender,
+            backlog,
+            markers,
+            marked_at: Mutex::default(),
+            subscribers,
+            topic_check: OnceLock::new(),
+        };
+        let client = Self(Arc::new(shared));
+        let mut tasks = vec![
+            client.clone().listen(follower, inbox).boxed(),
+            client.clone().log_markers(waiting).map(Ok).boxed(),
+            appending.map(Ok).boxed(),
+            client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
+        ];
+        let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
+        tasks.extend(requests.into_iter().map(advance));
+        tasks.extend(poll_tasks(&client));
+        (client, tasks)
+    }
+
+    async fn listen(
+        self,
+        follower: Follower,
+        mut inbox: mpsc::Receiver<Bytes>,
+    ) -> anyhow::Result<()> {
+        let mut following = std::pin::pin!(follower.run());
+        let mut changes = self.0.control.clone();
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut following => return result,
+                state = changes.changed() => {
+                    self.0.pins.report();
+                    self.report_lag(&state);
+                }
+                // Replies go straight to their callers, and only other gateways call a gateway.
+                incoming = self.0.endpoint.receive(&mut inbox) => {
+                    if let Incoming::Call(caller, call) = incoming {
+                        self.0.endpoint.reply(&caller, self.0.connections.answer(&call));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn log_markers(self, mut requests: mpsc::Receiver<oneshot::Sender<()>>) {
+        // Wait until the follower has caught up. A marker that it read while catching up would get
+        // no answer, and would be appended again only after a timeout.
+        let control = &self.0.control;
+        (control.until(|state| state.mark.offset > 0 || state.halted.is_some())).await;
+        let mut waiting = Vec::new();
+        while requests.recv_many(&mut waiting, MAX_WAITING).await > 0 {
+            let started = Instant::now();
+            // A marker is never refused, and a reader that has given up needs no answer.
+            let _ = self.0.control.command(Command::Marker).await;
+            let state = self.0.control.state();
+            let is_trusted = self.0.control.is_log_confirmed(&state) && state.halted.is_none();
+            *lock(&self.0.marked_at) = is_trusted.then_some(started);
+            for reader in waiting.drain(..) {
+                let _ = reader.send(());
+            }
+        }
+    }
+
+    /// The control state, at least as new as when this was called.
+    async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
+        let marked = async {
+            let (sender, receiver) = oneshot::channel();
+            self.0.markers.send(sender).await.ok()?;
+            receiver.await.ok()?;
+            // The log may have been shortened while this gateway was down.
+            let control = &self.0.control;
+            let is_usable =
+                |state: &ControlState| state.head() > 0 && control.is_log_confirmed(state);
+            Some((control.until(|state| is_usable(state) || state.halted.is_some())).await)
+        };
+        halted(&self.0.control.state())?;
+        let state = timeout(timing::LOG_DEADLINE, marked).await.ok().flatten();
+        let state = state.ok_or_else(|| {
+            match self.0.control.is_log_confirmed(&self.0.control.state()) {
+                true => unavailable("the control log does not answer"),
+                false => unavailable(LOG_UNCONFIRMED),
+            }
+        })?;
+        halted(&state).map(|()| state)
+    }
+
+    async fn command(&self, command: Command) -> Result<Option<Defined>, SqlError> {
+        let unknown = "the control log does not answer, so the statement may yet take effect";
+        timeout(timing::LOG_DEADLINE, self.0.control.command(command))
+            .await
+            .map_err(|_| unavailable(unknown))?
+    }
+
+    fn remote<'a>(&'a self, pin: &'a Pin) -> Remote<'a> {
+        Remote {
+            endpoint: &self.0.endpoint,
+            control: &self.0.control,
+            pin,
+        }
+    }
+
+    /// The streams and views as this gateway last saw them.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.0.control.state().catalog.clone()
+    }
+
+    /// The streams and views, with every definition that has returned on any gateway.
+    pub async fn fresh_catalog(&self) -> Result<Arc<Catalog>, SqlError> {
+        Ok(self.fresh_state().await?.catalog.clone())
+    }
+
+    /// Runs one CREATE, ALTER or DROP. For a new or resumed view, returns once it has been
+    /// backfilled, and fails if it is suspended instead. It then stays, so that it can be resumed. A new
+    /// one that turns out to need trimmed input is dropped again. A replacement returns once it has
+    /// taken over.
+    pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
+        self.define_as(None, sql).await
+    }
+
+    /// The same for a user who may change only its own views. `None` stands for an administrator.
+    pub async fn define_as(&self, author: Option<Owner>, sql: &str) -> Result<Defined, SqlError> {
+        // Trying it here first keeps mistakes out of the log.
+        let state = self.fresh_state().await?;
+        let (catalog, tried) = try_definition(&state.catalog, sql)?;
+        if let Some(author) = &author {
+            (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
+        }
+        (tried.unforced.iter()).try_for_each(|view| state.check_rebuildable(view))?;
+        self.check_topic(&tried).await?;
+        let answer = self.command(Command::Define(sql.into(), author)).await;
+        if let (Err(_), Some(broken)) = (&answer, self.catalog().broken_by(sql)) {
+            // A concurrent definition made this one fail in the log, which left a broken view. The
+            // caller gets the error, so the broken view is removed.
+            self.drop_view(&broken.name).await?;
+        }
+        let defined = answer?.unwrap_or_default();
+        if matches!(&*defined.tag, "CREATE STREAM" | "CREATE TABLE") && self.catalog().has_dropped()
+        {
+            // Another gateway may still map this name to a dropped stream until its catalog
+            // expires. Wait that long, plus a margin for differences in clock rate.
+            sleep(timing::CATALOG_TRUSTED_FOR + timing::CATALOG_TRUSTED_FOR / 10).await;
+        }
+        if let Some(id) = defined.replacement {
+            self.fresh_state().await?;
+            let outcome = |state: &ControlState| {
+                halted(state)
+                    .err()
+                    .map(Err)
+                    .or(state.replacement_outcome(id))
+            };
+            let state = self.0.control.until(|state| outcome(state).is_some()).await;
+            outcome(&state).transpose()?;
+        }
+        let built = [&defined.view, &defined.existing_view, &defined.resumed];
+        if let Some(view) = built.into_iter().flatten().next() {
+            self.fresh_state().await?;
+            let settled = |state: &ControlState| {
+                let deployment = state.provider(view.id);
+                state.halted.is_some()
+                    || deployment.is_none_or(|d| {
+                        !d.lifecycle.is_active()
+                            || state.layout.suspended_source(d).is_some()
+                            || (d.grid_at(state.head())).is_some_and(|it| !it.is_interrupted())
+                    })
+            };
+            let state = self.0.control.until(settled).await;
+            halted(&state)?;
+            if let Some(deployment) = state.provider(view.id)
+                && let Err(refusal) = readable(&state, view)
+            {
+                let has_failed = deployment.lifecycle.failure().is_some();
+                if has_failed && defined.view.is_some() && view.table().is_none() {
+                    self.drop_view(&view.name).await?;
+                }
+                return Err(refusal);
+            }
+        }
+        Ok(defined)
+    }
+
+    async fn drop_view(&self, name: &str) -> Result<(), SqlError> {
+        let name = name.replace('"', "\"\"");
+        let removal = format!("DROP MATERIALIZED VIEW IF EXISTS \"{name}\"");
+        self.command(Command::Define(removal, None)).await.map(drop)
+    }
+
+    /// Starts moving all cells off a worker. `skewproof.nodes` shows it as `drained` when that is done.
+    pub async fn drain(&self, worker: &str) -> Result<(), SqlError> {
+        // A command that is read while catching up gets no answer.
+        self.fresh_state().await?;
+        self.command(Command::Drain(worker.into())).await.map(drop)
+    }
+
+    /// Holds the newest version.
+    pub async fn snapshot(&self) -> Result<Snapshot, SqlError> {
+        self.fresh_state().await?;
+        Ok(self.pin_newest())
+    }
+
+    /// The newest version that this gateway knows, which may be older than another gateway's.
+    fn pin_newest(&self) -> Snapshot {
+        Snapshot {
+            client: self.clone(),
+            pin: Arc::new(self.0.pins.pin_newest()),
+        }
+    }
+
+    /// Changes how much memory the rows that one-off reads fetch may take together.
+    pub fn limit_read_memory(&self, bytes: usize) {
+        self.0.memory.set_limit(bytes);
+    }
+
+    /// The rows of `selection`, as [`Client::read`] gives them.
+    pub async fn select(&self, selection: &Selection) -> Result<Vec<Row>, SqlError> {
+        Ok(self.read(Read::Rows(selection)).await?.rows)
+    }
+
+    /// Reads at the newest version or, if a fault ends that one, at a later one.
+    pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        self.fresh_state().await?;
+        (self.unless_lagging(&read.rows().view, self.read_newest(read))).await
+    }
+
+    /// The caller has read back a marker.
+    async fn read_newest(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        let deadline = Instant::now() + timing::READ_DEADLINE;
+        let mut backoff = Backoff::default();
+        loop {
+            match self.pin_newest().try_read(read).await {
+                Ok(rows) => return Ok(rows),
+                Err(ReadError::Sql(error)) => return Err(error),
+                Err(ReadError::Unavailable(Unavailable(why))) if Instant::now() > deadline => {
+                    return Err(unavailable(why));
+                }
+                Err(ReadError::Unavailable(_)) => {}
+            }
+            backoff.pause().await;
+            self.fresh_state().await?;
+        }
+    }
+
+    /// The rows of `selection` now, and then their changes.
+    pub async fn subscribe(&self, selection: Selection) -> Result<Subscription, SqlError> {
+        self.subscribe_to(Some(selection)).await
+    }
+
+    /// The rows of `skewproof.producers` now, and then their changes.
+    pub async fn subscribe_producers(&self) -> Result<Subscription, SqlError> {
+        self.subscribe_to(None).await
+    }
+
+    async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
+        let not_before = self.fresh_state().await?.head();
+        let (subscriber, subscription) = Subscriber::new(selection, not_before);
+        self.place(subscriber);
+        Ok(subscription)
+    }
+
+    /// The nodes, their loads and the plans, from the leading coordinator.
+    pub async fn status(&self) -> Result<Status, SqlError> {
+        let deadline = Instant::now() + timing::LOG_DEADLINE;
+        loop {
+            let reply = match &self.0.control.state().leader {
+                Some((leader, _)) => {
+                    self.0
+                        .endpoint
+                        .call(&leader.address, Call::Status, Duration::from_secs(1))
+                        .await
+                }
+                None => Reply::Refused("no coordinator has taken the lead".into()),
+            };
+            match reply {
+                Reply::Status(status) => return Ok(status),
+                other if Instant::now() > deadline => return Err(unavailable(other.into_error())),
+                _ => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    }
+
+    /// Whether the cluster is taking input and answering for every view, and if not, why.
+    pub fn health(&self) -> Result<(), String> {
+        let state = self.0.control.state();
+        halted(&state).map_err(|error| error.message)?;
+        let damage = self.0.endpoint.report().damage.clone();
+        if let Some(damage) = damage.iter().find(|damage| !damage.has_good_copy) {
+            return Err(damage.to_string());
+        }
+        let layout = &state.layout;
+        let mut views = layout.named();
+        let broken =
+            views.find(|view| view.serving().is_some_and(|grid| !layout.is_readable(grid)));
+        if state.head() == 0 {
+            Err("there is no version yet".into())
+        } else if !self.0.control.is_log_confirmed(&state) {
+            Err(LOG_UNCONFIRMED.into())
+        } else if let Some(deployment) = broken {
+            Err(format!(
+                "view \"{}\" is recovering lost cells",
+                deployment.view.name
+            ))
+        } else {
+            let full = state.backpressure.values().next().cloned();
+            full.or_else(|| self.overload(&state)).map_or(Ok(()), Err)
+        }
+    }
+}

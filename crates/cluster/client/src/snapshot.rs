@@ -1,0 +1,184 @@
+//! Reads at one fixed version, retrying after faults for as long as a retry can succeed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::TryFutureExt;
+use skewproof_control::{Version, timing};
+use skewproof_input::{Progress, Tally};
+use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
+use skewproof_serve::{ReadError, Unavailable};
+use tokio::time::{Instant, sleep};
+
+use crate::lag::detached;
+use crate::pins::Pin;
+use crate::remote::Provider;
+use crate::{Client, ReadMemory, producers, readable};
+
+/// A read gives up after this many immediate failures, since they show that the version is gone and
+/// not merely slow.
+const MAX_QUICK_FAILURES: u32 = 4;
+
+/// A one-off read of one view, which its workers answer.
+#[derive(Clone, Copy)]
+pub enum Read<'a> {
+    /// Some of its rows.
+    Rows(&'a Selection),
+    /// An aggregate over them.
+    Aggregate(&'a Aggregation),
+}
+
+impl<'a> Read<'a> {
+    pub(crate) fn rows(self) -> &'a Selection {
+        let (Self::Rows(rows) | Self::Aggregate(Aggregation { rows, .. })) = self;
+        rows
+    }
+}
+
+/// The result of a [`Read`].
+pub struct Fetched {
+    /// In the read's order, if it has one.
+    pub rows: Vec<Row>,
+    /// The version that they are from.
+    pub version: Version,
+    /// What reading them took. It is zero for rows that were kept.
+    pub cost: Cost,
+    /// Keep this for as long as the rows.
+    pub memory: ReadMemory,
+}
+
+/// What a read took. It is counted and not timed, so it does not depend on the load.
+#[derive(Clone, Copy, Default)]
+pub struct Cost {
+    /// The rows that cells visited, and a fixed number more for each request.
+    pub rows: u64,
+    /// About how many entries the whole view has.
+    pub entries: u64,
+    /// The most memory that the gateway held for it.
+    pub peak_bytes: usize,
+}
+
+/// One version of every view. It stays readable while this or a clone lives, unless a fault ends it.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(super) client: Client,
+    pub(super) pin: Arc<Pin>,
+}
+
+impl Snapshot {
+    /// The version's number.
+    pub fn version(&self) -> Version {
+        self.pin.version()
+    }
+
+    /// The version's logged time, in microseconds since the Unix epoch. It never falls.
+    pub fn time_micros(&self) -> i64 {
+        self.pin.time_micros()
+    }
+
+    /// The streams and views as they were when the snapshot was taken.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.pin.state.catalog.clone()
+    }
+
+    /// The rows of `selection` at this version.
+    pub async fn select(&self, selection: &Selection) -> Result<Vec<Row>, SqlError> {
+        Ok(self.read(Read::Rows(selection)).await?.rows)
+    }
+
+    /// Reads at this version.
+    pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        let (view, reading) = (&read.rows().view, self.with_retries(|| self.try_read(read)));
+        let outcome = self.client.unless_lagging(view, reading).await;
+        // A detached view has lost this version, and its reader should be told why. One that is only
+        // behind has lost it to a fault, and its reader should try again.
+        outcome.map_err(
+            |error| match detached(&self.client.0.control.state(), view) {
+                Some(lagging) if error.code == "40001" => lagging,
+                _ => error,
+            },
+        )
+    }
+
+    /// The rows of `skewproof.producers` at this version.
+    pub async fn producers(&self) -> Result<Vec<Row>, SqlError> {
+        let rows = producers::rows(&self.pin.state.catalog, self.progress().await?);
+        Ok(rows.map(|(_, row)| row).collect())
+    }
+
+    /// Which records of each producer this version holds.
+    pub async fn progress(&self) -> Result<Vec<Progress>, SqlError> {
+        let remote = self.client.remote(&self.pin);
+        self.with_retries(|| remote.progress(None).map_err(ReadError::Unavailable))
+            .await
+    }
+
+    pub(super) async fn tallies(&self) -> Result<BTreeMap<u64, Tally>, SqlError> {
+        let remote = self.client.remote(&self.pin);
+        self.with_retries(|| remote.tallies().map_err(ReadError::Unavailable))
+            .await
+    }
+
+    pub(super) async fn try_read(&self, read: Read<'_>) -> Result<Fetched, ReadError> {
+        let Self { client, pin } = self;
+        // The view may have been replaced since the statement was bound, or since this version.
+        let rebound = pin.state.catalog.rebind(read.rows())?;
+        let (rows, state) = (
+            rebound.as_ref().unwrap_or(read.rows()),
+            client.0.control.state(),
+        );
+        if state.catalog.successor(&rows.view).is_none() {
+            readable(&state, &rows.view)?;
+        }
+        let cells = (client.remote(pin)).cells(Provider::of(&pin.state, rows.view.id), None)?;
+        let rows = pin.state.provided(rows);
+        let memory = ReadMemory::new(client.0.memory.clone());
+        let rows = match read {
+            Read::Rows(_) => skewproof_serve::select(&rows, &cells, &memory).await?,
+            Read::Aggregate(asked) => {
+                let aggregation = Aggregation {
+                    rows,
+                    ..asked.clone()
+                };
+                skewproof_serve::aggregate(&aggregation, &cells, &memory).await?
+            }
+        };
+        Ok(Fetched {
+            rows,
+            version: pin.version(),
+            cost: Cost {
+                peak_bytes: memory.peak_bytes(),
+                ..cells.cost()
+            },
+            memory,
+        })
+    }
+
+    pub(super) async fn with_retries<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, SqlError>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        let (mut refusals, deadline) = (0, Instant::now() + timing::READ_DEADLINE);
+        loop {
+            if self.pin.is_too_old() {
+                let message = format!(
+                    "snapshot too old: version {} was given up, because open transactions held too much memory",
+                    self.version()
+                );
+                return Err(SqlError::new("72000", message));
+            }
+            let started = Instant::now();
+            let why = match attempt().await {
+                Ok(answer) => return Ok(answer),
+                Err(ReadError::Sql(error)) => return Err(error),
+                Err(ReadError::Unavailable(Unavailable(why))) => why,
+            };
+            refusals += u32::from(started.elapsed() < timing::INQUIRY_INTERVAL);
+            if refusals == MAX_QUICK_FAILURES || Instant::now() > deadline {
+                let message = format!("version {} cannot be read: {why}", self.version());
+                return Err(SqlError::new("40001", message));
+            }
+            sleep(timing::READ_RETRY_PAUSE).await;
+        }
+    }
+}

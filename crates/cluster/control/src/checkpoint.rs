@@ -1,0 +1,83 @@
+//! The index of a checkpoint, as the control log records it.
+//!
+//! A checkpoint holds every stored row of a view exactly once, however many cells had a copy, so it
+//! can be loaded into any plan. It also holds the state of each input partition, which is mainly
+//! its duplicate filter.
+//!
+//! The data itself is in blobs in object storage. A cell's *manifest* is a blob that lists the
+//! cell's pages. An unchanged page is not written again, and the new manifest points to the old
+//! blob instead. The control log holds only the addresses of the manifests and the partition
+//! states. A checkpoint exists from the moment that those addresses are logged, so a partly written
+//! one is never visible.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+pub use skewproof_checkpoint::Blob;
+use skewproof_hypercube::Plan;
+
+use crate::{CellId, Position, Version, ViewId};
+
+/// The index of one checkpoint, kept in the control log.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The version at which every part was saved.
+    pub version: Version,
+    /// The time of its cut.
+    pub time_micros: i64,
+    /// The prefix of each input partition that the checkpoint covers.
+    pub positions: Vec<Position>,
+    /// The saved state for each input partition.
+    pub partitions: Vec<Blob>,
+    /// How many records of each stream those prefixes hold.
+    pub records: BTreeMap<u64, u64>,
+    /// The views that were saved at this version and still need it.
+    pub views: BTreeMap<ViewId, Arc<ViewCheckpoint>>,
+}
+
+/// One view's part of a checkpoint.
+#[derive(Serialize, Deserialize)]
+pub struct ViewCheckpoint {
+    /// The plan that the view had when it was saved.
+    pub plan: Arc<Plan>,
+    /// The manifest of each cell of the plan.
+    pub manifests: Vec<Blob>,
+    /// The total size of the blobs that the manifests refer to.
+    pub bytes: u64,
+}
+
+/// A part of a checkpoint that succeeds, fails or is discarded as a whole.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The states of all input partitions. Without their duplicate filters, the input after a
+    /// checkpoint cannot be replayed.
+    Partitions,
+    /// All the cells of one view.
+    View(ViewId),
+}
+
+/// A node's report that it has saved its part of a checkpoint, or has failed to.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    /// The version of the checkpoint attempt.
+    pub version: Version,
+    /// Which part the node tried to save.
+    pub part: CheckpointPart,
+    /// The address of the manifest or partition state with the size of the whole part, or the
+    /// reason for the failure.
+    pub outcome: Result<(Blob, u64), String>,
+    /// For the state of a partition, each stream's id and how many of its records it counts.
+    pub records: Vec<(u64, u64)>,
+}
+
+/// The share of a checkpoint that one node saves in one job.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CheckpointPart {
+    /// The state of this input partition, which its router saves.
+    Partition(u32),
+    /// The rows that this cell owns, which its worker saves.
+    Cell(CellId),
+    /// The archive of this input partition, which its router writes before the log is trimmed.
+    Archive(u32),
+}

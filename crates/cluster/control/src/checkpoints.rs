@@ -1,0 +1,350 @@
+//! The checkpoints that the cluster keeps, and the problems that are known about them.
+//!
+//! Each view keeps its two newest checkpoints, and also its newest verified one if that is older.
+//! All views are saved at common versions, so that they can share the partition states. Otherwise
+//! they are independent: a view that fails to save, or whose blobs are damaged, does not affect the
+//! others.
+//!
+//! # Why a logged checkpoint is usable
+//!
+//! An attempt is announced in a cut. Each worker and router snapshots its part exactly at that
+//! version, so the parts are consistent without any barrier between nodes. The leader logs the
+//! checkpoint only after every part has been written and read back, and after every worker has
+//! applied the version.
+//!
+//! An attempt may reuse blobs of an earlier checkpoint, its *base*. The attempt is cancelled
+//! whenever a checkpoint is discarded or distrusted, so a completed checkpoint never refers to a
+//! base that had been dropped. Garbage collection relies on this (see the coordinator's
+//! `janitor.rs`).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::View;
+
+use crate::{Blob, Checkpoint, ControlState, Lifecycle, Origin, Subject, Version, ViewId};
+
+/// How many checkpoints each subject keeps: the newest, and one to fall back on.
+const KEPT: usize = 2;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Checkpoints {
+    /// Oldest first.
+    kept: Vec<Arc<Checkpoint>>,
+    /// The subjects whose newest checkpoint is in doubt. Each is saved in full the next time, and
+    /// no input is trimmed until that has happened.
+    pub doubts: BTreeMap<Subject, Doubt>,
+    /// The coordinator has seen every object of the checkpoints up to this one, in a durable store.
+    pub verified: Version,
+    /// Why each subject's last attempt at a checkpoint failed, until one succeeds.
+    pub failures: BTreeMap<Subject, String>,
+    /// What is wrong with the store as a whole.
+    pub store_trouble: Option<String>,
+}
+
+/// Why a subject's newest checkpoint is not trusted as the base of the next one.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Another of its checkpoints was damaged, and the two may share the damaged blob.
+    SharedDamage,
+    /// It could not be read, though it is not known to be lost. A recovery prefers the log.
+    Unreadable,
+}
+
+/// A decision about checkpoints.
+#[derive(Serialize, Deserialize)]
+pub enum CheckpointChange {
+    /// Completes the running attempt. The checkpoint contains only the views that were saved.
+    Complete {
+        /// The parts that were saved.
+        checkpoint: Checkpoint,
+        /// The reason for each view that was not saved.
+        failures: BTreeMap<Subject, String>,
+    },
+    /// Ends the running attempt without a checkpoint, because the partition states could not be
+    /// saved.
+    Fail(String),
+    /// The subject's part of this checkpoint is damaged beyond repair.
+    Discard(Subject, Version, String),
+    /// The subject's part of this checkpoint cannot be read at present.
+    Distrust(Subject, Version),
+    /// The leader has found every object of the checkpoint at this version in a durable store.
+    Verify(Version),
+    /// The routers have finished the archiving that began at this version, with these indexes.
+    Archived(Version, Vec<Blob>),
+    /// Records a problem with the store as a whole, or with `None` clears it.
+    StoreTrouble(Option<String>),
+}
+
+impl Checkpoint {
+    /// Whether `subject` was saved in this checkpoint and is still kept there.
+    pub fn has(&self, subject: Subject) -> bool {
+        match subject {
+            Subject::Partitions => true,
+            Subject::View(view) => self.views.contains_key(&view),
+        }
+    }
+}
+
+impl Checkpoints {
+    /// The checkpoints that contain `subject`, oldest first.
+    pub fn of(&self, subject: Subject) -> impl DoubleEndedIterator<Item = &Arc<Checkpoint>> {
+        self.kept.iter().filter(move |it| it.has(subject))
+    }
+
+    /// Oldest first.
+    pub fn all(&self) -> &[Arc<Checkpoint>] {
+        &self.kept
+    }
+
+    pub fn newest(&self, subject: Subject) -> Option<&Arc<Checkpoint>> {
+        self.of(subject).next_back()
+    }
+
+    pub fn newest_version(&self, subject: Subject) -> Option<Version> {
+        self.newest(subject).map(|checkpoint| checkpoint.version)
+    }
+
+    /// The newest checkpoint of `subject`, unless it is in doubt.
+    pub fn trusted(&self, subject: Subject) -> Option<&Arc<Checkpoint>> {
+        (self.newest(subject)).filter(|_| !self.doubts.contains_key(&subject))
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.failures.is_empty() && self.store_trouble.is_none()
+    }
+
+    /// What keeps `subject` from being saved, or from being restored.
+    pub fn trouble(&self, subject: Subject) -> Option<&str> {
+        let failure = (self.failures.get(&subject)).or(self.failures.get(&Subject::Partitions));
+        let doubt = (self.doubts.contains_key(&subject))
+            .then_some("its newest checkpoint could not be read");
+        failure
+            .or(self.store_trouble.as_ref())
+            .map(String::as_str)
+            .or(doubt)
+    }
+
+    /// The version up to which the input is no longer needed to recover these views or the routers.
+    ///
+    /// Each subject must have its full number of checkpoints, its oldest must be verified, and its
+    /// newest must not be in doubt. The result is the version of the oldest checkpoint that they
+    /// keep, so that recovery can still fall back on that one.
+    pub fn covers(&self, views: impl Iterator<Item = ViewId>) -> Option<Version> {
+        let is_covered = |subject| {
+            self.trusted(subject).is_some()
+                && self.of(subject).count() >= KEPT.min(self.kept.len())
+                && (self.of(subject).next()).is_some_and(|oldest| oldest.version <= self.verified)
+        };
+        let views = Vec::from_iter(views.map(Subject::View));
+        let fallback = self
+            .kept
+            .iter()
+            .take(self.kept.len().max(KEPT) + 1 - KEPT)
+            .next_back();
+        let oldest = views.iter().filter_map(|view| self.of(*view).next());
+        let oldest = oldest.chain(fallback).map(|it| it.version).min()?;
+        let mut subjects = views.into_iter().chain([Subject::Partitions]);
+        (subjects.all(is_covered) && oldest <= self.verified).then_some(oldest)
+    }
+
+    /// Forgets the checkpoints that newer ones have replaced, and those of no use to their view.
+    fn prune(&mut self, is_useful: impl Fn(ViewId, Version) -> bool) {
+        let mut newer: BTreeMap<ViewId, usize> = BTreeMap::new();
+        let mut has_verified = BTreeSet::new();
+        for checkpoint in self.kept.iter_mut().rev() {
+            let (version, is_verified) = (checkpoint.version, checkpoint.version <= self.verified);
+            Arc::make_mut(checkpoint).views.retain(|view, _| {
+                let count = newer.entry(*view).or_default();
+                *count += 1;
+                let is_newest_verified = is_verified && has_verified.insert(*view);
+                (*count <= KEPT || is_newest_verified) && is_useful(*view, version)
+            });
+        }
+        let (mut left, at_least) = (self.kept.len(), KEPT.min(self.kept.len()));
+        self.kept.retain(|checkpoint| {
+            left -= 1;
+            left < KEPT || !checkpoint.views.is_empty()
+        });
+        assert!(self.kept.len() >= at_least, "the fallback is never pruned");
+        let exists = |subject: &Subject| !matches!(subject, Subject::View(id) if !is_useful(*id, Version::MAX));
+        self.doubts.retain(|subject, _| exists(subject));
+        self.failures.retain(|subject, _| exists(subject));
+    }
+
+    /// Removes `subject` from the checkpoint at `version`, and returns whether it was there.
+    fn discard(&mut self, subject: Subject, version: Version) -> bool {
+        let is_it = |it: &Arc<Checkpoint>| it.version == version && it.has(subject);
+        let Some(at) = self.kept.iter().position(is_it) else {
+            return false;
+        };
+        match subject {
+            Subject::Partitions => drop(self.kept.remove(at)),
+            Subject::View(view) => drop(Arc::make_mut(&mut self.kept[at]).views.remove(&view)),
+        }
+        true
+    }
+}
+
+impl ControlState {
+    /// Whether these are the partition states of the log's origin, and belong to no kept
+    /// checkpoint.
+    pub fn is_only_origin(&self, subject: Subject, version: Version) -> bool {
+        subject == Subject::Partitions
+            && self.retention.origin_version() == Some(version)
+            && (self.checkpoints.kept.iter()).all(|it| it.version != version)
+    }
+
+    /// Whether the log still offers `view` every record of its streams.
+    pub fn can_replay(&self, view: &View) -> bool {
+        self.starts_after(view, self.retention.origin_for(Some(view.id)))
+    }
+
+    /// Whether all the records of `view`'s streams lie after `origin`.
+    pub(crate) fn starts_after(&self, view: &View, origin: Option<Origin<'_>>) -> bool {
+        origin.is_none_or(|origin| {
+            (0..self.layout.assignment.len() as u32).all(|partition| {
+                self.before_streams(view, partition).offset > origin.point.first_needed(partition)
+            })
+        })
+    }
+
+    /// Forgets the checkpoints that are no longer needed. A suspended view does not hold back
+    /// trimming, so its checkpoints go when the input after them does.
+    pub(crate) fn prune_checkpoints(&mut self) {
+        let origin = self.retention.origin_version().unwrap_or(0);
+        Arc::make_mut(&mut self.checkpoints).prune(|view, version| {
+            (self.layout.views.get(&view)).is_some_and(|it| match it.lifecycle {
+                Lifecycle::Failed(_) => false,
+                _ => version >= origin,
+            })
+        });
+    }
+
+    /// Applies a decision about checkpoints. A running attempt may refer to the pages of its base,
+    /// so it is cancelled when a checkpoint is discarded or distrusted. The leader then starts
+    /// another.
+    pub(crate) fn change_checkpoints(&mut self, change: CheckpointChange) {
+        let checkpoints = Arc::make_mut(&mut self.checkpoints);
+        match change {
+            CheckpointChange::Complete {
+                checkpoint,
+                failures,
+            } => {
+                self.checkpoint_attempt = None;
+                (self.retention).note(&checkpoint, &self.catalog, self.clock_micros);
+                checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));
+                checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
+                checkpoints.failures.extend(failures);
+                checkpoints.kept.push(Arc::new(checkpoint));
+                self.prune_checkpoints();
+            }
+            CheckpointChange::Fail(why) => {
+                self.checkpoint_attempt = None;
+                checkpoints.failures.insert(Subject::Partitions, why);
+            }
+            CheckpointChange::Discard(subject, version, why) => {
+                if subject == Subject::Partitions {
+                    self.retention.discard(version);
+                }
+                if checkpoints.discard(subject, version) {
+                    self.checkpoint_attempt = None;
+                    let why = format!("checkpoint {version} is beyond repair: {why}");
+                    checkpoints.failures.insert(subject, why);
+                    checkpoints.doubts.insert(subject, Doubt::SharedDamage);
+                }
+            }
+            CheckpointChange::Distrust(subject, version) => {
+                if checkpoints.newest_version(subject) == Some(version)
+                    && checkpoints
+                        .doubts
+                        .insert(subject, Doubt::Unreadable)
+                        .is_none()
+                {
+                    self.checkpoint_attempt = None;
+                }
+            }
+            CheckpointChange::Verify(version) => checkpoints.verified = version,
+            CheckpointChange::Archived(version, archives) => {
+                self.retention.note_archives(version, archives);
+            }
+            CheckpointChange::StoreTrouble(trouble) => checkpoints.store_trouble = trouble,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ViewCheckpoint;
+
+    /// What is kept after attempts at versions 1, 2, ... that saved these views.
+    fn after(rounds: &[&[ViewId]]) -> Checkpoints {
+        let mut checkpoints = Checkpoints::default();
+        let saved = Arc::new(ViewCheckpoint {
+            plan: Arc::default(),
+            manifests: Vec::new(),
+            bytes: 0,
+        });
+        for (version, views) in (1..).zip(rounds) {
+            checkpoints.kept.push(Arc::new(Checkpoint {
+                version,
+                time_micros: 0,
+                positions: Vec::new(),
+                partitions: Vec::new(),
+                records: BTreeMap::new(),
+                views: views.iter().map(|view| (*view, saved.clone())).collect(),
+            }));
+            checkpoints.prune(|_, _| true);
+        }
+        checkpoints
+    }
+
+    fn versions(checkpoints: &Checkpoints, subject: Subject) -> Vec<Version> {
+        checkpoints.of(subject).map(|it| it.version).collect()
+    }
+
+    #[test]
+    fn a_view_that_fails_to_save_keeps_its_old_checkpoints_while_others_move_on() {
+        let checkpoints = after(&[&[7, 8], &[7, 8], &[7], &[7], &[7]]);
+        assert_eq!(versions(&checkpoints, Subject::View(7)), [4, 5]);
+        assert_eq!(versions(&checkpoints, Subject::View(8)), [1, 2]);
+        assert_eq!(versions(&checkpoints, Subject::Partitions), [1, 2, 4, 5]);
+    }
+
+    #[test]
+    fn checkpoints_that_nobody_has_verified_do_not_displace_one_that_has_been() {
+        let mut checkpoints = after(&[&[7], &[7]]);
+        checkpoints.verified = 2;
+        for version in 3..6 {
+            let newest = Checkpoint::clone(&checkpoints.kept[0]);
+            checkpoints
+                .kept
+                .push(Arc::new(Checkpoint { version, ..newest }));
+            checkpoints.prune(|_, _| true);
+        }
+        assert_eq!(versions(&checkpoints, Subject::View(7)), [2, 4, 5]);
+    }
+
+    #[test]
+    fn damage_to_one_view_costs_no_other_its_checkpoint() {
+        let mut checkpoints = after(&[&[7, 8], &[7, 8]]);
+        assert!(checkpoints.discard(Subject::View(8), 2));
+        assert_eq!(versions(&checkpoints, Subject::View(7)), [1, 2]);
+        assert_eq!(versions(&checkpoints, Subject::View(8)), [1]);
+    }
+
+    #[test]
+    fn input_is_covered_only_by_checkpoints_that_are_verified_and_trusted() {
+        let mut checkpoints = after(&[&[7], &[7], &[7, 8]]);
+        assert_eq!(checkpoints.covers([7].into_iter()), None);
+        checkpoints.verified = 3;
+        assert_eq!(checkpoints.covers([7].into_iter()), Some(2));
+        assert_eq!(checkpoints.covers([7, 8].into_iter()), None);
+        checkpoints
+            .doubts
+            .insert(Subject::View(7), Doubt::Unreadable);
+        assert_eq!(checkpoints.covers([7].into_iter()), None);
+    }
+}

@@ -1,0 +1,285 @@
+//! The entries of the control log.
+//!
+//! An append that timed out may still appear in the log, late or more than once. Every kind of
+//! entry is therefore safe to repeat. Claims and decisions name the state that they follow, and
+//! definitions and drains carry an id by which a repeat is recognised.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_hash::Seed;
+use skewproof_hypercube::{CellIndex, Plan};
+
+use crate::{
+    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Purpose,
+    Version, ViewId, WorkerId,
+};
+
+/// One entry of the control log. Changing its encoding requires a new [`STORED`](crate::STORED)
+/// number.
+#[derive(Serialize, Deserialize)]
+pub enum Entry {
+    /// A coordinator takes the lead. The claim is ignored if another claim or a decision has taken
+    /// effect since the state that the coordinator saw.
+    Claim {
+        /// The coordinator that wants to lead.
+        node: Node,
+        /// The value of [`ControlState::chain`] that the coordinator saw.
+        follows: u32,
+    },
+    /// Changes that the leader has decided.
+    Decision(Decision),
+    /// A request from any node. The node learns the result when it reads the entry back.
+    Command {
+        /// A number that identifies the command, and stays the same when it is appended again.
+        id: u64,
+        /// What is requested.
+        command: Command,
+    },
+    /// The state at an earlier offset, from which a reader can start once the log is trimmed.
+    Snapshot(Box<ControlState>),
+}
+
+/// A request that any node may log. Unlike a decision, it needs no leader.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Command {
+    /// Changes nothing. A node that reads back its own marker knows that it has read everything
+    /// that was logged before it appended the marker.
+    Marker,
+    /// The marker that a node logs when it starts, carrying a random secret. The first one in the
+    /// log becomes the cluster's hash seed. A node defines nothing before it has read its own, so
+    /// the seed is always set before the first definition.
+    Seed(Seed),
+    /// A CREATE, ALTER or DROP, with its author unless that is an administrator.
+    Define(String, Option<Owner>),
+    /// Moves all cells off the worker with this name.
+    Drain(String),
+    /// Reports that the log has lost data that a node has acted on. Nothing is decided or published
+    /// until the data is restored.
+    Halt(Loss),
+    /// Reports that a loss has been repaired. The mark is the prefix that ends with the loss's
+    /// `Halt` entry.
+    Resume(Mark),
+    /// The versions that the named gateway may still read. This is logged only when the gateway's
+    /// heartbeats, which normally carry them, do not reach the leader.
+    Hold(Arc<str>, Hold),
+    /// Asks for a view to be kept for an aggregate that is read again and again, or kept for longer.
+    Keep(Keep),
+}
+
+/// A set of changes from a coordinator. They take effect together, and only if the coordinator is
+/// the leader and had seen every earlier decision.
+#[derive(Serialize, Deserialize)]
+pub struct Decision {
+    /// The coordinator's term, which is the log offset of its claim.
+    pub term: u64,
+    /// The value of [`ControlState::chain`] on which the decision was based.
+    pub follows: u32,
+    /// The leader's wall clock, in microseconds since the Unix epoch.
+    pub time_micros: i64,
+    /// The changes, in order. There are none when the leader only shows that it is alive.
+    pub changes: Vec<Change>,
+}
+
+/// One change within a [`Decision`].
+#[derive(Serialize, Deserialize)]
+pub enum Change {
+    /// Makes a worker a member, under a new [`WorkerId`].
+    Admit(Node),
+    /// Removes a worker, and aborts the builds that depend on it.
+    Evict(WorkerId),
+    /// Leaves a slow worker out of a view. Its cells that have a second copy are removed, and the
+    /// other copies go on alone.
+    DropCopies {
+        /// The view that loses the copies.
+        view: ViewId,
+        /// The worker that held them, which stays a member.
+        worker: WorkerId,
+    },
+    /// Names the router of each input partition.
+    AssignRouters(Vec<Option<Node>>),
+    /// Starts a build, whose new cells receive every version after the newest one.
+    StartBuild {
+        /// The view that gets the cells.
+        view: ViewId,
+        /// The new plan, or `None` to keep the current one.
+        plan: Option<Arc<Plan>>,
+        /// For each cell of the plan, the worker that gets a new cell there. `None` keeps the
+        /// serving cell, which is allowed only if the new plan takes no row away from it.
+        workers: Vec<Option<WorkerId>>,
+        /// The same for second copies. An index that is not listed has none in the new grid.
+        twins: BTreeMap<CellIndex, Option<WorkerId>>,
+        /// Where the new cells' history comes from.
+        sources: Vec<HistorySource>,
+        /// Why the build is started.
+        purpose: Purpose,
+        /// An explanation for the operator.
+        reason: String,
+    },
+    /// Gives one source of a recovery to another node, because its own has been lost.
+    TakeOverSource {
+        /// The view that is recovering.
+        view: ViewId,
+        /// The source's index in the build.
+        index: usize,
+        /// The source with its new node. It must hold the same rows for the cells that remain.
+        source: HistorySource,
+    },
+    /// All history has arrived. The new cells take over at the next version.
+    FinishBuild {
+        /// The view whose build has finished.
+        view: ViewId,
+        /// The bytes of history that were sent between nodes.
+        bytes: u64,
+    },
+    /// Drops the new cells of a build. The serving cells are not affected.
+    AbortBuild {
+        /// The view whose build is aborted.
+        view: ViewId,
+        /// An explanation for the operator.
+        why: String,
+    },
+    /// Marks a view as failed, because the input that it needs is gone.
+    LoseView {
+        /// The view that has failed.
+        view: ViewId,
+        /// The error that its readers get.
+        why: String,
+    },
+    /// Deals with a view that cannot keep up, or notes that it has caught up.
+    Lag(ViewId, LagChange),
+    /// Defines the next version.
+    Cut(Cut),
+    /// Completes a checkpoint, or records something about the kept ones.
+    Checkpoints(CheckpointChange),
+    /// Sets the views whose input is refused for lack of memory, each with the reason.
+    Backpressure(BTreeMap<ViewId, String>),
+    /// Names the witnesses, which are the nodes that record on their own disks how far this log
+    /// reaches.
+    Witnesses(BTreeSet<Arc<str>>),
+}
+
+/// The definition of one version, as a prefix of every input partition.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cut {
+    /// One more than the previous cut's version.
+    pub version: Version,
+    /// The version's time, which never decreases. The leader's value is ignored: when a node
+    /// applies the cut, it takes the latest time of any decision so far.
+    pub time_micros: i64,
+    /// For each input partition, the prefix that belongs to this version or an earlier one.
+    pub positions: Vec<Position>,
+    /// Every worker has received this version, so no frame up to it is needed again.
+    pub frontier: Version,
+    /// The views that set the cluster's pace have applied this version. A view that has been left
+    /// behind has an applied version of its own.
+    pub applied: Version,
+    /// For each view that reads other views, the version that all its cells have applied.
+    pub dependents: BTreeMap<ViewId, Version>,
+    /// The versions that workers and routers must keep readable.
+    pub hold: Hold,
+    /// Set if cells and partitions are to be saved as of this version.
+    pub checkpoint_attempt: Option<CheckpointAttempt>,
+}
+
+impl Cut {
+    /// The newest version that has been both received and applied.
+    pub fn settled(&self) -> Version {
+        self.frontier.min(self.applied)
+    }
+
+    /// The prefix of `partition` that this version holds.
+    pub fn position(&self, partition: u32) -> Position {
+        self.positions
+            .get(partition as usize)
+            .copied()
+            .unwrap_or_default()
+    }
+}
+
+/// A prefix of a log partition. If a log loses its tail and grows again, it can hold a different
+/// prefix of the same length, and the checksum tells the two apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    /// The number of entries in the prefix.
+    pub offset: u64,
+    /// The CRC-32 of all their bytes.
+    pub checksum: u32,
+}
+
+/// A prefix of the control log that a node has seen.
+pub type Mark = Position;
+
+impl Position {
+    /// The prefix that is longer by `entry`.
+    #[must_use]
+    pub fn after(self, entry: &[u8]) -> Self {
+        self.after_checksummed(crc32fast::hash(entry), entry.len())
+    }
+
+    /// Like [`Self::after`], for an entry whose CRC-32 and length are already known.
+    #[must_use]
+    pub fn after_checksummed(self, checksum: u32, length: usize) -> Self {
+        let mut whole = crc32fast::Hasher::new_with_initial(self.checksum);
+        whole.combine(&crc32fast::Hasher::new_with_initial_len(
+            checksum,
+            length as u64,
+        ));
+        Self {
+            offset: self.offset + 1,
+            checksum: whole.finalize(),
+        }
+    }
+}
+
+pub(crate) fn extend_checksum(checksum: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// The versions that must stay readable.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Hold {
+    /// This version and all later ones are held.
+    pub from: Version,
+    /// Individual versions that are also held, in ascending order.
+    pub pinned: Vec<Version>,
+    /// The pins up to this version have been given up on purpose, to free memory.
+    pub too_old: Version,
+    /// The views that are held from an earlier version than `from`, because a view that reads them
+    /// is behind. Each node fills this in when it applies a cut.
+    pub views: BTreeMap<ViewId, Version>,
+    /// The tables that must forget no deletion at this version, because they are being built. A new
+    /// cell may have a deletion before it has the put that this outranks, and the old cells must
+    /// stay equal to the new. Like the time, this is filled in when a cut is applied.
+    pub deletions: Vec<ViewId>,
+}
+
+impl Hold {
+    /// The version from which all of `view`'s are held.
+    pub fn start_for(&self, view: ViewId) -> Version {
+        self.views.get(&view).copied().unwrap_or(self.from)
+    }
+
+    /// Whether `version` must stay readable.
+    pub fn contains(&self, version: Version) -> bool {
+        self.any_within(version, version)
+    }
+
+    /// Whether any version from `first` to `last`, inclusive, must stay readable.
+    pub(crate) fn any_within(&self, first: Version, last: Version) -> bool {
+        last >= self.from || self.pinned.iter().any(|pin| (first..=last).contains(pin))
+    }
+}
+
+/// The instruction, carried by a cut, to save a checkpoint at that version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointAttempt {
+    /// The views to save. Each has the version of its base checkpoint, whose unchanged pages need
+    /// not be written again, or `None` if it must be saved in full.
+    pub bases: Arc<BTreeMap<ViewId, Option<Version>>>,
+    /// Cells spread their writing over this long, so that the store sees no burst.
+    pub spread_ms: u32,
+}

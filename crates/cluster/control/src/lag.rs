@@ -1,0 +1,259 @@
+//! What becomes of a view that cannot keep up, and whose input is refused because of it.
+//!
+//! A view that is far behind is *lagging*. It goes on at its own speed, from the queues in its
+//! cells. If those outgrow their bound, the view is *detached*: it loses its cells, and is built
+//! again from its checkpoint and the log, which are not trimmed meanwhile. If that does not help,
+//! or if it takes too much memory, it is *suspended*. It then has no cells and holds nothing back,
+//! until it is resumed.
+//!
+//! None of this can make an answer wrong. A view with no cells answers no read, and a view gets
+//! cells only from a build, which is exact whenever it starts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::lifecycle::Event;
+use crate::{ControlState, Deployment, Layout, Lifecycle, ViewId, is_kept};
+
+/// Why a view is lagging.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lag {
+    /// An explanation for its readers and for the operator.
+    pub reason: String,
+    /// When it was detached, in microseconds since the Unix epoch, if it has been since it was last
+    /// up to date.
+    pub detached_at: Option<i64>,
+}
+
+/// A decision about a view that cannot keep up. Each but the last has its reason.
+#[derive(Serialize, Deserialize)]
+pub enum LagChange {
+    /// The view is far behind.
+    Behind(String),
+    /// The view loses its cells, and is built again.
+    Detach(String),
+    /// The view loses its cells, and gets none until it is resumed.
+    Suspend(String),
+    /// The view is up to date again.
+    CaughtUp,
+}
+
+/// A view's state, as users see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ViewState {
+    /// It is new or has been resumed, and cannot be read yet.
+    Building,
+    /// It keeps up.
+    Live,
+    /// It is far behind, or has lost cells. It will catch up by itself if it can.
+    Lagging,
+    /// It cannot be read until it is resumed.
+    Suspended,
+}
+
+impl ViewState {
+    /// Its name in `skewproof.views`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Building => "building",
+            Self::Live => "live",
+            Self::Lagging => "lagging",
+            Self::Suspended => "suspended",
+        }
+    }
+}
+
+impl Deployment {
+    /// Whether the view must be kept at any cost, so that input is refused instead. A table may be
+    /// the only copy of its rows.
+    pub fn is_never_suspended(&self) -> bool {
+        self.options.is_critical() || self.view.table().is_some()
+    }
+}
+
+impl Layout {
+    /// Whether `view` may be suspended to spare the others. That is pointless if it is being read
+    /// and there are no others.
+    pub fn may_suspend(&self, view: &Deployment) -> bool {
+        let is_other = |it: &Deployment| it.view.id != view.view.id && it.lifecycle.is_active();
+        // A shared view may be slow for rows that none of its views selects.
+        let is_shared = !view.view.lifted.is_empty();
+        !view.is_never_suspended()
+            && !self.has_critical_dependent(view.view.id)
+            && (is_shared
+                || is_kept(view.view.id)
+                || view.serving().is_none()
+                || self.named().any(is_other))
+    }
+
+    /// Whether `view` is critical, or is read by a view that is.
+    pub fn is_urgent(&self, view: &Deployment) -> bool {
+        view.options.is_critical() || self.has_critical_dependent(view.view.id)
+    }
+
+    /// Whether any view is critical.
+    pub fn has_critical(&self) -> bool {
+        self.views.values().any(|it| it.options.is_critical())
+    }
+
+    /// Whether routers do `view`'s work before that of others, or have no other view's to do.
+    pub fn is_favoured(&self, view: &Deployment) -> bool {
+        view.is_never_suspended() || (!is_kept(view.view.id) && self.named().count() == 1)
+    }
+
+    /// The views that are not suspended and that depend on `stream`, even through other views.
+    fn views_of(&self, stream: u64) -> Vec<&Deployment> {
+        let (mut reached, mut views) = (BTreeSet::from([stream]), Vec::new());
+        for deployment in self.named() {
+            let mut streams = deployment.view.streams();
+            if deployment.lifecycle.is_active() && streams.any(|it| reached.contains(&it.id)) {
+                reached.insert(deployment.view.id);
+                views.push(deployment);
+            }
+        }
+        views
+    }
+}
+
+impl ControlState {
+    /// The state of `view`, and the reason for it if something is wrong.
+    pub fn view_state<'a>(&'a self, view: &'a Deployment) -> (ViewState, Option<&'a str>) {
+        let lag = self.lagging.get(&view.view.id);
+        let reason = lag.map(|lag| lag.reason.as_str());
+        match (&view.lifecycle, view.serving()) {
+            (Lifecycle::Suspended(why) | Lifecycle::Failed(why), _) => {
+                (ViewState::Suspended, Some(why))
+            }
+            _ if self.layout.suspended_source(view).is_some() => (
+                ViewState::Lagging,
+                Some("a view that it reads is suspended"),
+            ),
+            (_, None) if lag.is_none_or(|lag| lag.detached_at.is_none()) => {
+                (ViewState::Building, reason)
+            }
+            _ if lag.is_some() => (ViewState::Lagging, reason),
+            (_, Some(grid)) if !self.layout.is_whole(grid) => {
+                (ViewState::Lagging, Some("it is recovering lost cells"))
+            }
+            (_, Some(grid)) if grid.is_interrupted() => (
+                ViewState::Lagging,
+                Some("it is resyncing with the views that it reads"),
+            ),
+            _ => (ViewState::Live, None),
+        }
+    }
+
+    /// The name of a view that `dependent` reads, and that is behind or has lost cells. The dependent
+    /// is then late through no fault of its own.
+    pub fn late_source(&self, dependent: &Deployment) -> Option<&str> {
+        let mut oldest_first = self.layout.all_sources(dependent).into_iter().rev();
+        let late = oldest_first.find(|it| self.view_state(it).0 != ViewState::Live)?;
+        Some(&late.view.name)
+    }
+
+    /// Why the input of `stream` must be refused for the sake of its views, if it must.
+    pub fn refusal(&self, stream: u64) -> Option<String> {
+        if self.lagging.is_empty() && self.backpressure.is_empty() {
+            return None;
+        }
+        let views = self.layout.views_of(stream);
+        if let Some(why) = (views.iter()).find_map(|it| self.backpressure.get(&it.view.id)) {
+            return Some(why.clone());
+        }
+        let lag = |view: &Deployment| self.lagging.get(&view.view.id);
+        let are_all_behind = views.iter().all(|view| lag(view).is_some());
+        let mut deciding = (views.iter()).filter(|it| are_all_behind || it.is_never_suspended());
+        deciding.find_map(|view| {
+            let (name, reason) = (&view.view.name, &lag(view)?.reason);
+            Some(format!("view \"{name}\" is far behind: {reason}"))
+        })
+    }
+
+    /// A view may have been dropped, or made critical, since the change was decided.
+    pub(crate) fn change_lag(&mut self, view: ViewId, change: LagChange) {
+        let deployment = self.layout.views.get(&view);
+        let Some(deployment) = deployment.filter(|it| it.lifecycle.is_active()) else {
+            return;
+        };
+        let (reason, detached_at) = match change {
+            LagChange::Behind(reason) => (reason, None),
+            LagChange::Detach(reason) => {
+                self.drop_cells(view, &reason, Event::Restart);
+                (reason, Some(self.clock_micros))
+            }
+            LagChange::Suspend(_) if deployment.is_never_suspended() => return,
+            LagChange::Suspend(reason) => {
+                return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
+            }
+            LagChange::CaughtUp => return drop(Arc::make_mut(&mut self.lagging).remove(&view)),
+        };
+        let lag = Lag {
+            reason,
+            detached_at,
+        };
+        Arc::make_mut(&mut self.lagging).insert(view, lag);
+    }
+
+    /// Notes that `view` must be resynced because it is too far behind its sources. That counts as
+    /// being detached, so a view that can never keep up is not resynced for ever.
+    pub(crate) fn note_outrun(&mut self, view: ViewId) {
+        let deployment = self.layout.views.get(&view);
+        let Some(deployment) = deployment.filter(|it| self.late_source(it).is_none()) else {
+            return;
+        };
+        let reason = "it cannot keep up with the changes of the views that it reads".into();
+        let was_detached = (self.lagging.get(&view)).is_some_and(|it| it.detached_at.is_some());
+        if was_detached && self.layout.may_suspend(deployment) {
+            return self.change_lag(view, LagChange::Suspend(reason));
+        }
+        let detached_at = Some(self.clock_micros);
+        Arc::make_mut(&mut self.lagging).insert(
+            view,
+            Lag {
+                reason,
+                detached_at,
+            },
+        );
+    }
+
+    /// Has a view that is suspended, or that could not be built, built again.
+    pub(crate) fn resume(&mut self, view: ViewId) {
+        if (self.layout.views.get(&view)).is_some_and(|it| !it.lifecycle.is_active()) {
+            self.drop_cells(view, "", Event::Restart);
+        }
+    }
+
+    /// Takes away all the cells of `view`, which then goes through `event`.
+    pub(crate) fn drop_cells(&mut self, view: ViewId, why: &str, event: Event) {
+        self.abort_build(view, why);
+        // Only an attempt that waits for these cells is cancelled. Otherwise views that keep failing
+        // could keep every checkpoint from completing.
+        self.checkpoint_attempt.take_if(|(cut, _)| {
+            (cut.checkpoint_attempt.as_ref()).is_none_or(|it| it.bases.contains_key(&view))
+        });
+        Arc::make_mut(&mut self.lagging).remove(&view);
+        let layout = self.edit_layout();
+        if let Some(deployment) = layout.views.get_mut(&view) {
+            deployment.grids.clear();
+            deployment.emptied_at = layout.epoch;
+            deployment.lifecycle.apply(event);
+        }
+    }
+}
+
+/// Which of these views, each with its size, to suspend in order to free memory. There is none if
+/// together they hold less than `worthwhile_bytes`.
+///
+/// It is the newest of those that are at least a quarter as large as the largest. A view that has
+/// been running for a long time is more likely to be relied on, and less likely to be the cause.
+/// But kept views go before any other, whatever their size.
+pub fn first_to_suspend(sizes: &[(ViewId, u64)], worthwhile_bytes: u64) -> Option<ViewId> {
+    let bytes = || sizes.iter().map(|(_, bytes)| *bytes);
+    let largest = bytes().max().filter(|largest| *largest > 0)?;
+    let large = (sizes.iter())
+        .filter(|(view, bytes)| *bytes > if is_kept(*view) { 0 } else { largest / 4 });
+    let newest = large.map(|(view, _)| *view).max();
+    newest.filter(|_| bytes().fold(0, u64::saturating_add) >= worthwhile_bytes)
+}

@@ -1,0 +1,66 @@
+//! The entries of the control log, and the cluster state that results from applying them in order.
+//!
+//! The control log is the cluster's only means of agreement. [`ControlState`] is a pure function of
+//! a prefix of that log, so every coordinator, router and gateway computes the same state without
+//! asking another node. This crate does no I/O. It depends on `query` for the catalog, on
+//! `hypercube` and `join` for plans, and on `checkpoint` for the addresses of saved data. Every
+//! other cluster crate depends on it.
+//!
+//! Start with `entry.rs`, which lists what can be logged, and then read `state.rs`, which applies
+//! it. `layout.rs` says which worker holds which cell, and `builds.rs` explains how cells are
+//! replaced. `docs/glossary.md` defines the terms.
+//!
+//! Three rules keep answers exact whatever fails:
+//!
+//! 1. No node acts on a decision until it has read the decision back from the control log.
+//! 2. A frame (the rows of one version for one worker) is a function of the log, so any router's
+//!    copy of it will do, and a worker applies exactly one copy.
+//! 3. A cell's id is never reused. A cell starts empty at a logged version, and answers reads only
+//!    from a later logged version, by which all its earlier rows have arrived.
+
+mod audit;
+mod builds;
+mod checkpoint;
+mod checkpoints;
+mod definitions;
+mod derived;
+mod entry;
+mod format;
+mod halt;
+mod kept;
+mod lag;
+mod layout;
+mod lifecycle;
+mod node;
+mod owners;
+mod replacing;
+mod replicas;
+mod retention;
+mod sharing;
+mod soundness;
+mod state;
+pub mod timing;
+
+pub use audit::Audit;
+pub use builds::Migration;
+pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Saved, Subject, ViewCheckpoint};
+pub use checkpoints::{CheckpointChange, Doubt};
+pub use definitions::try_definition;
+pub use derived::DerivedRows;
+pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, Position};
+pub use format::{Format, STORED, Unreadable};
+pub use halt::{Halt, Lacking, Loss, pause_after_check};
+pub use kept::{Keep, KeptView, is_kept};
+pub use lag::{Lag, LagChange, ViewState, first_to_suspend};
+pub use layout::{
+    Build, CellId, Deployment, Grid, GridId, HistorySource, Layout, Member, Placement, ReplayStart,
+    ViewId, WorkerId,
+};
+pub use lifecycle::{Lifecycle, Purpose};
+pub use node::{Address, ClusterId, Node, Role};
+pub use owners::{Owner, Owners};
+pub use retention::{Archiving, Origin, Retention, TrimPoint};
+pub use state::{Answer, ControlState};
+
+/// The number of a cut. Versions start at 1; 0 stands for the empty prefix.
+pub type Version = u64;

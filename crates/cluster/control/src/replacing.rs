@@ -1,0 +1,147 @@
+//! Switches names to their new views once those have been built, and says which views must not be
+//! dropped lightly.
+//!
+//! # Why readers see no gap
+//!
+//! A replacement takes effect in the same step as a cut, at a version that all its views can answer.
+//! So each version has one meaning for the name: the old view before that version, and the new one
+//! from it on. The old view's deployment is *retired*, and stays for as long as a reader holds an
+//! earlier version. All of this is a function of the control log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::{Replacement, SqlError, View};
+
+use crate::state::push_bounded;
+use crate::{ControlState, Cut, Subject, Version, ViewId, ViewState};
+
+/// How many outcomes of replacements are remembered, for the statements that wait for them.
+const OUTCOMES_KEPT: usize = 64;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Replacing {
+    /// The deployments that answered for replaced views, each with the last version that it did.
+    retired: Vec<(ViewId, Version)>,
+    /// The replacements that have been completed, and those that could not be built, with the reason.
+    outcomes: Arc<VecDeque<(ViewId, Option<String>)>>,
+}
+
+impl Replacing {
+    pub(crate) fn retired(&self) -> impl Iterator<Item = ViewId> {
+        self.retired.iter().map(|(view, _)| *view)
+    }
+}
+
+impl ControlState {
+    /// What has become of the replacement with this id, or `None` while it is being built.
+    pub fn replacement_outcome(&self, id: ViewId) -> Option<Result<(), SqlError>> {
+        if self.catalog.replacements().iter().any(|it| it.id() == id) {
+            return None;
+        }
+        let why = match self.replacing.outcomes.iter().find(|(it, _)| *it == id) {
+            Some((_, None)) => return Some(Ok(())),
+            Some((_, Some(why))) => why,
+            None => "another definition has changed what it depends on, or has replaced the view",
+        };
+        let message = format!("the view was not replaced: {why}");
+        Some(Err(SqlError::new("55000", message)))
+    }
+
+    /// Whether the deployment with this id is neither waiting for its name, nor has lost it, nor is
+    /// a kept view, which has none that users know.
+    pub fn is_current(&self, view: ViewId) -> bool {
+        let is_retired = self.replacing.retired().any(|it| it == view)
+            && !(self.catalog.views())
+                .any(|it| self.provider(it.id).is_some_and(|it| it.view.id == view));
+        !is_retired && !crate::is_kept(view) && self.catalog.pending_views().all(|it| it.id != view)
+    }
+
+    /// Completes or cancels the replacements that are due at `cut`, which has just been added, and
+    /// drops the retired deployments that nobody can read any more.
+    pub(crate) fn advance_replacements(&mut self, cut: &Cut) {
+        let retired = self.replacing.retired.len();
+        // Readers would only wait for one that is lagging. Those that were retired with it go too,
+        // since they may read it.
+        let lagging = (self.replacing.retired.iter()).filter(|it| self.lagging.contains_key(&it.0));
+        let abandoned = Vec::from_iter(lagging.map(|(_, until)| *until));
+        self.replacing.retired.retain(|(_, until)| {
+            !abandoned.contains(until) && (*until > cut.settled() || cut.hold.any_within(0, *until))
+        });
+        let mut has_changed = self.replacing.retired.len() < retired;
+        let due = (self.catalog.replacements().iter())
+            .find_map(|it| Some((it.clone(), self.verdict(it, cut.version)?)));
+        if let Some((replacement, verdict)) = due {
+            let id = replacement.id();
+            match verdict {
+                Ok(()) => {
+                    let old = replacement
+                        .views
+                        .iter()
+                        .flat_map(|(old, _)| self.providers(*old));
+                    let old = Vec::from_iter(old.map(|it| (it, cut.version - 1)));
+                    self.replacing.retired.extend(old);
+                    Arc::make_mut(&mut self.catalog).complete_replacement(id);
+                }
+                Err(_) => Arc::make_mut(&mut self.catalog).cancel_replacement(id),
+            }
+            push_bounded(
+                &mut self.replacing.outcomes,
+                (id, verdict.err()),
+                OUTCOMES_KEPT,
+            );
+            has_changed = true;
+        }
+        if has_changed {
+            self.share(None);
+        }
+    }
+
+    /// Whether `replacement` can take over at `version` or never will, unless that is still open.
+    fn verdict(&self, replacement: &Replacement, version: Version) -> Option<Result<(), String>> {
+        let mut is_ready = true;
+        for (_, view) in &replacement.views {
+            let deployment = self.layout.views.get(&view.id)?;
+            if let Some((source, _)) = self.layout.suspended_source(deployment) {
+                return Some(Err(format!("it reads \"{source}\", which is suspended")));
+            }
+            match self.view_state(deployment) {
+                (ViewState::Suspended, why) => return Some(Err(why.unwrap_or_default().into())),
+                (state, _) => {
+                    is_ready &= state == ViewState::Live && deployment.grid_at(version).is_some()
+                }
+            }
+        }
+        is_ready.then_some(Ok(()))
+    }
+
+    /// Fails if `view` holds something that would be lost with it, because some of its input has
+    /// been trimmed. A range that lies within its stream's retention needs none of that.
+    pub fn check_rebuildable(&self, view: &View) -> Result<(), SqlError> {
+        let has_contents = self.provider(view.id).is_some_and(|it| {
+            it.serving().is_some() || self.checkpoints.newest(Subject::View(it.view.id)).is_some()
+        });
+        if !has_contents || self.starts_after(view, self.retention.origin_for(None)) {
+            return Ok(());
+        }
+        for input in view.inputs() {
+            let Some(retention) = input.stream.retention_micros else {
+                continue;
+            };
+            let mut ranges = view.ranges_of(input.alias);
+            let is_covered =
+                ranges.any(|range| range.step.saturating_sub(range.shift) <= retention);
+            let id = input.stream.id;
+            if !is_covered && self.retention.has_passed(id) && self.age_micros(id) > retention {
+                let (view, stream) = (&view.name, &input.stream.name);
+                let message = format!(
+                    "view \"{view}\" could not be built again, because old records of \"{stream}\" \
+                     have been trimmed: add FORCE to drop it all the same"
+                );
+                return Err(SqlError::new("55000", message));
+            }
+        }
+        Ok(())
+    }
+}

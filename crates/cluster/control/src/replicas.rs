@@ -1,0 +1,93 @@
+//! Second copies of cells, and what becomes of a view's grids when they lose a worker.
+//!
+//! In a view with `replicas = 2`, each index of a grid has a cell and a *twin* on another machine.
+//! The twin is a cell like any other, with an id of its own. It is made by a build, and is sent the
+//! same frames and the same history. A cell's contents at a version are a function of the log, so
+//! the two agree without ever exchanging a message, and either can answer a read.
+//!
+//! Only the first copy sends rows elsewhere, in an export or a checkpoint, so that no row is sent
+//! twice. When it is lost or left behind, the twin is *promoted* to take its place.
+//!
+//! # Why a promotion is exact
+//!
+//! A twin answers for the same versions as its grid, so promoting it changes no answer. Work that
+//! depended on which copy came first is given up in the same entry: a running checkpoint attempt,
+//! and a build that the removed copy was exporting to.
+//!
+//! **Invariant:** every twin is on a current member. A cell without a twin stays in its grid when
+//! its worker is evicted, as the record of what must be recovered.
+
+use crate::{Build, ControlState, Deployment, Grid, HistorySource, Lifecycle, ViewId, WorkerId};
+
+impl ControlState {
+    /// Removes the copies that `worker` holds of `view`'s cells, wherever another copy remains.
+    /// Aborts the view's build, for the reason `why`, if it cannot do without the worker.
+    pub(crate) fn drop_copies(&mut self, view: ViewId, worker: WorkerId, why: &str) -> Option<()> {
+        if self.layout.views.get(&view)?.build_needs(worker) {
+            self.abort_build(view, why);
+        }
+        self.checkpoint_attempt = None;
+        let deployment = self.edit_layout().views.get_mut(&view)?;
+        for grid in &mut deployment.grids {
+            grid.drop_copies(worker);
+        }
+        if let Some((Lifecycle::Recovering(build), serving)) =
+            Some(&mut deployment.lifecycle).zip(deployment.grids.last())
+        {
+            build.give_up_new_cells(worker, serving);
+        }
+        deployment.lifecycle.build_mut()?.grid.drop_copies(worker);
+        Some(())
+    }
+}
+
+impl Deployment {
+    /// Whether the view has a build that cannot go on without `worker`.
+    fn build_needs(&self, worker: WorkerId) -> bool {
+        let Some(build) = self.lifecycle.build() else {
+            return false;
+        };
+        let cells = &build.grid.cells;
+        if let Lifecycle::Recovering(_) = self.lifecycle {
+            // A recovery needs nothing from the cells that it keeps, and each new cell is useful
+            // without the others. So it goes on for as long as any new cell is left.
+            let mut new = cells.iter().filter(|cell| build.is_new(cell));
+            return new.all(|cell| cell.worker == worker);
+        }
+        let mut exporters = build.sources.iter().filter_map(|source| match source {
+            HistorySource::Cell(index) => Some(self.serving()?.cells.get(*index)?.worker),
+            HistorySource::Checkpoint { worker, .. } => Some(*worker),
+            HistorySource::Replay { .. } | HistorySource::Views { .. } => None,
+        });
+        // Exporters divide the rows by where the new cells are. If a new cell's twin were promoted,
+        // one that started later would divide them differently.
+        let mut irreplaceable = (cells.iter().enumerate())
+            .filter(|(index, cell)| build.is_new(cell) || !build.grid.twins.contains_key(index));
+        exporters.any(|it| it == worker) || irreplaceable.any(|(_, cell)| cell.worker == worker)
+    }
+}
+
+impl Build {
+    /// Puts the serving cell back at each index whose new cell is on `worker`.
+    fn give_up_new_cells(&mut self, worker: WorkerId, serving: &Grid) {
+        for (index, old) in serving.cells.iter().enumerate() {
+            let cell = self.grid.cells.get(index);
+            if cell.is_some_and(|cell| cell.worker == worker && self.is_new(cell)) {
+                self.grid.cells[index] = *old;
+            }
+        }
+    }
+}
+
+impl Grid {
+    fn drop_copies(&mut self, worker: WorkerId) {
+        self.twins.retain(|_, twin| twin.worker != worker);
+        for (index, cell) in self.cells.iter_mut().enumerate() {
+            if cell.worker == worker
+                && let Some(twin) = self.twins.remove(&index)
+            {
+                *cell = twin;
+            }
+        }
+    }
+}

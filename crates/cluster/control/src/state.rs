@@ -1,0 +1,496 @@
+//! The cluster's state, and how each entry of the control log changes it.
+//!
+//! # How coordinators are fenced
+//!
+//! The state keeps `chain`, a running checksum of the claims and decisions that have taken effect.
+//! Each new claim or decision names the `chain` that its author saw, and takes effect only if that
+//! is still the current value. A decision must also name the current leader's term. Taking effect
+//! changes `chain`, so this is a compare-and-swap that every reader of the log evaluates
+//! identically:
+//!
+//! - If two coordinators act on the same state, the entry that is first in the log wins and the
+//!   other is ignored.
+//! - A deposed coordinator can go on appending, but its entries have an old term and an old
+//!   `chain`.
+//! - An entry that the log repeats or delivers late no longer matches `chain`.
+//!
+//! No node acts on a decision before reading it back, so an ignored decision has no effect
+//! anywhere. The argument uses no clock and no lease, and the log needs no fencing of its own.
+//! Commands do not change `chain`, so they never invalidate a decision. Instead, each change
+//! tolerates the commands that may have been logged just before it, such as the DROP of its view.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::{Catalog, Defined, SqlError, View};
+
+use crate::checkpoints::Checkpoints;
+use crate::entry::extend_checksum;
+use crate::kept::KeptView;
+use crate::lifecycle::Event;
+use crate::replacing::Replacing;
+use crate::retention::Retention;
+use crate::sharing::Sharing;
+use crate::{
+    Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
+    Mark, Member, Migration, Node, Owner, Owners, Position, Version, ViewId, WorkerId,
+    try_definition,
+};
+
+/// How many recent definitions and drains are remembered, so that a repeat of one can be
+/// recognised.
+const COMMANDS_KEPT: usize = 4096;
+/// How many of their answers are remembered, so that a repeat can be given the original answer.
+const ANSWERS_KEPT: usize = 16;
+/// A logged hold expires after this many versions. A gateway that still needs it renews it much
+/// sooner.
+const HOLD_LIFETIME: Version = 256;
+
+/// The result of a [`Command`]. Only a definition returns a value.
+pub type Answer = Result<Option<Defined>, SqlError>;
+
+/// The state that results from a prefix of the control log. It is cheap to clone, because its large
+/// parts are shared.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The prefix of the log that this state stands for.
+    pub mark: Mark,
+    /// The prefix that ends with the last entry that a node may have acted on: a claim or decision
+    /// that took effect, a definition, or a drain. Losing only later entries does no harm.
+    pub binding: Mark,
+    /// The cluster's id, which is derived from the log's first entry.
+    pub cluster: ClusterId,
+    /// The running checksum of the claims and decisions that have taken effect.
+    pub chain: u32,
+    /// The leading coordinator and its term.
+    pub leader: Option<(Node, u64)>,
+    /// The losses for which the cluster is halted, if it is.
+    pub halted: Option<Halt>,
+    /// The views whose input is refused because they fill a worker and cannot be suspended, with the reasons.
+    pub backpressure: Arc<BTreeMap<ViewId, String>>,
+    /// The views that are far behind.
+    pub lagging: Arc<BTreeMap<ViewId, Lag>>,
+    /// The nodes that record the length of this log on their disks. After a full outage, they can
+    /// tell whether the log has lost entries.
+    pub witnesses: Arc<BTreeSet<Arc<str>>>,
+    /// The logged holds of gateways whose heartbeats do not reach the leader.
+    pub holds: Arc<BTreeMap<Arc<str>, Hold>>,
+    /// The definitions of the streams and views.
+    pub catalog: Arc<Catalog>,
+    /// The newest cut when each stream was created. None of its records comes before that.
+    births: Arc<BTreeMap<u64, Arc<Cut>>>,
+    /// Who has created which views.
+    pub owners: Arc<Owners>,
+    /// Which views are read from shared views.
+    pub(crate) sharing: Arc<Sharing>,
+    /// The views that are kept for aggregates which are read again and again.
+    pub kept: Arc<BTreeMap<ViewId, KeptView>>,
+    /// What remains of the views that have been replaced.
+    pub(crate) replacing: Replacing,
+    /// Which nodes do what.
+    pub layout: Arc<Layout>,
+    /// Consecutive cuts, from the settled one to the newest.
+    pub cuts: VecDeque<Arc<Cut>>,
+    /// The cut at which a checkpoint is being taken, and the layout at that cut.
+    pub checkpoint_attempt: Option<(Arc<Cut>, Arc<Layout>)>,
+    /// The completed checkpoints that are still kept.
+    pub checkpoints: Arc<Checkpoints>,
+    /// How much of the input may be trimmed.
+    pub retention: Retention,
+    /// Recent and running migrations, oldest first.
+    pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
+    executed: Arc<VecDeque<u64>>,
+    /// The answers to recent commands. A node that restarted from a snapshot may have skipped its
+    /// own command, and gets the answer from here when it logs the command again.
+    answers: Arc<VecDeque<(u64, Answer)>>,
+    /// The latest time that any decision has given.
+    pub clock_micros: i64,
+    pub(crate) last_id: u64,
+}
+
+impl ControlState {
+    /// The newest version.
+    pub fn head(&self) -> Version {
+        self.cuts.back().map_or(0, |cut| cut.version)
+    }
+
+    /// The newest version's time.
+    pub fn time_micros(&self) -> i64 {
+        self.cuts.back().map_or(0, |cut| cut.time_micros)
+    }
+
+    /// The newest version that every worker is known to have received.
+    pub fn frontier(&self) -> Version {
+        self.cuts.back().map_or(0, |cut| cut.frontier)
+    }
+
+    /// The newest version that the views which set the pace are known to have applied.
+    pub fn applied(&self) -> Version {
+        self.cuts.back().map_or(0, |cut| cut.applied)
+    }
+
+    /// The prefix of an input partition that the newest version holds.
+    pub fn newest_position(&self, partition: u32) -> Position {
+        let newest = self.cuts.back();
+        newest.map_or_else(Position::default, |cut| cut.position(partition))
+    }
+
+    /// How many entries of an input partition `version` holds, or 0 if its cut is not kept.
+    pub fn offset_at(&self, version: Version, partition: u32) -> u64 {
+        let cut = self.cut_after(version.saturating_sub(1));
+        (cut.filter(|cut| cut.version == version)).map_or(0, |cut| cut.position(partition).offset)
+    }
+
+    /// A prefix of an input partition that holds no record of `view`'s streams.
+    pub fn before_streams(&self, view: &View, partition: u32) -> Position {
+        let births = (view.logged_streams()).map(|stream| self.births.get(&stream.id));
+        births
+            .map(|cut| cut.map_or_else(Position::default, |cut| cut.position(partition)))
+            .min_by_key(|position| position.offset)
+            .unwrap_or_default()
+    }
+
+    /// How long ago the stream with this id was created.
+    pub(crate) fn age_micros(&self, stream: u64) -> i64 {
+        let birth = self.births.get(&stream).map_or(0, |cut| cut.time_micros);
+        self.clock_micros.saturating_sub(birth)
+    }
+
+    /// The oldest cut still known that is later than `version`.
+    pub fn cut_after(&self, version: Version) -> Option<&Arc<Cut>> {
+        self.cuts
+            .get(self.cuts.partition_point(|cut| cut.version <= version))
+    }
+
+    /// Applies the log's next entry, whose encoding is `bytes`. For a command, returns its id and
+    /// its answer.
+    pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
+        let offset = self.mark.offset;
+        self.mark = self.mark.after(bytes);
+        if offset == 0 {
+            self.cluster = self.mark.checksum;
+        }
+        match entry {
+            Entry::Command { id, command } => return Some((id, self.execute(id, command)?)),
+            Entry::Claim { node, follows } if follows == self.chain => {
+                self.leader = Some((node, offset));
+            }
+            Entry::Decision(decision) if self.counts(&decision) => {
+                let Some(decided) = self.after(decision) else {
+                    tracing::error!("control entry {offset} is inconsistent, and does not count");
+                    return None;
+                };
+                assert!(decided.head() >= self.head(), "versions never go back");
+                assert!(decided.last_id >= self.last_id, "ids are never reused");
+                *self = decided;
+            }
+            Entry::Claim { .. } | Entry::Decision(_) | Entry::Snapshot(_) => return None,
+        }
+        self.chain = extend_checksum(self.chain, bytes);
+        self.binding = self.mark;
+        None
+    }
+
+    /// The state that results from `decision`, or `None` if that state would be inconsistent.
+    fn after(&self, decision: Decision) -> Option<Self> {
+        let mut next = self.clone();
+        next.clock_micros = self.clock_micros.max(decision.time_micros);
+        for change in decision.changes {
+            if let Change::Cut(cut) = &change
+                && !(next.cuts.back()).map_or(cut.version == 1, |last| cut.follows(last))
+            {
+                return None;
+            }
+            next.change(change);
+        }
+        next.review_dependents();
+        next.is_sound(self).then_some(next)
+    }
+
+    /// Whether `decision` comes from the current leader and is based on the current state.
+    fn counts(&self, decision: &Decision) -> bool {
+        self.halted.is_none()
+            && decision.follows == self.chain
+            && self
+                .leader
+                .as_ref()
+                .is_some_and(|(_, term)| *term == decision.term)
+    }
+
+    /// Runs a command. A repeated definition or drain has no effect, and returns its first answer,
+    /// or `None` if that has been forgotten.
+    fn execute(&mut self, id: u64, command: Command) -> Option<Answer> {
+        Some(match command {
+            Command::Marker => Ok(None),
+            Command::Seed(seed) => {
+                if let Some(seeded) = self.catalog.seeded(seed) {
+                    self.catalog = Arc::new(seeded);
+                }
+                Ok(None)
+            }
+            Command::Define(..) | Command::Drain(_) if self.executed.contains(&id) => {
+                let (_, answer) = self.answers.iter().find(|(command, _)| *command == id)?;
+                answer.clone()
+            }
+            Command::Define(sql, author) => {
+                let before = self.catalog.clone();
+                let answer = self.define(&sql, author.as_ref()).map(Some);
+                let owners = self.owners.after(author.as_ref(), (&before, &self.catalog));
+                self.owners = Arc::new(owners);
+                self.remember(id, answer)
+            }
+            Command::Drain(name) => {
+                let answer = self.drain(&name).map(|()| None);
+                self.remember(id, answer)
+            }
+            Command::Halt(loss) => {
+                self.halted.get_or_insert_default().add(self.mark, loss);
+                Ok(None)
+            }
+            Command::Resume(report) => {
+                self.halted = self.halted.take().and_then(|halt| halt.without(report));
+                Ok(None)
+            }
+            Command::Keep(request) => {
+                self.keep(request);
+                Ok(None)
+            }
+            Command::Hold(gateway, hold) => {
+                let holds = Arc::make_mut(&mut self.holds);
+                if holds.get(&gateway).is_none_or(|old| old.from <= hold.from) {
+                    holds.insert(gateway, hold);
+                }
+                Ok(None)
+            }
+        })
+    }
+
+    fn remember(&mut self, command: u64, answer: Answer) -> Answer {
+        self.binding = self.mark;
+        push_bounded(&mut self.executed, command, COMMANDS_KEPT);
+        push_bounded(&mut self.answers, (command, answer.clone()), ANSWERS_KEPT);
+        answer
+    }
+
+    fn define(&mut self, sql: &str, author: Option<&Owner>) -> Result<Defined, SqlError> {
+        let (catalog, defined) = try_definition(&self.catalog, sql).inspect_err(|error| {
+            Arc::make_mut(&mut self.catalog).add_broken_view(sql, error);
+        })?;
+        if let Some(author) = author {
+            (self.owners).check(author, (&self.catalog, &catalog), &defined)?;
+        }
+        let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
+        let births = Arc::make_mut(&mut self.births);
+        births.retain(|stream, _| !defined.dropped.contains(stream));
+        if let Some((stream, cut)) = defined.stream.as_ref().zip(self.cuts.back()) {
+            births.insert(stream.id, cut.clone());
+        }
+        self.share(defined.view.as_ref());
+        if let Some(provider) = (defined.resumed.as_ref()).and_then(|it| self.provider(it.id)) {
+            self.resume(provider.view.id);
+        }
+        self.review_policies(&before);
+        Ok(defined)
+    }
+
+    fn drain(&mut self, name: &str) -> Result<(), SqlError> {
+        let workers = &self.layout.workers;
+        let Some((&id, _)) = workers
+            .iter()
+            .find(|(_, member)| &*member.node.name == name)
+        else {
+            return Err(SqlError::new(
+                "42704",
+                format!("worker \"{name}\" does not exist"),
+            ));
+        };
+        if workers
+            .iter()
+            .all(|(other, member)| *other == id || member.draining)
+        {
+            let why = format!("worker \"{name}\" is the last one, so its cells have nowhere to go");
+            return Err(SqlError::new("55000", why));
+        }
+        self.edit_layout()
+            .workers
+            .entry(id)
+            .and_modify(|member| member.draining = true);
+        Ok(())
+    }
+
+    /// A view may be dropped between a decision being made and being logged, so a change that names
+    /// a missing view does nothing.
+    fn change(&mut self, change: Change) {
+        match change {
+            Change::Admit(node) => {
+                let (id, joined) = (self.next_id(), self.head());
+                self.edit_layout().workers.insert(
+                    id,
+                    Member {
+                        node,
+                        joined,
+                        draining: false,
+                    },
+                );
+            }
+            Change::Evict(worker) => self.evict(worker),
+            Change::DropCopies { view, worker } => {
+                if let Some(member) = self.layout.workers.get(&worker) {
+                    let why = format!("{} was left behind", member.node.name);
+                    self.drop_copies(view, worker, &why);
+                }
+            }
+            Change::TakeOverSource {
+                view,
+                index,
+                source,
+            } => {
+                self.take_over_source(view, index, source);
+            }
+            Change::AssignRouters(assignment) => {
+                self.checkpoint_attempt = None;
+                self.edit_layout().assignment = assignment;
+            }
+            Change::StartBuild {
+                view,
+                plan,
+                workers,
+                twins,
+                sources,
+                purpose,
+                reason,
+            } => {
+                self.start_build(view, plan, (&workers, &twins), sources, purpose, reason);
+            }
+            Change::FinishBuild { view, bytes } => self.finish_build(view, bytes),
+            Change::LoseView { view, why } => self.drop_cells(view, &why, Event::Fail(why.clone())),
+            Change::Lag(view, change) => self.change_lag(view, change),
+            Change::AbortBuild { view, why } => self.abort_build(view, &why),
+            Change::Cut(cut) => self.cut(cut),
+            Change::Checkpoints(change) => self.change_checkpoints(change),
+            Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),
+            Change::Witnesses(names) => self.witnesses = Arc::new(names),
+        }
+        self.change_providers();
+    }
+
+    fn evict(&mut self, worker: WorkerId) {
+        let Some(member) = self.edit_layout().workers.remove(&worker) else {
+            return;
+        };
+        self.checkpoint_attempt = None;
+        let why = format!("{} was lost", member.node.name);
+        for view in Vec::from_iter(self.layout.views.keys().copied()) {
+            self.drop_copies(view, worker, &why);
+        }
+    }
+
+    fn cut(&mut self, mut cut: Cut) {
+        cut.time_micros = self.clock_micros;
+        let tables = (self.layout.views.iter()).filter(|(_, it)| it.view.table().is_some());
+        let being_built = tables.filter(|(_, table)| table.lifecycle.build().is_some());
+        cut.hold.deletions = being_built.map(|(id, _)| *id).collect();
+        let origin = self.retention.origin_version();
+        self.retention
+            .advance(&self.catalog, &self.layout, &self.checkpoints, &cut);
+        if self.retention.origin_version() != origin {
+            self.prune_checkpoints();
+        }
+        cut.hold_for_dependents(&self.layout);
+        // A cell that is behind may still have to be saved.
+        let saving = self.checkpoint_attempt.as_ref().map(|(cut, _)| cut.version);
+        let spent = |view: &Deployment, grid: &Grid| {
+            view.is_spent(grid, cut.settled(), &cut.hold)
+                && saving.is_none_or(|version| !(grid.from..=grid.until).contains(&version))
+        };
+        let views = self.layout.views.values();
+        let grids = views.flat_map(|view| view.grids.iter().filter(|grid| spent(view, grid)));
+        let spent = BTreeSet::from_iter(grids.map(|grid| grid.id));
+        if !spent.is_empty() {
+            for deployment in self.edit_layout().views.values_mut() {
+                deployment.grids.retain(|grid| !spent.contains(&grid.id));
+            }
+        }
+        if !self.holds.is_empty() {
+            Arc::make_mut(&mut self.holds)
+                .retain(|_, hold| hold.from.abs_diff(cut.version) < HOLD_LIFETIME);
+        }
+        self.cuts.retain(|earlier| earlier.version >= cut.settled());
+        let cut = Arc::new(cut);
+        if cut.checkpoint_attempt.is_some() {
+            self.checkpoint_attempt = Some((cut.clone(), self.layout.clone()));
+        }
+        self.cuts.push_back(cut.clone());
+        self.advance_replacements(&cut);
+        self.review_kept();
+    }
+
+    pub(crate) fn edit_layout(&mut self) -> &mut Layout {
+        let layout = Arc::make_mut(&mut self.layout);
+        layout.epoch += 1;
+        layout
+    }
+
+    pub(crate) fn next_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+}
+
+pub(crate) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, bound: usize) {
+    let queue = Arc::make_mut(queue);
+    if queue.len() >= bound {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::STORED;
+
+    #[test]
+    fn a_view_that_cannot_be_applied_keeps_its_name_and_its_id_until_it_is_dropped() {
+        let mut state = ControlState::default();
+        let define = |state: &mut ControlState, id, sql: &str| {
+            state
+                .execute(id, Command::Define(sql.into(), None))
+                .unwrap()
+        };
+        define(&mut state, 1, "CREATE MATERIALIZED VIEW v AS SELECT 'a").unwrap_err();
+        define(&mut state, 2, "CREATE STREAM s (a int)").unwrap();
+        assert_eq!(state.catalog.stream("s").unwrap().id, 2);
+
+        let mut restored: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
+        assert!(restored.is_sound(&ControlState::default()));
+        let view = "CREATE MATERIALIZED VIEW v AS SELECT a FROM s";
+        assert_eq!(define(&mut restored, 3, view).unwrap_err().code, "42P07");
+        assert_eq!(restored.catalog.broken_views().count(), 1);
+        define(&mut restored, 4, "DROP VIEW v").unwrap();
+        define(&mut restored, 5, view).unwrap();
+    }
+
+    #[test]
+    fn the_first_seed_in_the_log_stays_the_clusters() {
+        let [first, second] = [(); 2].map(|()| skewproof_hash::Seed::draw());
+        let mut state = ControlState::default();
+        state.execute(1, Command::Seed(first));
+        let mut restored: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
+        restored.execute(2, Command::Seed(second));
+        assert_eq!(restored.catalog.seed(), first);
+    }
+
+    #[test]
+    fn a_snapshot_answers_a_repeated_definition_as_the_first_was_answered() {
+        let define = || Command::Define("CREATE STREAM s (a int)".into(), None);
+        let mut state = ControlState::default();
+        let first = state.execute(7, define());
+        assert!(matches!(first, Some(Ok(Some(_)))));
+
+        let mut restored: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
+        assert_eq!(restored.execute(7, define()), first);
+        assert!(matches!(restored.execute(8, define()), Some(Err(_))));
+    }
+}

@@ -1,0 +1,326 @@
+//! The cluster's timing policy: the timeouts, intervals and pauses by which nodes deal with each
+//! other. A few that concern only one module, such as the spacing of input entries, are beside it.
+//!
+//! No answer depends on these. They decide only how soon a fault is noticed, how soon work is tried
+//! again, and how much is batched. The one that bears on safety is [`CATALOG_TRUSTED_FOR`], and
+//! `docs/guarantees.md` states what it assumes. What an operator can set is in the coordinator's
+//! `Policy`. Values that must keep their order are checked when this is compiled, at the end.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+// Heartbeats, and the judgement of who is alive
+
+/// How often every node reports to every coordinator.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(125);
+/// A node that has been silent for this long is evicted.
+pub const DEAD_AFTER: Duration = Duration::from_millis(1500);
+/// After this much silence, a worker's cells are rebuilt elsewhere in case it is dead.
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+/// Workers that fail together were last heard up to a heartbeat apart, and a little more.
+pub const FAILED_TOGETHER_WITHIN: Duration = Duration::from_millis(200);
+/// A worker that resumes its heartbeats after a long silence shows that a live worker can be that
+/// slow. For this long afterwards, only a longer silence makes a worker suspect.
+pub const SLOW_HEARTBEAT_MEMORY: Duration = Duration::from_secs(30);
+/// Replaces [`DEAD_AFTER`] when most workers fall silent at once, since the fault is then more
+/// likely to be the coordinator's own.
+pub const ALL_DEAD_AFTER: Duration = Duration::from_secs(6);
+/// Heartbeats that are late this many times within [`STARVATION_MEMORY`] show that hosts are short of
+/// CPU time. Silence then has to last longer before it counts.
+pub const LATE_HEARTBEATS_WHEN_STARVED: usize = 8;
+/// How long late heartbeats are counted towards that.
+pub const STARVATION_MEMORY: Duration = Duration::from_secs(10);
+/// A router is not blamed for unanswered probes until most workers have been responsive for this long.
+pub const PROBES_EXCUSED_FOR: Duration = Duration::from_secs(1);
+/// A node is dead this soon if it has hung up, or another process has been heard at its address.
+pub const REPLACED_AFTER: Duration = Duration::from_millis(300);
+/// A node that sends heartbeats but gets no versions for this long is cut off from its peers.
+pub const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+/// A coordinator that has heard no node of a role for this long may be the one that is cut off.
+pub const IN_TOUCH_WITHIN: Duration = Duration::from_secs(1);
+/// A node that is cut off from its peers is given no work for this long. It doubles each time.
+pub const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
+/// The quarantine doubles up to this.
+pub const MAX_QUARANTINE: Duration = Duration::from_secs(40);
+/// A node that has been silent for this long is no longer listed.
+pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+/// A worker that another cluster invites gives up its own after this long without a message.
+pub const ORPHANED_AFTER: Duration = Duration::from_secs(5);
+
+// Leading, and cutting versions
+
+/// How often the leader looks over the membership and the views.
+pub const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+/// A leader with nothing to decide logs that it is alive this often.
+pub const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(400);
+/// A standby claims the lead when the log has shown nothing from the leader for this long.
+pub const TAKEOVER_AFTER: Duration = Duration::from_millis(1500);
+/// The same, if the leader has closed its connection.
+pub const TAKEOVER_AFTER_HANGUP: Duration = Duration::from_millis(300);
+/// A new coordinator listens this long first, so that it knows the living from the dead.
+pub const LISTEN_FIRST: Duration = Duration::from_millis(300);
+/// Every worker must process each new layout. So the time between admissions is this, multiplied by
+/// the number of workers up to a thousand.
+pub const ADMISSION_SPACING: Duration = Duration::from_micros(100);
+/// A coordinator's clock advances by at most this much at a time, so that after a pause it does
+/// not find every node silent.
+pub const MAX_CLOCK_TICK: Duration = Duration::from_millis(100);
+/// A decision that has not been read back in this time is made again. At most one of the two takes
+/// effect.
+pub const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
+/// A worker that has reported an old layout for this long is sent the whole of the newest.
+pub const RESEND_LAYOUT_AFTER: Duration = Duration::from_millis(400);
+/// The versions that a gateway has pinned stay readable for this long after it falls silent.
+pub const PINS_OUTLIVE_SILENCE: Duration = Duration::from_secs(10);
+/// The time between versions while no input flows, and the most that it is by default.
+pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(200);
+/// A view that keeps up with the views it reads seems about this far behind, since heartbeats bring
+/// the news. Beyond that, versions are cut less often, and least often at twice as far.
+pub const USUAL_DEPENDENT_LAG: Duration = Duration::from_millis(200);
+
+// Building and moving cells
+
+/// Workers often start in groups, so new cells wait this long after the last admission.
+pub const STABLE_BEFORE_BUILDING: Duration = Duration::from_millis(150);
+/// New plans wait this long after any change of membership.
+pub const STABLE_BEFORE_PLANNING: Duration = Duration::from_millis(1500);
+/// They also wait this long after a recovery, while readers open their searches in the new cells.
+pub const PLANNING_PAUSE_AFTER_RECOVERY: Duration = Duration::from_secs(3);
+/// A recovery that is younger than this starts again if more workers fall silent. An older one
+/// waits for their eviction, so that workers which are only slow cannot keep it from ending.
+pub const RECOVERY_WIDENS_FOR: Duration = Duration::from_secs(1);
+/// The pause before an aborted build is started again, which keeps a persistent failure from
+/// causing a busy loop.
+pub const BUILD_RETRY_PAUSE: Duration = Duration::from_millis(300);
+/// While a view has lost cells, that pause doubles with each recovery that fails, up to this.
+pub const MAX_BUILD_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// A grid is not reshaped for fewer workers until the lost ones have had this long to return.
+pub const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
+/// A worker that took over a lost cell must be overloaded for this long before the grid is
+/// reshaped to relieve it. A checkpoint or a backlog passes sooner.
+pub const OVERLOADED_FOR: Duration = Duration::from_secs(10);
+/// A view is moved to fewer workers once it has had far too many for this long.
+pub const NARROWED_AFTER: Duration = Duration::from_secs(60);
+/// The period over which a cell's load is measured for the planner.
+pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A message of history that a cell has not confirmed in this time is sent again. The time doubles
+/// with each attempt.
+pub const FIRST_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+/// That timeout doubles up to this.
+pub const MAX_LOAD_TIMEOUT: Duration = Duration::from_secs(4);
+/// A worker refuses history until it has heard of the cell, which takes about this long.
+pub const LOAD_RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// All the cells of a migration export at the same time, and may share cores and links. They pace
+/// themselves so that, between them, they start one page at this interval.
+pub const EXPORT_PAGE_SPACING: Duration = Duration::from_micros(100);
+/// That spacing stretches an export to no more than this, since a hot key is waiting for it.
+pub const MAX_EXPORT_SPREAD: Duration = Duration::from_millis(1200);
+/// A worker aims to insert history for no longer than this between two looks at live versions.
+pub const LOAD_STEP: Duration = Duration::from_millis(10);
+/// Background work may run for at least this long before it gives way to live work.
+pub const MIN_BACKGROUND_SLICE: Duration = Duration::from_millis(1);
+/// A router's computation that overruns its slice by more than this rests before its next one.
+pub const TOLERATED_OVERRUN: Duration = Duration::from_millis(5);
+/// A worker looks at its messages at least this often, unless one task takes longer.
+pub const WORKER_TURN: Duration = Duration::from_millis(10);
+/// One view's work gives way to other work after about this long.
+pub const VIEW_SLICE: Duration = Duration::from_millis(2);
+/// A page of a view's changes is cut short once its expressions have had this much of a worker's time.
+pub const CHANGES_PAGE_TIME: Duration = Duration::from_millis(100);
+/// A read gives way to the worker's other work after this long.
+pub const READ_SLICE: Duration = Duration::from_millis(2);
+/// A read that has had this much of a worker's time lets shorter reads go first.
+pub const LONG_READ: Duration = Duration::from_millis(10);
+/// The cluster stops waiting for a view once a version has waited this long for it on a worker.
+pub const LEFT_BEHIND_AFTER: Duration = Duration::from_millis(250);
+/// The same for a critical view. Waiting keeps its backlog in the log, where a new plan can still
+/// spread it.
+pub const CRITICAL_LEFT_BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// How far one kind of a worker's work may run ahead of its share before another gets its turn.
+pub const SHARE_LEAD: Duration = Duration::from_millis(5);
+
+// Second copies of cells
+
+/// A worker is left out of a view if it has not applied a version this long after the other copies
+/// of all its cells have. This is less than the time that cuts and credit can run ahead of it.
+pub const COPY_DROPPED_AFTER: Duration = Duration::from_millis(400);
+/// That time doubles whenever leaving a live worker behind costs a build. The doubling is forgotten
+/// after this long, and so is the worker, which until then gets no new cells of the view.
+pub const LAGGARD_MEMORY: Duration = Duration::from_secs(30);
+/// A one-off read also asks the other copy of a cell that has not answered in this time.
+pub const HEDGE_READ_AFTER: Duration = Duration::from_millis(50);
+/// The same for a subscription. It waits longer, because the other copy must open its searches.
+pub const HEDGE_SUBSCRIPTION_AFTER: Duration = Duration::from_millis(200);
+/// That wait doubles each time that a subscription changes copies, until it has not for this long.
+pub const HEDGE_MEMORY: Duration = Duration::from_secs(10);
+
+// Views that cannot keep up
+
+/// How often the leader looks at how far behind each view is, and at its memory.
+pub const LAG_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// A view is lagging once a version has waited this long for it on some worker.
+pub const LAGGING_AFTER: Duration = MAX_INGEST_LAG;
+/// It has caught up when none has waited for longer than this.
+pub const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
+/// A view is suspended only if it stays too far behind for this long while the leader runs. After a
+/// pause of the whole machine, every view seems far behind for a moment.
+pub const SUSPENSION_GRACE: Duration = Duration::from_secs(1);
+/// A shared view that alone is behind is given this long for each of its views to catch up, before they
+/// are each built by themselves. That is about what building them costs.
+pub const SHARED_PATIENCE_A_VIEW: Duration = Duration::from_millis(300);
+/// The least that this adds up to.
+pub const MIN_SHARED_PATIENCE: Duration = Duration::from_secs(10);
+/// A read fails once it has waited this long for a view that is lagging.
+pub const LAGGING_READ_DEADLINE: Duration = Duration::from_secs(20);
+/// After a view has been suspended to free a machine's memory, no other is for this long.
+pub const MEMORY_RELEASE_TIME: Duration = Duration::from_secs(5);
+/// A router that has been framing versions for this long chooses at once which views to defer.
+pub const HASTY_TRIAGE_AFTER: Duration = Duration::from_millis(100);
+/// Deferred rows are lost if no router has claimed to have them for this long.
+pub const DEFERRED_LOST_AFTER: Duration = Duration::from_secs(3);
+/// Once a task has run for this long, the memory that its further slices take is measured.
+pub const LONG_TASK: Duration = Duration::from_millis(20);
+
+// Checkpoints
+
+/// An attempt that outlasts its interval by this much is reported as slow.
+pub const SLOW_CHECKPOINT: Duration = Duration::from_secs(10);
+/// An attempt ends after this long, and the parts that are missing have failed.
+pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The longest wait after an attempt that failed, which spares a store that is down or full.
+pub const CHECKPOINT_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// The time between sweeps of the checkpoint store while nothing changes, and the least between
+/// two checks of its contents.
+pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// A node that has waited this long for one blob uses the log instead, if the log still can serve.
+pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first wait before trying the store again. It doubles each time.
+pub const FIRST_STORE_RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// That wait doubles up to this.
+pub const MAX_STORE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+// Frames, and a router's credit
+
+/// A router may have as much in flight as the workers have lately applied in this time. It is well
+/// above the time that a healthy cluster takes to apply a version.
+pub const CREDIT_HORIZON: Duration = Duration::from_secs(1);
+/// A router's credit follows the best one-second throughput within this time, so that a brief stall
+/// of one worker does not leave all the others idle.
+pub const CREDIT_MEMORY: Duration = Duration::from_secs(2);
+/// When workers apply versions quickly, a router extrapolates their rate over this much time.
+/// Otherwise a new feed would be limited to the data of a few round trips.
+pub const CREDIT_FORESIGHT: Duration = Duration::from_millis(800);
+/// No rate is inferred from a shorter time than this.
+pub const CREDIT_MIN_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// After a late version has shrunk a router's allowance, it doubles again at this interval.
+pub const CREDIT_DOUBLING_INTERVAL: Duration = Duration::from_secs(2);
+/// A stall of a machine also makes versions late. So the allowance stays above half of the best
+/// one-second throughput that had no late version, for this long after it was measured.
+pub const CREDIT_PROOF_LIFETIME: Duration = Duration::from_secs(30);
+/// The time between one router's reports of its positions is this, multiplied by the number of
+/// routers. The leader therefore gets at most 2,000 reports a second.
+pub const POSITION_REPORT_SPACING: Duration = Duration::from_micros(500);
+/// The least time between one router's reports of its positions.
+pub const MIN_POSITION_REPORT_SPACING: Duration = Duration::from_millis(2);
+/// How often a router reports its sample of the traffic, and probes some workers.
+pub const TRAFFIC_INTERVAL: Duration = Duration::from_millis(250);
+/// A worker that has had no frame for this long asks the router whether one was lost.
+pub const FRAME_OVERDUE_AFTER: Duration = Duration::from_millis(600);
+/// The least time between two such questions.
+pub const FRAME_INQUIRY_INTERVAL: Duration = Duration::from_millis(300);
+
+// Reads and ingest at a gateway
+
+/// Ingest is refused while saved records have waited this long. A lost node is replaced sooner.
+pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
+/// A statement fails if the control log has not answered in this time.
+pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
+/// The list of connections leaves out a gateway that has not answered in this time.
+pub const GATEWAY_CALL_DEADLINE: Duration = Duration::from_secs(2);
+/// A gateway acknowledges records only by a catalog that was the newest at most this long ago.
+pub const CATALOG_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// What is kept for a read is dropped once nobody has asked for it for this long. It is more than a
+/// minute, which is a common time between a dashboard's refreshes.
+pub const KEPT_FOR: Duration = Duration::from_secs(90);
+/// A gateway logs that a kept view is still in use at most this often.
+pub const KEPT_RENEWED_AFTER: Duration = Duration::from_secs(15);
+/// A kept view that has been suspended is not tried again until this long after its last use.
+pub const KEPT_RETRIED_AFTER: Duration = Duration::from_secs(600);
+/// A read waits for what is kept for as long as it took without that, but within these bounds.
+pub const KEPT_PATIENCE: RangeInclusive<Duration> =
+    Duration::from_millis(400)..=Duration::from_secs(3);
+/// The longest that a user's scans rest after one of them, while many others of them wait.
+pub const MAX_SCAN_REST: Duration = Duration::from_secs(10);
+/// A read that keeps meeting faults fails after this long.
+pub const READ_DEADLINE: Duration = Duration::from_secs(60);
+/// The wait before a read or a subscription tries a newer version after a fault.
+pub const READ_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// That wait doubles with each failure in a row, up to this.
+pub const MAX_READ_RETRY_PAUSE: Duration = Duration::from_millis(400);
+/// While lost cells are rebuilt, subscriptions ask the others for their changes at this interval.
+pub const SURVIVORS_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A worker drops a waiting read if its caller has not asked after it for this long.
+pub const READ_ABANDONED_AFTER: Duration = Duration::from_secs(5);
+/// How often a gateway that the leader does not hear logs the versions that it needs held.
+pub const HOLD_LOGGING_INTERVAL: Duration = Duration::from_millis(250);
+/// It goes on doing so for this long, which is longer than any one read may take.
+pub const HOLD_LOGGING_PERIOD: Duration = READ_DEADLINE.saturating_mul(2);
+/// How long a query of streams' health waits for the routers and the coordinator.
+pub const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A reader's cache is dropped after this long unused.
+pub const READER_LIFETIME: Duration = Duration::from_secs(30);
+
+// Reading the log
+
+/// How often a node asks its log which damaged copies it has met.
+pub const DAMAGE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long to wait for an appended command to be read back before appending it again.
+pub const READ_BACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait before trying the control log again after an error.
+pub const CONTROL_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a reader that is waiting for an entry checks that the partition is long enough.
+pub const BOUNDS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long to wait before looking again for a good copy of a damaged entry.
+pub const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
+/// How often a node notes on its disk how far the control log reaches.
+pub const WITNESS_INTERVAL: Duration = Duration::from_millis(250);
+
+// The transport
+
+/// How often a caller asks the callee whether it is still working on a call.
+pub const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two warnings that another cluster is sending to this node.
+pub const FOREIGN_CLUSTER_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// How long to wait for another node to accept a connection.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The wait before connecting again after a failure.
+pub const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+/// A connection that has carried nothing for this long is closed.
+pub const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(20);
+/// A connection is busy for this long after it has carried an urgent message.
+pub const CONNECTION_BUSY_FOR: Duration = Duration::from_millis(150);
+/// The longest that a message which is not urgent waits on a busy connection for one that is.
+pub const MAX_LINGER: Duration = Duration::from_millis(80);
+
+const fn is_shorter(shorter: Duration, longer: Duration) -> bool {
+    shorter.as_micros() < longer.as_micros()
+}
+
+const _: () = {
+    // One late heartbeat raises no suspicion, and suspicion comes before eviction.
+    assert!(is_shorter(HEARTBEAT_INTERVAL, FAILED_TOGETHER_WITHIN));
+    assert!(is_shorter(FAILED_TOGETHER_WITHIN, SUSPECT_AFTER));
+    assert!(is_shorter(SUSPECT_AFTER, DEAD_AFTER));
+    assert!(is_shorter(DEAD_AFTER, ALL_DEAD_AFTER));
+    // An idle cluster is taken neither for a dead leader nor for lost frames.
+    assert!(is_shorter(IDLE_CUT_INTERVAL, TAKEOVER_AFTER_HANGUP));
+    assert!(is_shorter(SIGN_OF_LIFE_INTERVAL, TAKEOVER_AFTER));
+    assert!(is_shorter(IDLE_CUT_INTERVAL, FRAME_OVERDUE_AFTER));
+    // A caller that is still waiting asks many times before its read is dropped.
+    assert!(is_shorter(
+        INQUIRY_INTERVAL.saturating_mul(4),
+        READ_ABANDONED_AFTER
+    ));
+    // A lost node is replaced before the wait for it has input refused.
+    assert!(is_shorter(DEAD_AFTER, MAX_INGEST_LAG));
+};

@@ -1,0 +1,481 @@
+//! Decides the changes that start and end builds.
+//!
+//! Backfill, recovery, rebalancing and a change of plan all take the same form: a set of new cells,
+//! and a list of sources for their history. The functions here differ only in which cells are new
+//! and which sources they choose. Each must choose sources that together hold every row that the
+//! new cells lack, with no row in two of them. The `control` crate's `builds.rs` explains why the
+//! hand-over is then exact.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{
+    Blob, Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Grid,
+    HistorySource, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, ViewId, WorkerId,
+};
+use skewproof_hypercube::{CellIndex, Plan, Proposal};
+use skewproof_join::join_graph;
+use skewproof_net::Outcome;
+use skewproof_query::View;
+
+use crate::liveness::Liveness;
+use crate::placement::CellCounts;
+use crate::suspects::Suspects;
+use crate::twins;
+
+/// A build that only evens out the workers moves one cell in this many, or [`MIN_MOVES_AT_ONCE`]. A
+/// machine that has returned would otherwise fill all its cells at once, and fall behind in them.
+const CELLS_FOR_EACH_MOVE: usize = 40;
+const MIN_MOVES_AT_ONCE: usize = 4;
+/// Roughly how much of a checkpoint's size a replay of the log makes up for in a second.
+const REPLAYED_BYTES_A_SECOND: u64 = 100 << 20;
+
+/// The changes that end `build` if it is over, or that replace the nodes which it has lost.
+pub fn conclude(
+    state: &ControlState,
+    liveness: &Liveness,
+    suspects: &Suspects,
+    deployment: &Deployment,
+    build: &Build,
+) -> Vec<Change> {
+    let view = deployment.view.id;
+    let abort = |why: &str| Change::AbortBuild {
+        view,
+        why: why.into(),
+    };
+    let whole = (deployment.serving()).filter(|grid| state.layout.is_whole(grid));
+    let is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
+    // A worker also stops being suspect when the threshold is raised because other workers were
+    // slow. That does not show that this one is alive, so require a recent heartbeat.
+    let is_heard = |cell: &Placement| {
+        let member = state.layout.workers.get(&cell.worker);
+        member.is_some_and(|member| liveness.is_on_time(&member.node))
+    };
+    let is_needless = |grid: &Grid| {
+        let mut places = grid.cells.iter().zip(&build.grid.cells);
+        !suspects.hold_part_of(grid) && places.all(|(old, new)| old.id == new.id || is_heard(old))
+    };
+    let has_new_cells = build.grid.cells.iter().any(|cell| build.is_new(cell));
+    if is_recovering && has_new_cells && whole.is_some_and(is_needless) {
+        return vec![abort("their workers have been heard again")];
+    }
+    let (mut total, mut takeovers) = (Some(0), Vec::new());
+    for (index, source) in build.sources.iter().enumerate() {
+        let node = match source {
+            HistorySource::Cell(cell) => (deployment.serving())
+                .and_then(|grid| state.layout.workers.get(&grid.cells.get(*cell)?.worker))
+                .map(|member| &member.node),
+            HistorySource::Checkpoint { worker, .. } => {
+                state.layout.workers.get(worker).map(|member| &member.node)
+            }
+            // A later build will replace whatever these have delivered.
+            HistorySource::Views { .. } if build.grid.is_interrupted() => continue,
+            HistorySource::Replay { router, .. } | HistorySource::Views { router, .. } => {
+                Some(router)
+            }
+        };
+        let reports = node.and_then(|node| liveness.report(node)).into_iter();
+        let mut reports = reports.flat_map(|report| &report.sources);
+        let report = reports.find(|report| (report.grid, report.source) == (build.grid.id, index));
+        match report.map(|report| &report.outcome) {
+            Some(Outcome::Delivered { bytes }) => {
+                total = total.map(|total| bytes.saturating_add(total))
+            }
+            Some(Outcome::Damaged {
+                subject,
+                checkpoint,
+                why,
+            }) => {
+                let discard = CheckpointChange::Discard(*subject, *checkpoint, why.clone());
+                return vec![Change::Checkpoints(discard), abort(why)];
+            }
+            Some(Outcome::AwaitingStore) if is_replay_worthwhile(state, deployment, build) => {
+                let subject = Subject::View(view);
+                let newest = state.checkpoints.newest_version(subject);
+                let distrust = newest.map(|version| CheckpointChange::Distrust(subject, version));
+                let abort = abort("the checkpoint store does not answer, so the log is replayed");
+                return distrust
+                    .map(Change::Checkpoints)
+                    .into_iter()
+                    .chain([abort])
+                    .collect();
+            }
+            Some(Outcome::Impossible(why)) if whole.is_none() => {
+                let why = why.clone();
+                return vec![Change::LoseView { view, why }];
+            }
+            Some(Outcome::Failed(why) | Outcome::Impossible(why)) => return vec![abort(why)],
+            None | Some(Outcome::AwaitingStore) => {
+                total = None;
+                let lost_router = source.router().filter(|router| !liveness.is_fit(router));
+                if build.takeovers_of(index).is_some() && (node.is_none() || lost_router.is_some())
+                {
+                    takeovers.extend(take_over(state, liveness, deployment, build, index));
+                } else if let Some(router) = lost_router {
+                    return vec![abort(&format!("{} was lost", router.name))];
+                }
+            }
+        }
+    }
+    total.map_or(takeovers, |bytes| vec![Change::FinishBuild { view, bytes }])
+}
+
+/// Whether a build that is waiting for the store should replay the whole log instead. That discards
+/// what it has loaded, and takes long for a large view, while the store may only be busy. So the build
+/// first waits for about as long as the replay would take.
+fn is_replay_worthwhile(state: &ControlState, deployment: &Deployment, build: &Build) -> bool {
+    let view = &deployment.view;
+    let checkpoint = state.checkpoints.newest(Subject::View(view.id));
+    let bytes = checkpoint
+        .and_then(|it| it.views.get(&view.id))
+        .map_or(0, |it| it.bytes);
+    let waited_seconds = state.clock_micros.saturating_sub(build.time_micros) / 1_000_000;
+    state.can_replay(view) && waited_seconds >= (bytes / REPLAYED_BYTES_A_SECOND) as i64
+}
+
+/// Gives a recovery's source, whose node has been lost, to another node if there is one.
+fn take_over(
+    state: &ControlState,
+    liveness: &Liveness,
+    Deployment { view, .. }: &Deployment,
+    build: &Build,
+    index: usize,
+) -> Option<Change> {
+    let mut source = build.sources[index].clone();
+    match &mut source {
+        HistorySource::Cell(_) | HistorySource::Views { .. } => return None,
+        HistorySource::Replay {
+            router, partition, ..
+        } => {
+            let successor = state.layout.assignment.get(*partition as usize)?.as_ref();
+            *router = successor.filter(|it| liveness.is_fit(it))?.clone();
+        }
+        HistorySource::Checkpoint {
+            worker,
+            version,
+            manifests,
+        } => {
+            let cells = &build.grid.cells;
+            let wanted = Vec::from_iter((0..cells.len()).filter(|at| build.is_new(&cells[*at])));
+            *worker = cells[*wanted.get(index % wanted.len().max(1))?].worker;
+            // Most of what the lost worker was reading was for its own cell, which has gone too.
+            let mut kept = state.checkpoints.of(Subject::View(view.id));
+            if let Some(checkpoint) = kept.find(|it| it.version == *version) {
+                let needed = BTreeMap::from_iter(
+                    needed_manifests(checkpoint, view, &build.grid.plan, &wanted)
+                        .map(|(_, manifest)| manifest),
+                );
+                let still_needed = |(blob, _): &(Blob, _)| Some((*blob, needed.get(blob)?.clone()));
+                *manifests = manifests.iter().filter_map(still_needed).collect();
+            }
+        }
+    }
+    Some(Change::TakeOverSource {
+        view: view.id,
+        index,
+        source,
+    })
+}
+
+/// Starts a build of a whole new grid from the input log, and from the view's checkpoint if it
+/// already has one. Each cell goes to the worker that has the same index in `old`, where that is
+/// possible.
+pub fn backfill(
+    state: &ControlState,
+    loads: &mut CellCounts,
+    view: ViewId,
+    old: Option<&Grid>,
+    Proposal { plan, reason }: Proposal,
+) -> Option<Change> {
+    let workers: Vec<_> = loads
+        .spread(plan.cells(), old)?
+        .into_iter()
+        .map(Some)
+        .collect();
+    let sources = history(state, loads, view, &plan, &workers)?;
+    Some(Change::StartBuild {
+        view,
+        plan: Some(Arc::new(plan)),
+        twins: twins::for_build(loads, old, &workers),
+        workers,
+        sources,
+        purpose: Purpose::Backfill,
+        reason,
+    })
+}
+
+/// New cells for those of `grid` whose workers are gone or suspected. No other cell is touched.
+pub fn recover(
+    state: &ControlState,
+    loads: &mut CellCounts,
+    suspects: &Suspects,
+    view: ViewId,
+    grid: &Grid,
+) -> Option<Change> {
+    let survivor = |(index, cell): (CellIndex, &Placement)| {
+        let is_member = state.layout.workers.contains_key(&cell.worker);
+        (is_member && !suspects.hold_all_copies(grid, index)).then_some(cell.worker)
+    };
+    let survivors = Vec::from_iter(grid.cells.iter().enumerate().map(survivor));
+    let workers = changed(grid, loads.fill(survivors)?);
+    let sources = history(state, loads, view, &grid.plan, &workers)?;
+    let reason = format!("recovering {} lost cells", workers.iter().flatten().count());
+    Some(Change::StartBuild {
+        view,
+        plan: None,
+        twins: twins::kept(Some(grid), &workers),
+        workers,
+        sources,
+        purpose: Purpose::Recovery,
+        reason,
+    })
+}
+
+/// Starts a build that only replaces the derived rows of an interrupted grid, if the views that it
+/// reads can all be read again.
+pub fn resync(state: &ControlState, view: ViewId, grid: &Grid) -> Option<Change> {
+    let workers = vec![None; grid.cells.len()];
+    Some(Change::StartBuild {
+        view,
+        plan: None,
+        twins: twins::kept(Some(grid), &workers),
+        workers,
+        sources: Some(from_views(state, view)?).filter(|sources| !sources.is_empty())?,
+        purpose: Purpose::Recovery,
+        reason: "resyncing with the views that it reads".into(),
+    })
+}
+
+/// How much of a grid to build anew.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Extent {
+    /// Only the cells that lose rows under the new plan. The others are repartitioned in place.
+    Disturbed,
+    Whole,
+}
+
+/// Starts a migration: new cells that are filled from the old ones. They are for a new plan, such as
+/// one that splits a hot key.
+pub fn migrate(
+    loads: &mut CellCounts,
+    view: ViewId,
+    old: &Grid,
+    Proposal { plan, reason }: Proposal,
+    extent: Extent,
+) -> Option<Change> {
+    let places = loads.spread(plan.cells(), Some(old))?;
+    let disturbed = old.plan.disturbed_by(&plan);
+    let is_kept = |cell: usize| {
+        extent == Extent::Disturbed
+            && disturbed.get(cell) == Some(&false)
+            && old.cells[cell].worker == places[cell]
+    };
+    let worker = |cell: usize| (!is_kept(cell)).then_some(places[cell]);
+    let sources = (0..old.cells.len()).filter(|cell| !is_kept(*cell));
+    let workers = Vec::from_iter((0..places.len()).map(worker));
+    Some(Change::StartBuild {
+        view,
+        twins: twins::for_build(loads, Some(old), &workers),
+        workers,
+        sources: sources.map(HistorySource::Cell).collect(),
+        plan: Some(Arc::new(plan)),
+        purpose: Purpose::Migration,
+        reason,
+    })
+}
+
+/// Whether some cell would delay a version for longer than `limit` while inserting the rows that it
+/// gains in `build`.
+pub fn repartitions_too_much(liveness: &Liveness, build: &Build, limit: Duration) -> bool {
+    let work = liveness.all().flat_map(|(_, heard)| &heard.report.views);
+    work.filter_map(|work| work.repartition)
+        .any(|(plan, time)| plan == build.grid.id && time > limit)
+}
+
+/// Moves the cells that are on a draining worker, or that share one while another is free. It also
+/// adds, moves and removes second copies, so that each cell has as many as the view's options say.
+pub fn even_out(loads: &mut CellCounts, view: ViewId, grid: &Grid) -> Option<Change> {
+    let mut places = loads.spread(grid.cells.len(), Some(grid))?;
+    let mut moves_left = MIN_MOVES_AT_ONCE.max(grid.cells.len() / CELLS_FOR_EACH_MOVE);
+    for (place, cell) in places.iter_mut().zip(&grid.cells) {
+        if *place != cell.worker && loads.is_usable(cell.worker) {
+            match moves_left.checked_sub(1) {
+                Some(left) => moves_left = left,
+                None => *place = cell.worker,
+            }
+        }
+    }
+    let twins = twins::even_out(loads, grid, &places, moves_left);
+    let workers = changed(grid, places);
+    let is_new_twin = |index: &usize| matches!(twins.get(index), Some(Some(_)));
+    let sources = (0..workers.len()).filter(|at| workers[*at].is_some() || is_new_twin(at));
+    let sources = Vec::from_iter(sources.map(HistorySource::Cell));
+    let (moved, copied) = (workers.iter().flatten(), twins.values().flatten());
+    let reason = match (moved.count(), copied.count()) {
+        (0, 0) if twins.len() == grid.twins.len() => return None,
+        (0, 0) => "removing second copies".into(),
+        (0, copied) => format!("making second copies of {copied} cells"),
+        (moved, copied) => format!("moving {} cells to even out the workers", moved + copied),
+    };
+    Some(Change::StartBuild {
+        view,
+        plan: None,
+        workers,
+        twins,
+        sources,
+        purpose: Purpose::Migration,
+        reason,
+    })
+}
+
+fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {
+    let cells = grid.cells.iter().zip(workers);
+    cells
+        .map(|(cell, worker)| (worker != cell.worker).then_some(worker))
+        .collect()
+}
+
+/// The sources for all of `view`'s history, for the cells of `plan` for which `workers` names a worker.
+fn history(
+    state: &ControlState,
+    loads: &CellCounts,
+    view: ViewId,
+    plan: &Plan,
+    workers: &[Option<WorkerId>],
+) -> Option<Vec<HistorySource>> {
+    let mut sources = from_views(state, view)?;
+    let definition = &state.layout.views.get(&view)?.view;
+    if definition.logged_streams().next().is_some() {
+        sources.extend(from_checkpoint_and_log(state, loads, view, plan, workers)?);
+    }
+    Some(sources)
+}
+
+/// The sources for a snapshot of the views that `view` reads. There are none while any of those
+/// cannot be read. A build then does the rest meanwhile, and its grid is resynced afterwards.
+fn from_views(state: &ControlState, view: ViewId) -> Option<Vec<HistorySource>> {
+    let (layout, deployment) = (&state.layout, state.layout.views.get(&view)?);
+    // An interrupted cell may still gain rows at its grid's first version, and a resync would not
+    // replace those.
+    let is_settled = |grid: &Grid| !grid.is_interrupted() || grid.from <= state.head();
+    if !(deployment.view.reads_views()
+        && deployment.serving().is_none_or(is_settled)
+        && layout.sources_are_readable(deployment, state.head()))
+    {
+        return Some(Vec::new());
+    }
+    let routers = Option::<BTreeSet<_>>::from_iter(layout.assignment.iter().map(Option::as_ref))?;
+    let source = |router: &Node| HistorySource::Views {
+        router: router.clone(),
+        slices: layout.partitions_of(router),
+    };
+    Some(routers.into_iter().map(source).collect())
+}
+
+/// The sources for `view`'s logged records up to the newest version: its newest checkpoint, if it has one,
+/// and a replay of the input since then. They supply the cells of `plan` for which `workers` names
+/// a worker.
+fn from_checkpoint_and_log(
+    state: &ControlState,
+    loads: &CellCounts,
+    view: ViewId,
+    plan: &Plan,
+    workers: &[Option<WorkerId>],
+) -> Option<Vec<HistorySource>> {
+    let routers: Vec<&Node> = state
+        .layout
+        .assignment
+        .iter()
+        .map(Option::as_ref)
+        .collect::<Option<_>>()?;
+    let (cut, definition) = (state.cuts.back()?, &state.layout.views.get(&view)?.view);
+    let is_unreadable =
+        state.checkpoints.doubts.get(&Subject::View(view)) == Some(&Doubt::Unreadable);
+    let checkpoint = (state.checkpoints.newest(Subject::View(view)))
+        .filter(|_| !(is_unreadable && state.can_replay(definition)));
+    let start = |partition: u32| {
+        let (index, birth) = (
+            partition as usize,
+            state.before_streams(definition, partition),
+        );
+        match (checkpoint, state.retention.origin_for(Some(view))) {
+            (Some(saved), _) => ReplayStart::Checkpoint {
+                version: saved.version,
+                partition_state: saved.partitions[index],
+                offset: saved.positions[index].offset,
+            },
+            (None, Some(origin)) if birth.offset <= origin.point.first_needed(partition) => {
+                let archive = origin.archives.get(index).copied();
+                ReplayStart::Origin(origin.point.partitions[index], archive)
+            }
+            (None, _) => ReplayStart::StreamsCreated(birth),
+        }
+    };
+    let replay = |(partition, router): (u32, &&Node)| HistorySource::Replay {
+        router: (*router).clone(),
+        partition,
+        from: start(partition),
+        to: cut.position(partition),
+    };
+    let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();
+    if let Some(checkpoint) = checkpoint {
+        sources.extend(from_checkpoint(
+            checkpoint, loads, definition, plan, workers,
+        ));
+    }
+    Some(sources)
+}
+
+/// Assigns a reader to each saved cell that may own rows for the new cells. If there is a new cell
+/// at the same index, its worker reads it, since it needs most of the rows. The others hold only a few,
+/// but after a change of plan they may be most of the checkpoint. So they go round-robin to all the
+/// workers, starting with those that have no cell to fill.
+fn from_checkpoint(
+    checkpoint: &Checkpoint,
+    loads: &CellCounts,
+    view: &View,
+    plan: &Plan,
+    workers: &[Option<WorkerId>],
+) -> impl Iterator<Item = HistorySource> {
+    let wanted: Vec<CellIndex> = (0..workers.len())
+        .filter(|at| workers[*at].is_some())
+        .collect();
+    let (filling, mut readers) = (
+        BTreeSet::from_iter(workers.iter().flatten()),
+        loads.by_turns(),
+    );
+    readers.sort_by_key(|worker| filling.contains(worker));
+    let mut in_turn = readers.into_iter().cycle();
+    let mut by_worker: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
+    for (cell, manifest) in needed_manifests(checkpoint, view, plan, &wanted) {
+        let in_place = workers.get(cell).copied().flatten();
+        if let Some(worker) = in_place.or_else(|| in_turn.next()) {
+            by_worker.entry(worker).or_default().push(manifest);
+        }
+    }
+    (by_worker.into_iter()).map(|(worker, manifests)| HistorySource::Checkpoint {
+        worker,
+        version: checkpoint.version,
+        manifests,
+    })
+}
+
+/// The saved cells that may own rows for the `wanted` cells of `plan`. Each comes with its manifest,
+/// and with the aliases that such rows may belong to.
+fn needed_manifests(
+    checkpoint: &Checkpoint,
+    view: &View,
+    plan: &Plan,
+    wanted: &[CellIndex],
+) -> impl Iterator<Item = (CellIndex, (Blob, Vec<usize>))> {
+    let (saved, graph) = (&checkpoint.views[&view.id], join_graph(view));
+    let owners = |alias| saved.plan.owners(&graph, alias, plan, wanted);
+    let owners: Vec<_> = (0..graph.aliases.len()).map(owners).collect();
+    (saved.manifests.iter().enumerate()).filter_map(move |(cell, manifest)| {
+        let is_saved = |alias: &usize| !view.aliases[*alias].stream.is_signed;
+        let aliases = (0..owners.len()).filter(is_saved);
+        let aliases = Vec::from_iter(aliases.filter(|alias| owners[*alias][cell]));
+        (!aliases.is_empty()).then_some((cell, (*manifest, aliases)))
+    })
+}

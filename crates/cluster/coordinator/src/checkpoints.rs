@@ -1,0 +1,252 @@
+//! Decides when to start a checkpoint, which views it includes, and when it has completed or
+//! failed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{
+    Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart, ControlState, Cut, Deployment,
+    HistorySource, Node, Subject, Version, ViewCheckpoint, ViewId, timing,
+};
+
+use crate::janitor::Findings;
+use crate::liveness::Liveness;
+
+/// The timing of checkpoint attempts, as this coordinator has observed it. Times are on the clock
+/// of [`Liveness`].
+#[derive(Default)]
+pub struct CheckpointSchedule {
+    running: Option<Version>,
+    started_at: Duration,
+    saved: Option<Version>,
+    saved_at: Duration,
+    failed_at: Option<Duration>,
+    /// The janitor's findings that have not been logged yet, and the error from its last pass.
+    findings: Vec<CheckpointChange>,
+    store_trouble: Option<String>,
+}
+
+impl CheckpointSchedule {
+    /// Records the versions of the running attempt and of the newest completed checkpoint.
+    pub fn note(&mut self, running: Option<Version>, saved: Option<Version>, now: Duration) {
+        if running != self.running {
+            (self.running, self.started_at) = (running, now);
+        }
+        if saved > self.saved {
+            (self.saved, self.saved_at) = (saved, now);
+        }
+    }
+
+    /// Keeps the janitor's findings for the next decision. If they never reach the log, its next
+    /// pass finds them again.
+    pub fn note_findings(&mut self, findings: Findings) {
+        (self.findings, self.store_trouble) = (findings.changes, findings.trouble);
+    }
+
+    /// Whether to start an attempt. The full interval is waited only after a checkpoint succeeds.
+    /// An interrupted attempt is retried at once, because the input that a recovery would replay
+    /// keeps growing.
+    pub fn is_due(&self, now: Duration, interval: Duration) -> bool {
+        self.running.is_none()
+            && now - self.saved_at >= interval
+            && (self.failed_at)
+                .is_none_or(|at| now - at >= interval.min(timing::CHECKPOINT_RETRY_PAUSE))
+    }
+
+    /// What there is to log about checkpoints.
+    pub fn changes(
+        &mut self,
+        state: &ControlState,
+        liveness: &Liveness,
+        interval: Duration,
+    ) -> Vec<CheckpointChange> {
+        let running_for = (self.running).map_or(Duration::ZERO, |_| liveness.now - self.started_at);
+        // Conclude the attempt before logging findings. A finding may cancel the attempt, which
+        // must not complete after that.
+        let mut changes = Vec::from_iter(conclude(
+            state,
+            liveness,
+            running_for >= timing::CHECKPOINT_TIMEOUT,
+        ));
+        if let [CheckpointChange::Fail(_)] = changes[..] {
+            self.failed_at = Some(liveness.now);
+        }
+        let archived = conclude_archiving(state, liveness);
+        let not_archived = archived.as_ref().and_then(|it| it.as_ref().err()).cloned();
+        changes.extend(archived.and_then(Result::ok));
+        changes.append(&mut self.findings);
+        let limit = interval + timing::SLOW_CHECKPOINT;
+        let slow = || format!("a checkpoint has been running for more than {limit:?}");
+        let trouble =
+            (self.store_trouble.clone().or(not_archived)).or((running_for > limit).then(slow));
+        if trouble.is_some() != state.checkpoints.store_trouble.is_some() {
+            changes.push(CheckpointChange::StoreTrouble(trouble));
+        }
+        changes
+    }
+}
+
+/// The attempt to start at `cut`, if one is possible and there is something new to save.
+pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<CheckpointAttempt> {
+    let (layout, checkpoints) = (&state.layout, &state.checkpoints);
+    // A view is left out while a build is reading one of its checkpoints. Otherwise newer
+    // checkpoints could replace that one, and it would be deleted. A lagging view is left out too,
+    // because the others would have to wait for it.
+    let can_save = |deployment: &Deployment| {
+        let mut sources = (deployment.lifecycle.build().into_iter()).flat_map(|it| &it.sources);
+        deployment
+            .serving()
+            .is_some_and(|grid| layout.is_whole(grid))
+            && layout.needs_checkpoints(deployment.view.id)
+            && !state.lagging.contains_key(&deployment.view.id)
+            && !sources.any(|source| matches!(source, HistorySource::Checkpoint { .. }))
+    };
+    let base = |view| Some(checkpoints.trusted(Subject::View(view))?.version);
+    let views = layout.views.iter().filter(|(_, view)| can_save(view));
+    let bases: BTreeMap<ViewId, _> = views.map(|(id, _)| (*id, base(*id))).collect();
+    let is_current = checkpoints
+        .trusted(Subject::Partitions)
+        .is_some_and(|newest| {
+            newest.positions == cut.positions
+                && bases.values().all(|base| *base == Some(newest.version))
+                && (newest.views.keys()).all(|view| layout.needs_checkpoints(*view))
+                && checkpoints.failures.is_empty()
+        });
+    // Input is trimmed only up to the older checkpoint, so a table's last records need one more.
+    let has_tables = state.catalog.streams().any(|stream| stream.table.is_some());
+    let older = checkpoints.all().iter().nth_back(1);
+    let is_current =
+        is_current && (!has_tables || older.is_some_and(|older| older.positions == cut.positions));
+    let possible = !layout.workers.is_empty()
+        && layout.assignment.iter().all(Option::is_some)
+        && (!bases.is_empty() || layout.named().all(|view| view.serving().is_none()));
+    (possible && !is_current).then(|| CheckpointAttempt {
+        bases: Arc::new(bases),
+        spread_ms: (interval / 3).as_millis().try_into().unwrap_or(u32::MAX),
+    })
+}
+
+/// Ends the running attempt, once every part of it has been saved or has failed.
+fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<CheckpointChange> {
+    let (cut, layout) =
+        (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.frontier())?;
+    let reports = liveness.all().flat_map(|(_, heard)| &heard.report.saved);
+    let reports: BTreeMap<_, _> = (reports.filter(|saved| saved.version == cut.version))
+        .map(|saved| (saved.part, saved))
+        .collect();
+    // Collects the outcomes of some parts. The result is `None` while one is still awaited and none
+    // has failed.
+    let gather = |parts: Vec<CheckpointPart>| {
+        let outcomes = Vec::from_iter(parts.iter().filter_map(|part| reports.get(part)));
+        match outcomes.iter().map(|it| it.outcome.clone()).collect() {
+            Ok::<Vec<_>, _>(saved) if saved.len() < parts.len() => is_late.then(|| {
+                Err(format!(
+                    "it was not saved within {:?}",
+                    timing::CHECKPOINT_TIMEOUT
+                ))
+            }),
+            ended => Some(ended),
+        }
+    };
+    let partitions = match gather(
+        (0..cut.positions.len() as u32)
+            .map(CheckpointPart::Partition)
+            .collect(),
+    )? {
+        Ok(partitions) => partitions.into_iter().map(|(blob, _)| blob).collect(),
+        Err(why) => return Some(CheckpointChange::Fail(why)),
+    };
+    let (mut views, mut failures) = (BTreeMap::new(), BTreeMap::new());
+    for id in cut.checkpoint_attempt.as_ref()?.bases.keys() {
+        let grid = layout.views.get(id).and_then(|it| it.grid_at(cut.version));
+        let is_awaited = state.layout.needs_checkpoints(*id) && !state.lagging.contains_key(id);
+        let Some(grid) = grid.filter(|_| is_awaited) else {
+            continue;
+        };
+        match gather(
+            grid.cells
+                .iter()
+                .map(|cell| CheckpointPart::Cell(cell.id))
+                .collect(),
+        )? {
+            Ok(cells) => {
+                let saved = ViewCheckpoint {
+                    plan: grid.plan.clone(),
+                    manifests: cells.iter().map(|(manifest, _)| *manifest).collect(),
+                    bytes: (cells.iter()).fold(0, |sum, (_, bytes)| bytes.saturating_add(sum)),
+                };
+                views.insert(*id, Arc::new(saved));
+            }
+            Err(why) => drop(failures.insert(Subject::View(*id), why)),
+        }
+    }
+    let mut records = BTreeMap::<u64, u64>::new();
+    for (stream, count) in reports.values().flat_map(|saved| &saved.records) {
+        let total = records.entry(*stream).or_default();
+        *total = total.saturating_add(*count);
+    }
+    let checkpoint = Checkpoint {
+        version: cut.version,
+        time_micros: cut.time_micros,
+        positions: cut.positions.clone(),
+        partitions,
+        records,
+        views,
+    };
+    Some(CheckpointChange::Complete {
+        checkpoint,
+        failures,
+    })
+}
+
+/// Ends the running archiving once every partition has its archive, or says why one is failing.
+fn conclude_archiving(
+    state: &ControlState,
+    liveness: &Liveness,
+) -> Option<Result<CheckpointChange, String>> {
+    let task = (state.retention.archiving.as_ref()).filter(|task| task.written.is_none())?;
+    let outcome = |(partition, router): (u32, &Option<Node>)| {
+        let mut saved = liveness.report(router.as_ref()?)?.saved.iter();
+        let wanted = (task.version, CheckpointPart::Archive(partition));
+        Some(
+            (saved.find(|it| (it.version, it.part) == wanted))?
+                .outcome
+                .clone(),
+        )
+    };
+    let outcomes = Vec::from_iter((0..).zip(&state.layout.assignment).filter_map(outcome));
+    let mut written = match Result::<Vec<_>, _>::from_iter(outcomes) {
+        Ok(written) if written.len() < state.layout.assignment.len() => return None,
+        Ok(written) => written,
+        Err(why) => return Some(Err(format!("input cannot be archived: {why}"))),
+    };
+    if written.iter().all(|(_, bytes)| *bytes == 0) {
+        written.clear();
+    }
+    let archives = written.into_iter().map(|(index, _)| index).collect();
+    Some(Ok(CheckpointChange::Archived(task.version, archives)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_is_given_up_is_tried_again_at_once() {
+        let (at, interval) = (Duration::from_secs, Duration::from_secs(10));
+        let mut schedule = CheckpointSchedule::default();
+        schedule.note(None, Some(1), at(3));
+        assert!(!schedule.is_due(at(12), interval));
+        assert!(schedule.is_due(at(13), interval));
+
+        schedule.note(Some(2), Some(1), at(13));
+        assert!(!schedule.is_due(at(15), interval));
+        schedule.note(None, Some(1), at(15));
+        assert!(schedule.is_due(at(15), interval));
+
+        schedule.note(Some(3), Some(1), at(16));
+        schedule.note(None, Some(3), at(19));
+        assert!(!schedule.is_due(at(28), interval));
+    }
+}

@@ -1,0 +1,336 @@
+//! Drives one view through its [`Lifecycle`]: gives it cells, replaces lost ones, and moves it to
+//! the plans that its planner proposes.
+//!
+//! A controller only returns changes for the leader to log. All that it remembers is advice about
+//! timing, so a coordinator that takes over starts with a new one.
+//!
+//! **A view's first plan.** Nothing is known of a new view's traffic, so its first cells follow a
+//! guess. As soon as the routers have sampled enough records, the planner fits a plan to them, and
+//! the view is backfilled again under that plan. Its rows then come from the few routers, and not
+//! from the old cells, which would each open a connection to every other worker to send a few
+//! rows. No input waits for any of this, so it holds up no other view.
+
+use std::time::Duration;
+
+use skewproof_control::{Build, Change, ControlState, Deployment, Grid, Lifecycle, ViewId, timing};
+use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
+use skewproof_join::join_graph;
+use skewproof_net::PlanStatus;
+use skewproof_query::{Value, View};
+
+use crate::builds::Extent;
+use crate::gauges::Gauges;
+use crate::laggards::Laggards;
+use crate::liveness::Liveness;
+use crate::placement::CellCounts;
+use crate::reshape_delay::ReshapeDelay;
+use crate::suspects::Suspects;
+use crate::width::{Width, is_always_wide};
+use crate::{Policy, builds};
+
+/// How long the membership has stood still.
+#[derive(Clone, Copy)]
+pub struct Stability {
+    pub since_change: Duration,
+    pub since_admission: Duration,
+}
+
+/// What the controllers of all views see in one review of the cluster.
+pub struct Review<'a> {
+    pub state: &'a ControlState,
+    pub liveness: &'a Liveness,
+    pub policy: &'a Policy,
+    pub stability: Stability,
+    pub suspects: Suspects,
+    /// Each controller adds the cells that it places, so that the next one sees them.
+    pub loads: CellCounts,
+}
+
+pub struct ViewController {
+    view: ViewId,
+    graph: JoinGraph,
+    planner: Planner,
+    next_planning: Duration,
+    next_build: Duration,
+    /// The pause after the last build, if it failed.
+    retry_pause: Duration,
+    /// A plan whose in-place repartition would have delayed a version for too long. The next build
+    /// uses it again, and replaces every cell.
+    deferred: Option<Proposal>,
+    /// When the view last had no build.
+    idle_at: Duration,
+    gauges: Gauges,
+    laggards: Laggards,
+    reshape_delay: ReshapeDelay,
+    width: Width,
+}
+
+impl ViewController {
+    pub fn new(view: &View, policy: &Policy) -> Self {
+        let graph = join_graph(view);
+        Self {
+            view: view.id,
+            planner: Planner::new(graph.clone(), policy.partitioning.clone()),
+            graph,
+            next_planning: Duration::ZERO,
+            next_build: Duration::ZERO,
+            retry_pause: Duration::ZERO,
+            deferred: None,
+            idle_at: Duration::ZERO,
+            gauges: Gauges::default(),
+            laggards: Laggards::default(),
+            reshape_delay: ReshapeDelay::default(),
+            width: Width::default(),
+        }
+    }
+
+    pub fn observe(&mut self, now: Duration, traffic: &Traffic) {
+        self.planner.observe(now.as_millis() as u64, traffic);
+    }
+
+    /// The changes that take the view on from the state that it is in.
+    pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
+        let dropped = (self.laggards).review(review.state, review.liveness, deployment);
+        if !dropped.is_empty() {
+            return dropped;
+        }
+        let replicas = deployment.options.replicas;
+        (review.loads).prepare_for(replicas, self.laggards.recent(&review.state.layout));
+        let may_build = review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
+            && review.loads.workers() > 0
+            && review.liveness.now >= self.next_build;
+        match (&deployment.lifecycle, deployment.serving()) {
+            (Lifecycle::Created, _) if may_build => Vec::from_iter(self.start_first_build(review)),
+            (Lifecycle::Live, Some(grid)) if may_build => {
+                Vec::from_iter(self.start_next_build(review, grid))
+            }
+            (Lifecycle::Backfilling(build), _) => (self.end_build(review, deployment, build))
+                .or_else(|| self.restart_backfill(review, build))
+                .unwrap_or_default(),
+            (Lifecycle::Migrating(build), _) => (self.defer_large_repartition(review, build))
+                .or_else(|| self.end_build(review, deployment, build))
+                .unwrap_or_default(),
+            (Lifecycle::Recovering(build), Some(grid)) => (self
+                .end_build(review, deployment, build))
+            .or_else(|| self.widen_recovery(review, grid, build))
+            .unwrap_or_default(),
+            (
+                Lifecycle::Created
+                | Lifecycle::Live
+                | Lifecycle::Recovering(_)
+                | Lifecycle::Failed(_)
+                | Lifecycle::Suspended(_),
+                _,
+            ) => Vec::new(),
+        }
+    }
+
+    pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {
+        let plan = &deployment.serving()?.plan;
+        let mut explanation = plan.explain(&self.graph);
+        let copies = self.planner.expected_copies(plan);
+        explanation.push(format!("expected copies: {copies:.2}"));
+        Some(PlanStatus {
+            view: deployment.view.name.clone(),
+            explanation,
+            heavy_hitters: self.planner.heavy_hitters(plan),
+        })
+    }
+
+    fn start_first_build(&mut self, review: &mut Review<'_>) -> Option<Change> {
+        self.idle_at = review.liveness.now;
+        // While workers are suspected, it is not known how many there are to plan for.
+        if !review.suspects.is_empty() {
+            return None;
+        }
+        let workers = self.within_width(review, review.loads.workers(), Width::first);
+        let guess = Proposal {
+            plan: self.planner.guess(workers),
+            reason: "a new view".into(),
+        };
+        builds::backfill(review.state, &mut review.loads, self.view, None, guess)
+    }
+
+    /// How many of `workers` the view may use, where `limit` gives its width.
+    fn within_width(
+        &mut self,
+        review: &Review<'_>,
+        workers: usize,
+        limit: impl FnOnce(&mut Width) -> usize,
+    ) -> usize {
+        if is_always_wide(&review.state.layout, self.view) {
+            self.width = Width::default();
+            return workers;
+        }
+        workers.min(limit(&mut self.width))
+    }
+
+    /// Recovery comes first, then the first fitted plan, and then any other improvement.
+    fn start_next_build(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
+        self.idle_at = review.liveness.now;
+        if !review.state.layout.is_whole(grid) || review.suspects.hold_part_of(grid) {
+            let (loads, suspects) = (&mut review.loads, &review.suspects);
+            builds::recover(review.state, loads, suspects, self.view, grid)
+        } else if !review.suspects.is_empty() || grid.from > review.state.head() {
+            None
+        } else if grid.is_interrupted() {
+            builds::resync(review.state, self.view, grid)
+        } else {
+            (self.replace_guess(review, grid)).or_else(|| self.improve(review, grid))
+        }
+    }
+
+    /// A backfill under the view's first fitted plan, once there is one to replace `grid`'s guess.
+    fn replace_guess(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
+        if !self.planner.can_replace_guess(&grid.plan) {
+            return None;
+        }
+        let Review {
+            state, liveness, ..
+        } = review;
+        let (cells, now) = (
+            self.gauges.read(self.view, &state.layout, liveness, grid),
+            liveness.now,
+        );
+        let situation = Situation {
+            plan: &grid.plan,
+            workers: self.within_width(review, review.loads.workers(), |it| it.review(&cells, now)),
+            cells: &cells,
+        };
+        let fitted = (self.planner).replace_guess(now.as_millis() as u64, &situation)?;
+        let loads = &mut review.loads;
+        builds::backfill(review.state, loads, self.view, Some(grid), fitted)
+    }
+
+    fn restart_backfill(&mut self, review: &mut Review<'_>, build: &Build) -> Option<Vec<Change>> {
+        if !review.suspects.is_empty() {
+            return None;
+        }
+        let (layout, workers) = (&review.state.layout, review.loads.workers());
+        let cells = self
+            .gauges
+            .read(self.view, layout, review.liveness, &build.grid);
+        if layout.views[&self.view].serving().is_none() && self.width.is_outgrown(&cells, workers) {
+            let start = self.start_first_build(review)?;
+            return Some(vec![self.abort("it needs more workers"), start]);
+        }
+        let start = self.replace_guess(review, &build.grid)?;
+        Some(vec![self.abort("its plan was only a guess"), start])
+    }
+
+    /// Replaces a recovery with a larger one, if it counts on a worker that has fallen silent too.
+    fn widen_recovery(
+        &self,
+        review: &mut Review<'_>,
+        serving: &Grid,
+        build: &Build,
+    ) -> Option<Vec<Change>> {
+        let (loads, suspects) = (&mut review.loads, &review.suspects);
+        let is_recent = review.liveness.now < self.idle_at + timing::RECOVERY_WIDENS_FOR;
+        let is_short =
+            suspects.hold_part_of(&build.grid) || !review.state.layout.is_whole(&build.grid);
+        if !(is_recent && is_short) {
+            return None;
+        }
+        let start = builds::recover(review.state, loads, suspects, self.view, serving)?;
+        Some(vec![self.abort("more workers are silent"), start])
+    }
+
+    /// Gives up a migration if some cell would hold up a version for too long to add the rows that
+    /// it gains. The plan is kept for the next build, which replaces every cell.
+    fn defer_large_repartition(
+        &mut self,
+        review: &Review<'_>,
+        build: &Build,
+    ) -> Option<Vec<Change>> {
+        if !builds::repartitions_too_much(review.liveness, build, review.policy.longest_repartition)
+        {
+            return None;
+        }
+        let migration = (review.state.migrations.iter()).rfind(|(id, _)| *id == self.view);
+        self.deferred = Some(Proposal {
+            plan: Plan::clone(&build.grid.plan),
+            reason: migration.map_or_else(String::new, |(_, it)| it.reason.clone()),
+        });
+        let why = "cells gain too much to add at once, so all will be rebuilt";
+        Some(vec![self.abort(why)])
+    }
+
+    /// The changes that end `build`, if it has succeeded or cannot, or that let it go on.
+    fn end_build(
+        &mut self,
+        review: &Review<'_>,
+        deployment: &Deployment,
+        build: &Build,
+    ) -> Option<Vec<Change>> {
+        let Review {
+            state, liveness, ..
+        } = review;
+        let ending = builds::conclude(state, liveness, &review.suspects, deployment, build);
+        match ending.last()? {
+            Change::FinishBuild { .. } => {
+                self.retry_pause = Duration::ZERO;
+                if let Lifecycle::Recovering(_) = deployment.lifecycle {
+                    self.next_planning = liveness.now + timing::PLANNING_PAUSE_AFTER_RECOVERY;
+                }
+            }
+            Change::TakeOverSource { .. } => {}
+            _ => {
+                // The failures of other builds must not delay the first attempt at a recovery.
+                let has_lost_cells =
+                    (deployment.serving()).is_some_and(|it| !state.layout.is_whole(it));
+                self.retry_pause = (self.retry_pause * 2 * u32::from(has_lost_cells))
+                    .clamp(timing::BUILD_RETRY_PAUSE, timing::MAX_BUILD_RETRY_PAUSE);
+                self.next_build = liveness.now + self.retry_pause;
+            }
+        }
+        Some(ending)
+    }
+
+    fn abort(&self, why: &str) -> Change {
+        Change::AbortBuild {
+            view: self.view,
+            why: why.into(),
+        }
+    }
+
+    /// A migration to a better plan, or to more even workers.
+    fn improve(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
+        let deferred = self.deferred.take().filter(|it| it.plan != *grid.plan);
+        let may_plan = review.stability.since_change >= timing::STABLE_BEFORE_PLANNING
+            && review.liveness.now >= self.next_planning;
+        let (proposal, extent) = match deferred {
+            Some(deferred) => (Some(deferred), Extent::Whole),
+            None if may_plan => (self.propose(review, grid), Extent::Disturbed),
+            None => (None, Extent::Disturbed),
+        };
+        let loads = &mut review.loads;
+        match proposal {
+            Some(proposal) => builds::migrate(loads, self.view, grid, proposal, extent),
+            None => may_plan.then(|| builds::even_out(loads, self.view, grid))?,
+        }
+    }
+
+    fn propose(&mut self, review: &Review<'_>, grid: &Grid) -> Option<Proposal> {
+        let Review {
+            state, liveness, ..
+        } = review;
+        let (now, replanning) = (liveness.now, &review.policy.replanning);
+        self.next_planning = now + replanning.interval();
+        let cells = self.gauges.read(self.view, &state.layout, liveness, grid);
+        let (present, stability) = (review.loads.workers(), review.stability.since_change);
+        let workers = (self.reshape_delay).workers(state, grid, &cells, present, stability, now);
+        let situation = Situation {
+            plan: &grid.plan,
+            workers: self.within_width(review, workers, |width| width.review(&cells, now)),
+            cells: &cells,
+        };
+        let fingerprint = |n| Value::Int(n).fingerprint(&state.catalog.seed());
+        replanning.propose(
+            &mut self.planner,
+            now.as_millis() as u64,
+            &situation,
+            &fingerprint,
+        )
+    }
+}

@@ -1,0 +1,278 @@
+//! Chooses the next entry for a coordinator to log, from the control state and the heartbeats.
+//!
+//! This module does no I/O, and safety depends on nothing that it remembers. Everything that a
+//! successor must know is in the log, and heartbeats supply the rest again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{
+    Change, ControlState, Decision, Entry, Node, Position, Role, Subject, timing,
+};
+
+use crate::controller::Stability;
+use crate::lag::LagMonitor;
+use crate::liveness::Liveness;
+use crate::views::Views;
+use crate::{Policy, checkpoints, cuts, membership, witnesses};
+
+pub struct Decider {
+    node: Node,
+    pub policy: Policy,
+    pub liveness: Liveness,
+    pub views: Views,
+    pub state: Arc<ControlState>,
+    /// The furthest that any router has read each input partition.
+    positions: Vec<Position>,
+    pub schedule: checkpoints::CheckpointSchedule,
+    lag: LagMonitor,
+    last: LastEvents,
+    /// The witnesses that it last said it was waiting for.
+    awaited: Vec<Arc<str>>,
+}
+
+/// When each kind of event last happened, on the clock of [`Liveness`].
+#[derive(Default)]
+struct LastEvents {
+    review: Duration,
+    cut: Duration,
+    /// A claim or a decision took effect.
+    decision: Duration,
+    membership_change: Duration,
+    admission: Duration,
+    /// The leader was new, or the cluster had workers, or no worker was available to admit.
+    had_workers: Duration,
+    /// A halt ended.
+    resumption: Duration,
+}
+
+impl Decider {
+    pub fn new(node: Node, policy: Policy, input_partitions: u32) -> Self {
+        Self {
+            node,
+            policy,
+            liveness: Liveness::default(),
+            views: Views::default(),
+            state: Arc::default(),
+            positions: vec![Position::default(); input_partitions as usize],
+            schedule: checkpoints::CheckpointSchedule::default(),
+            lag: LagMonitor::default(),
+            last: LastEvents::default(),
+            awaited: Vec::new(),
+        }
+    }
+
+    pub fn adopt(&mut self, state: Arc<ControlState>) {
+        let (old, now) = (
+            std::mem::replace(&mut self.state, state.clone()),
+            self.liveness.now,
+        );
+        if old.chain != state.chain {
+            self.last.decision = now;
+        }
+        if old.halted.is_some() {
+            (self.last.resumption, self.last.decision) = (now, now);
+        }
+        if old.leader != state.leader || old.halted.is_some() {
+            self.last.had_workers = now;
+        }
+        let running = state
+            .checkpoint_attempt
+            .as_ref()
+            .map(|(cut, _)| cut.version);
+        let saved = state.checkpoints.newest_version(Subject::Partitions);
+        self.schedule.note(running, saved, now);
+        if old.layout.epoch != state.layout.epoch {
+            self.views.adopt(&state.layout, &self.policy);
+            let members = |state: &ControlState| -> Vec<_> {
+                state
+                    .layout
+                    .workers
+                    .iter()
+                    .map(|(id, member)| (*id, member.draining))
+                    .collect()
+            };
+            if members(&old) != members(&state) {
+                self.last.membership_change = now;
+            }
+            if state.layout.workers.keys().next_back() > old.layout.workers.keys().next_back() {
+                self.last.admission = now;
+            }
+        }
+    }
+
+    pub fn note_positions(&mut self, positions: &[(u32, Position)]) {
+        for (partition, position) in positions {
+            if let Some(known) = self.positions.get_mut(*partition as usize)
+                && position.offset > known.offset
+            {
+                *known = *position;
+            }
+        }
+    }
+
+    /// This node's term, if it leads.
+    pub fn term(&self) -> Option<u64> {
+        self.state
+            .leader
+            .as_ref()
+            .filter(|(node, _)| *node == self.node)
+            .map(|(_, term)| *term)
+    }
+
+    /// The entry to append now, if any. `is_log_confirmed` says that some claim or decision has
+    /// taken effect since this coordinator started, in which case the witnesses need not be
+    /// consulted.
+    pub fn decide(&mut self, time_micros: i64, is_log_confirmed: bool) -> Option<Entry> {
+        let (now, follows) = (self.liveness.now, self.state.chain);
+        if self.state.mark.offset == 0 || self.state.halted.is_some() {
+            return None;
+        }
+        let review = now >= self.last.review + timing::REVIEW_INTERVAL;
+        if review {
+            self.last.review = now;
+            self.liveness.review(&self.state);
+            if !self.state.layout.workers.is_empty()
+                || self.liveness.available(Role::Worker).next().is_none()
+            {
+                self.last.had_workers = now;
+            }
+        }
+        let Some(term) = self.term() else {
+            let claims =
+                review && self.should_claim() && (is_log_confirmed || self.has_heard_witnesses());
+            return claims.then(|| Entry::Claim {
+                node: self.node.clone(),
+                follows,
+            });
+        };
+        if self.liveness.is_isolated() {
+            return None;
+        }
+        let mut changes = if review { self.review() } else { Vec::new() };
+        if now >= self.next_cut_at()
+            && self.hears_a_router()
+            && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
+        {
+            let interval = self.policy.checkpoint_interval;
+            if changes.is_empty() && self.schedule.is_due(now, interval) {
+                cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
+            }
+            self.last.cut = now;
+            changes.push(Change::Cut(cut));
+        }
+        // A leader that hears no router stays quiet, so that a better connected one can take over.
+        let show_life =
+            now >= self.last.decision + timing::SIGN_OF_LIFE_INTERVAL && self.hears_a_router();
+        (show_life || !changes.is_empty()).then_some(Entry::Decision(Decision {
+            term,
+            follows,
+            time_micros,
+            changes,
+        }))
+    }
+
+    /// How long [`Self::decide`] can wait if nothing else happens.
+    pub fn time_limit(&self) -> Duration {
+        let until_cut = self
+            .next_cut_at()
+            .checked_sub(self.liveness.now)
+            .filter(|wait| !wait.is_zero());
+        until_cut
+            .unwrap_or(timing::REVIEW_INTERVAL)
+            .min(timing::REVIEW_INTERVAL)
+    }
+
+    fn next_cut_at(&self) -> Duration {
+        let busy = self
+            .policy
+            .cut_interval
+            .unwrap_or_else(|| cuts::default_interval(&self.state));
+        self.last.cut + cuts::interval(&self.state, &self.liveness, &self.positions, busy)
+    }
+
+    fn hears_a_router(&self) -> bool {
+        self.state
+            .layout
+            .assignment
+            .iter()
+            .flatten()
+            .any(|router| self.liveness.is_in_touch(router) && self.liveness.is_fit(router))
+    }
+
+    fn should_claim(&self) -> bool {
+        let vacant = self
+            .state
+            .leader
+            .as_ref()
+            .is_none_or(|(old, _)| old.address == self.node.address);
+        // A leader that is cut off from every worker evicts them all but keeps logging. So a leader
+        // also counts as inactive while it has no workers and this coordinator can hear some.
+        let last_active = self.last.decision.min(self.last.had_workers);
+        let has_left =
+            (self.state.leader.as_ref()).is_some_and(|(old, _)| self.liveness.has_left(old));
+        let time_limit = if has_left {
+            timing::TAKEOVER_AFTER_HANGUP
+        } else {
+            timing::TAKEOVER_AFTER
+        };
+        let abandoned = self.liveness.now >= last_active + time_limit
+            && self.liveness.available(Role::Router).next().is_some();
+        self.liveness.now >= timing::LISTEN_FIRST && (vacant || abandoned)
+    }
+
+    /// Whether every witness has confirmed the log, or the time allowed for that has passed.
+    fn has_heard_witnesses(&mut self) -> bool {
+        let awaited = witnesses::awaited(&self.state, &self.liveness, &self.node);
+        let (names, time_limit) = (awaited.join(", "), self.policy.witness_timeout);
+        let is_late = self.liveness.now >= self.last.resumption + time_limit;
+        if !awaited.is_empty() && is_late {
+            tracing::warn!("going on without {names}, who may have seen a longer control log");
+        } else if !awaited.is_empty() && awaited != self.awaited {
+            tracing::info!("waiting up to {time_limit:?} for {names} to check the control log");
+        }
+        self.awaited = awaited;
+        self.awaited.is_empty() || is_late
+    }
+
+    /// The changes from one periodic review. All other decisions depend on the membership, so a
+    /// change of membership is logged first and alone.
+    fn review(&mut self) -> Vec<Change> {
+        let Self {
+            state, liveness, ..
+        } = &*self;
+        let mut changes = membership::changes(&state.layout, liveness, self.positions.len());
+        let members = state.layout.workers.len().min(1000) as u32;
+        if liveness.now < self.last.admission + timing::ADMISSION_SPACING * members {
+            changes.retain(|change| !matches!(change, Change::Admit(_)));
+        }
+        if !changes.is_empty() {
+            return changes;
+        }
+        let reports = state
+            .layout
+            .workers
+            .values()
+            .filter_map(|member| liveness.report(&member.node));
+        let backpressure =
+            BTreeMap::from_iter(reports.flat_map(|report| report.backpressure.clone()));
+        if backpressure != *state.backpressure {
+            changes.push(Change::Backpressure(backpressure));
+        }
+        changes.extend(witnesses::change(state, liveness));
+        let interval = self.policy.checkpoint_interval;
+        let checkpoints = self.schedule.changes(&self.state, &self.liveness, interval);
+        changes.extend(checkpoints.into_iter().map(Change::Checkpoints));
+        let stability = Stability {
+            since_change: self.liveness.now - self.last.membership_change,
+            since_admission: self.liveness.now - self.last.admission,
+        };
+        changes.extend(
+            self.views
+                .changes(&self.state, &self.liveness, &self.policy, stability),
+        );
+        changes.extend(self.lag.changes(&self.state, &self.liveness, &self.policy));
+        changes
+    }
+}

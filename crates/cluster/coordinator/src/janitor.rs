@@ -1,0 +1,252 @@
+//! Maintains the checkpoint store. It verifies checkpoints, repairs damaged objects, and deletes
+//! garbage.
+//!
+//! The leader makes a pass after each checkpoint, and also periodically. A pass starts from a
+//! control state that has been read back from the log, and lists the store only after that.
+//!
+//! # Why deleting needs no fencing
+//!
+//! Call a blob *garbage* in a given state if no kept checkpoint or trim point refers to it, and it
+//! was written for a version before the running attempt. If no attempt is running, that is any
+//! version that has been cut.
+//!
+//! A later checkpoint can refer to only two kinds of blob: those written by its own attempt, and
+//! those of its base, which was kept when the attempt began and has been kept ever since. Neither
+//! kind is garbage. By induction, no later state refers to a blob that was garbage in an earlier
+//! one. A deposed coordinator that deletes according to an old state therefore deletes nothing that
+//! is needed.
+//!
+//! Archives are treated alike. Their blobs are needed while the control state names their index,
+//! and a new index refers only to the segments of the current one and to those written under the
+//! version of the running archiving, before which garbage must have been written too.
+//!
+//! A slow writer can only add garbage, which a later pass finds because every pass lists the store
+//! again. If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
+//! nothing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use skewproof_checkpoint::{Error, Listing, Store, Unavailable};
+use skewproof_control::{Blob, CheckpointChange, ControlState, Subject, Version, timing};
+use skewproof_follower::Archive;
+use skewproof_transfer::{Blobs, Manifest};
+use tokio::time::Instant;
+
+/// How much one pass reads in order to find damage in blobs that nothing else is reading.
+const SCRUB_BYTES: u64 = 8 << 20;
+/// A small blob counts as this much, since each request has a cost.
+const MIN_BYTES_COUNTED: u64 = 128 << 10;
+const READS_AT_ONCE: usize = 16;
+
+/// The outcome of one pass.
+#[derive(Default)]
+pub struct Findings {
+    pub changes: Vec<CheckpointChange>,
+    pub trouble: Option<String>,
+}
+
+pub struct Janitor {
+    blobs: Blobs,
+    /// Whether checkpoints in this store may be the only copy of input.
+    is_durable: bool,
+    /// The blobs that each kept manifest refers to.
+    manifests: BTreeMap<Blob, BTreeSet<Blob>>,
+    /// The segments of each archive that is in use, or is about to be.
+    archives: BTreeMap<Blob, Vec<Blob>>,
+    /// The blobs that the current cycle of scrubbing has not yet read.
+    to_scrub: VecDeque<Blob>,
+    next_scrub: Instant,
+}
+
+/// Each blob that is needed, with the checkpoints that need it. Those of archives have none.
+type Uses = BTreeMap<Blob, Vec<(Subject, Version)>>;
+
+impl Janitor {
+    pub fn new(blobs: Blobs, is_durable: bool) -> Self {
+        Self {
+            blobs,
+            is_durable,
+            manifests: BTreeMap::new(),
+            archives: BTreeMap::new(),
+            to_scrub: VecDeque::new(),
+            next_scrub: Instant::now(),
+        }
+    }
+
+    pub async fn pass(mut self, state: Arc<ControlState>) -> (Self, Findings) {
+        let mut findings = Findings::default();
+        if let Err(error) = self.tend(&state, &mut findings).await {
+            findings.trouble = Some(error.to_string());
+        }
+        self.blobs.report_repairs();
+        (self, findings)
+    }
+
+    async fn tend(
+        &mut self,
+        state: &ControlState,
+        found: &mut Findings,
+    ) -> Result<(), Unavailable> {
+        let store = self.blobs.store();
+        let listing = store.list().await?;
+        let mut faults = self.read_manifests(&store, state).await;
+        faults.extend(self.read_archives(&store, state).await);
+        let (uses, knows_all_uses) = (self.uses(state), faults.is_empty());
+        let mut suspects = BTreeSet::from_iter(self.next_to_scrub(&uses));
+        suspects.extend(uses.keys().filter(|blob| !listing.has(**blob)));
+        let scrub = async |blob| (blob, store.scrub(blob).await);
+        let scrubbed = stream::iter(suspects).map(scrub).buffered(READS_AT_ONCE);
+        let scrubbed: Vec<_> = scrubbed.collect().await;
+        faults.extend((scrubbed.into_iter()).filter_map(|(blob, end)| Some((blob, end.err()?))));
+
+        let is_newest_whole = judge(state, &listing, &uses, &faults, found);
+        if !listing.is_marked() && is_newest_whole {
+            store.mark().await?;
+        }
+        let newest = state.checkpoints.newest_version(Subject::Partitions);
+        if self.is_durable && is_newest_whole && found.changes.is_empty() && found.trouble.is_none()
+        {
+            let unverified = newest.filter(|newest| *newest > state.checkpoints.verified);
+            found
+                .changes
+                .extend(unverified.map(CheckpointChange::Verify));
+        }
+        if knows_all_uses {
+            let views = (state.checkpoints.all().iter()).flat_map(|it| it.views.values());
+            let mut manifests = views.flat_map(|view| &view.manifests);
+            assert!(manifests.all(|blob| self.manifests.contains_key(blob)));
+            let horizon = (state.checkpoint_attempt.as_ref())
+                .map_or(state.head() + 1, |(cut, _)| cut.version);
+            let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
+            let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
+            store
+                .collect(&listing, &uses.into_keys().collect(), horizon)
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the manifests that are new to it, and returns those that could not be read.
+    async fn read_manifests(
+        &mut self,
+        store: &Store,
+        state: &ControlState,
+    ) -> BTreeMap<Blob, Error> {
+        let views = (state.checkpoints.all().iter()).flat_map(|it| it.views.values());
+        let mut wanted = BTreeSet::from_iter(views.flat_map(|view| &view.manifests).copied());
+        self.manifests.retain(|blob, _| wanted.remove(blob));
+        let read = async |blob| (blob, store.get::<Manifest>(blob).await);
+        let mut reads = stream::iter(wanted).map(read).buffered(READS_AT_ONCE);
+        let mut faults = BTreeMap::new();
+        while let Some((blob, manifest)) = reads.next().await {
+            match manifest {
+                Ok(pages) => drop(self.manifests.insert(blob, pages.into_values().collect())),
+                Err(error) => drop(faults.insert(blob, error)),
+            }
+        }
+        faults
+    }
+
+    /// The same for the indexes of archives. One that is beyond repair is known to need nothing.
+    async fn read_archives(&mut self, store: &Store, state: &ControlState) -> Vec<(Blob, Error)> {
+        let next =
+            (state.retention.archiving.iter()).flat_map(|task| task.written.iter().flatten());
+        let mut wanted = BTreeSet::from_iter(state.retention.archives.iter().chain(next).copied());
+        self.archives.retain(|blob, _| wanted.remove(blob));
+        let mut faults = Vec::new();
+        for blob in wanted {
+            match store.get::<Archive>(blob).await {
+                Ok(archive) => drop(self.archives.insert(blob, archive.blobs().collect())),
+                Err(Error::Damaged(_)) => drop(self.archives.insert(blob, Vec::new())),
+                Err(error) => faults.push((blob, error)),
+            }
+        }
+        faults
+    }
+
+    fn uses(&self, state: &ControlState) -> Uses {
+        let archived = self.archives.keys().chain(self.archives.values().flatten());
+        let mut uses = Uses::from_iter(archived.map(|blob| (*blob, Vec::new())));
+        let mut note = |blob: &Blob, subject, version| {
+            uses.entry(*blob).or_default().push((subject, version));
+        };
+        let checkpoints = state.checkpoints.all();
+        let trim_points = state.retention.all().map(|it| (it.version, &it.partitions));
+        for (version, partitions) in
+            trim_points.chain(checkpoints.iter().map(|it| (it.version, &it.partitions)))
+        {
+            partitions
+                .iter()
+                .for_each(|blob| note(blob, Subject::Partitions, version));
+        }
+        for checkpoint in checkpoints {
+            for (view, saved) in &checkpoint.views {
+                let pages = (saved.manifests.iter()).filter_map(|it| self.manifests.get(it));
+                for blob in pages.flatten().chain(&saved.manifests) {
+                    note(blob, Subject::View(*view), checkpoint.version);
+                }
+            }
+        }
+        uses
+    }
+
+    /// The next few blobs to scrub. Each cycle goes through all needed blobs, oldest first.
+    fn next_to_scrub(&mut self, uses: &Uses) -> Vec<Blob> {
+        if Instant::now() < self.next_scrub {
+            return Vec::new();
+        }
+        self.next_scrub = Instant::now() + timing::STORE_SWEEP_INTERVAL;
+        self.to_scrub.retain(|blob| uses.contains_key(blob));
+        if self.to_scrub.is_empty() {
+            self.to_scrub.extend(uses.keys());
+        }
+        let (mut chosen, mut bytes) = (Vec::new(), 0);
+        while let Some(blob) = self.to_scrub.pop_front_if(|_| bytes < SCRUB_BYTES) {
+            bytes += blob.bytes().clamp(MIN_BYTES_COUNTED, SCRUB_BYTES);
+            chosen.push(blob);
+        }
+        chosen
+    }
+}
+
+/// Adds the consequences of `faults` to `found`. Returns whether every subject's newest checkpoint
+/// is intact.
+fn judge(
+    state: &ControlState,
+    listing: &Listing,
+    uses: &Uses,
+    faults: &BTreeMap<Blob, Error>,
+    found: &mut Findings,
+) -> bool {
+    let checkpoints = &state.checkpoints;
+    let (mut changes, mut is_newest_whole) = (BTreeMap::new(), true);
+    for (blob, fault) in faults {
+        if uses.get(blob).is_some_and(Vec::is_empty) {
+            tracing::warn!("a part of the input's archive cannot be read: {fault}");
+        }
+        for &(subject, version) in uses.get(blob).into_iter().flatten() {
+            let is_newest = checkpoints.newest_version(subject) == Some(version);
+            is_newest_whole &= !is_newest;
+            let change = match fault {
+                // The origin cannot be discarded, and only a new view would miss it.
+                Error::Damaged(_) if state.is_only_origin(subject, version) => None,
+                Error::Damaged(why) => {
+                    Some(CheckpointChange::Discard(subject, version, why.clone()))
+                }
+                Error::Unavailable(why) => {
+                    found.trouble = Some(why.to_string());
+                    // The store may have been emptied or replaced, so the next checkpoint must not
+                    // use this one as its base.
+                    let is_absent = !listing.is_marked() && !listing.has(*blob);
+                    (is_absent && is_newest && checkpoints.trusted(subject).is_some())
+                        .then_some(CheckpointChange::Distrust(subject, version))
+                }
+            };
+            changes.extend(change.map(|change| ((subject, version), change)));
+        }
+    }
+    found.changes.extend(changes.into_values());
+    is_newest_whole
+}

@@ -1,0 +1,306 @@
+//! Decides, from the workers' heartbeats, which views are lagging, and which must be detached or
+//! suspended. The `control` crate's `lag.rs` says what each of those means.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use skewproof_control::{
+    Change, ControlState, Deployment, LagChange, Version, ViewId, first_to_suspend, timing,
+};
+use skewproof_net::{Setback, ViewStatus};
+
+use crate::Policy;
+use crate::liveness::Liveness;
+
+/// If views hold less than this on machines that are short of memory, something else is the cause.
+const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
+
+/// What the nodes have reported about one view.
+#[derive(Default)]
+struct Reported<'a> {
+    version: Option<Version>,
+    /// The longest that a version has been waiting, and on which worker.
+    waited: (Duration, &'a str),
+    state_bytes: u64,
+    limited_bytes: u64,
+    /// The part of `limited_bytes` that is on machines which are short of memory.
+    scarce_bytes: u64,
+    cpu_seconds: f64,
+    setback: Option<(Setback, &'a str)>,
+    /// The oldest version whose deferred rows a worker awaits, and the oldest that a router has.
+    awaited: Option<Version>,
+    deferred: Option<Version>,
+}
+
+impl Reported<'_> {
+    fn add_limited(&mut self, bytes: u64, is_scarce: bool) {
+        self.limited_bytes = self.limited_bytes.saturating_add(bytes);
+        if is_scarce {
+            self.scarce_bytes = self.scarce_bytes.saturating_add(bytes);
+        }
+    }
+}
+
+fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, Reported<'a>> {
+    let views = &state.layout.views;
+    let mut all = BTreeMap::from_iter(
+        views
+            .iter()
+            .map(|(id, it)| (*id, (it, Reported::default()))),
+    );
+    for (node, heard) in liveness.all().filter(|(node, _)| !liveness.is_dead(node)) {
+        let (name, report) = (&*node.name, &heard.report);
+        for (view, seconds) in &report.view_seconds {
+            all.entry(*view)
+                .and_modify(|(_, sum)| sum.cpu_seconds += seconds);
+        }
+        for (view, version) in &report.deferred {
+            all.entry(*view)
+                .and_modify(|(_, sum)| lower(&mut sum.deferred, *version));
+        }
+        let is_current = |view: &Deployment| report.views_epoch >= view.emptied_at;
+        for (view, setback) in &report.given_up {
+            if let Some((_, sum)) = all.get_mut(view).filter(|it| is_current(it.0)) {
+                sum.setback = sum.setback.or(Some((*setback, name)));
+            }
+        }
+        for (view, bytes) in &report.view_bytes {
+            if let Some((_, sum)) = all.get_mut(view).filter(|it| is_current(it.0)) {
+                sum.state_bytes = sum.state_bytes.saturating_add(*bytes);
+                sum.add_limited(*bytes, report.is_short_of_memory);
+            }
+        }
+        let is_member = (report.member).is_some_and(|id| state.layout.workers.contains_key(&id));
+        for work in &report.views {
+            let Some((deployment, sum)) = all.get_mut(&work.view) else {
+                continue;
+            };
+            sum.cpu_seconds += work.apply_seconds + work.build_seconds + work.read_seconds;
+            sum.state_bytes = sum.state_bytes.saturating_add(work.state_bytes);
+            if !is_member || !is_current(deployment) {
+                continue;
+            }
+            if work.cells > 0 {
+                lower(&mut sum.version, work.version);
+            }
+            if work.awaits_rows {
+                lower(&mut sum.awaited, work.version.saturating_add(1));
+            }
+            sum.waited = sum.waited.max((work.waited, name));
+            sum.add_limited(work.limited_bytes, report.is_short_of_memory);
+            sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
+        }
+    }
+    (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
+}
+
+fn lower(least: &mut Option<Version>, version: Version) {
+    *least = Some(version.min(least.unwrap_or(version)));
+}
+
+/// Each view's progress and costs.
+pub fn status(state: &ControlState, liveness: &Liveness) -> BTreeMap<ViewId, ViewStatus> {
+    let describe = |((id, sum), deployment): ((ViewId, Reported), &Deployment)| {
+        let detached_at = state.lagging.get(&id).and_then(|lag| lag.detached_at);
+        let detached_for = (detached_at.filter(|_| deployment.serving().is_none()))
+            .map_or(0.0, |at| state.clock_micros.saturating_sub(at) as f64 / 1e6);
+        let status = ViewStatus {
+            version: sum.version.filter(|_| deployment.serving().is_some()),
+            lag_seconds: sum.waited.0.as_secs_f64().max(detached_for),
+            state_bytes: sum.state_bytes,
+            cpu_seconds: sum.cpu_seconds,
+        };
+        (id, status)
+    };
+    let views = gather(state, liveness).into_iter();
+    views
+        .zip(state.layout.views.values())
+        .map(describe)
+        .collect()
+}
+
+/// The timing of these decisions, on the clock of [`Liveness`].
+#[derive(Default)]
+pub struct LagMonitor {
+    next_review: Duration,
+    /// The earliest time at which another view may be suspended for a machine's sake.
+    next_release: Duration,
+    /// Since when each of these versions of a view has awaited rows that no router has.
+    unclaimed: BTreeMap<(ViewId, Version), Duration>,
+    /// Since when each of these views has been far enough behind to be suspended.
+    overdue: BTreeMap<ViewId, Duration>,
+}
+
+impl LagMonitor {
+    /// What there is to log about views that cannot keep up.
+    pub fn changes(
+        &mut self,
+        state: &ControlState,
+        liveness: &Liveness,
+        policy: &Policy,
+    ) -> Vec<Change> {
+        if liveness.now < self.next_review {
+            return Vec::new();
+        }
+        self.next_review = liveness.now + timing::LAG_REVIEW_INTERVAL;
+        let (mut changes, mut scarce) = (Vec::new(), Vec::new());
+        let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
+        let overdue = std::mem::take(&mut self.overdue);
+        let views = state.layout.views.values().zip(gather(state, liveness));
+        for (view, (id, reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
+            let (mut has_lost_rows, mut is_overdue) = (false, false);
+            if reported.waited.0 > patience(state, policy, view, &reported) {
+                let since = *overdue.get(&id).unwrap_or(&liveness.now);
+                self.overdue.insert(id, since);
+                is_overdue = liveness.now > since + timing::SUSPENSION_GRACE;
+            }
+            let is_unclaimed = |awaited: &Version| reported.deferred.is_none_or(|it| it > *awaited);
+            if let Some(version) = reported.awaited.filter(is_unclaimed) {
+                let since = *unclaimed.get(&(id, version)).unwrap_or(&liveness.now);
+                self.unclaimed.insert((id, version), since);
+                has_lost_rows = liveness.now > since + timing::DEFERRED_LOST_AFTER;
+            }
+            changes.extend(
+                judge(state, policy, view, &reported, (has_lost_rows, is_overdue))
+                    .map(|it| Change::Lag(id, it)),
+            );
+            sizes.insert(id, reported.limited_bytes);
+            if reported.scarce_bytes > 0 && state.layout.may_suspend(view) {
+                scarce.push((id, reported.scarce_bytes));
+            }
+        }
+        changes.extend(over_quota(state, &sizes));
+        if liveness.now >= self.next_release
+            && let Some(view) = first_to_suspend(&scarce, WORTH_SUSPENDING_BYTES)
+        {
+            self.next_release = liveness.now + timing::MEMORY_RELEASE_TIME;
+            let why = "it is large, and its workers' machines have almost no memory left";
+            changes.push(Change::Lag(view, LagChange::Suspend(why.into())));
+        }
+        changes
+    }
+}
+
+/// Suspends one view of each user whose views hold more than its quota, given the size of each
+/// deployment. A shared view's size is divided among its views, and it is never the one to go.
+fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
+    let provider = |view| state.provider(view).map(|it| it.view.id);
+    let mut readers = BTreeMap::<_, u64>::new();
+    for view in state.catalog.views() {
+        *readers.entry(provider(view.id)).or_default() += 1;
+    }
+    let mut users = BTreeMap::<_, (u64, Vec<_>)>::new();
+    for view in state.catalog.views() {
+        if let (Some(owner), Some(deployment)) = (state.owners.of(view.id), state.provider(view.id))
+            && let Some(bytes) = sizes.get(&deployment.view.id)
+        {
+            let (total, own) = users.entry((&owner.name, owner.max_bytes)).or_default();
+            *total = total.saturating_add(bytes / readers[&provider(view.id)]);
+            if deployment.view.id == view.id && !deployment.is_never_suspended() {
+                own.push((view.id, *bytes));
+            }
+        }
+    }
+    let over = (users.into_iter()).filter(|((_, limit), (total, _))| total > limit);
+    let changes = over.filter_map(|((user, limit), (total, mut own))| {
+        own.sort_unstable();
+        let why =
+            format!("the views of user \"{user}\" held {total} bytes, and its limit is {limit}");
+        Some(Change::Lag(
+            first_to_suspend(&own, 1)?,
+            LagChange::Suspend(why),
+        ))
+    });
+    changes.collect()
+}
+
+/// How long a view's input may wait before the view is suspended.
+///
+/// A shared view may be slow for rows that none of its views selects, and suspending it only has them
+/// built by themselves. So that happens sooner, provided that they can be built, and that it is this
+/// view's own work which is slow: more builds would not help a cluster that is overloaded.
+fn patience(
+    state: &ControlState,
+    policy: &Policy,
+    view: &Deployment,
+    reported: &Reported,
+) -> Duration {
+    let id = view.view.id;
+    let is_other = |it: &Deployment| it.view.id != id && it.serving().is_some();
+    let is_slow_alone = !view.view.lifted.is_empty()
+        && reported.awaited.is_none()
+        && state.lagging.keys().eq([&id])
+        && state.layout.views.values().any(is_other);
+    if !is_slow_alone || state.check_rebuildable(&view.view).is_err() {
+        return policy.suspend_after;
+    }
+    let providers = state.catalog.views().filter_map(|it| state.provider(it.id));
+    let readers = providers.filter(|it| it.view.id == id).count() as u32;
+    let patience = (timing::SHARED_PATIENCE_A_VIEW * readers).max(timing::MIN_SHARED_PATIENCE);
+    patience.min(policy.suspend_after)
+}
+
+/// The next decision about one view, if one is due.
+fn judge(
+    state: &ControlState,
+    policy: &Policy,
+    view: &Deployment,
+    reported: &Reported,
+    (has_lost_rows, is_overdue): (bool, bool),
+) -> Option<LagChange> {
+    let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
+    let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
+    let may_suspend = || state.layout.may_suspend(view);
+    let memory_limit = (view.options.memory_limit).filter(|_| !view.is_never_suspended());
+    if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
+        let held = reported.limited_bytes;
+        let why = format!("it held {held} bytes, and its memory_limit is {limit} bytes");
+        return Some(LagChange::Suspend(why));
+    }
+    let lost = "its routers could not keep up with it, or one was lost with input for it";
+    let setback = match reported.setback {
+        Some((Setback::Memory(limit), node)) => Some((
+            format!("it is large, and {node} reached its memory limit of {limit} bytes"),
+            true,
+        )),
+        Some((Setback::Backlog(bytes), node)) => Some((
+            format!("it cannot keep up: {bytes} bytes of input were waiting for it on {node}"),
+            was_detached,
+        )),
+        Some((Setback::Expressions, node)) => Some((
+            format!("its expressions take too much memory on {node}"),
+            true,
+        )),
+        Some((Setback::Panic, node)) => Some((
+            format!("its work met an internal error on {node}, whose log has the details"),
+            was_detached,
+        )),
+        None => has_lost_rows.then(|| (lost.into(), was_detached)),
+    };
+    if let Some((why, is_final)) = setback {
+        return Some(match is_final && may_suspend() {
+            true => LagChange::Suspend(why),
+            false => LagChange::Detach(why),
+        });
+    }
+    let behind = |time: Duration| {
+        if let Some(source) = state.late_source(view) {
+            return format!("it has had to wait for \"{source}\", which it reads");
+        }
+        let seconds = time.as_secs_f64();
+        let place = reported.awaited.map_or(worker, |_| "a router");
+        format!("it cannot keep up: its input has waited more than {seconds} s on {place}")
+    };
+    if is_overdue && may_suspend() && state.late_source(view).is_none() {
+        Some(LagChange::Suspend(behind(patience(
+            state, policy, view, reported,
+        ))))
+    } else if lag.is_none() {
+        (waited > timing::LAGGING_AFTER).then(|| LagChange::Behind(behind(timing::LAGGING_AFTER)))
+    } else {
+        let is_rebuilt =
+            view.serving().is_some_and(|grid| !grid.is_interrupted()) && reported.version.is_some();
+        (waited < timing::CAUGHT_UP_WITHIN && (is_rebuilt || !was_detached))
+            .then_some(LagChange::CaughtUp)
+    }
+}

@@ -1,0 +1,403 @@
+//! The coordinator role, which decides versions, membership, plans and checkpoints, and writes
+//! those decisions to the control log.
+//!
+//! A coordinator sees no records, and reads of views do not pass through it. Any number of
+//! coordinators may run. All of them receive every heartbeat and follow the log. The one with the
+//! latest successful claim leads, and another claims the lead when the log has shown nothing from
+//! the leader for a while. The `control` crate's `state.rs` explains why a deposed leader can do no
+//! harm.
+//!
+//! The crate depends on `control` and `follower` for the log, on `hypercube` for planning, on `net`
+//! for heartbeats, and on `checkpoint` and `transfer` for maintaining the store. This file has the
+//! event loop and the I/O. Start with `decider.rs`, which chooses the next entry. It calls
+//! `cuts.rs` for versions, `membership.rs` for nodes, `controller.rs` for each view, and
+//! `checkpoints.rs`.
+
+mod announcements;
+mod builds;
+mod checkpoints;
+mod controller;
+mod cuts;
+mod decider;
+mod gauges;
+mod janitor;
+mod lag;
+mod laggards;
+mod liveness;
+mod membership;
+mod overview;
+mod placement;
+mod reshape_delay;
+mod starvation;
+mod suspects;
+mod twins;
+mod views;
+mod width;
+mod witnesses;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use skewproof_checkpoint::Store;
+use skewproof_control::{ControlState, Entry, Layout, Position, Role, Subject, Version, timing};
+use skewproof_follower::{Control, shortened_input};
+use skewproof_hypercube::{ByTraffic, Partitioning, Replanning};
+use skewproof_log::{Log, Partition, Topic};
+use skewproof_net::{Call, Endpoint, Heartbeat, Incoming, Notice, Patch, Reply};
+use skewproof_transfer::{Blobs, Jobs};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::decider::Decider;
+use crate::janitor::{Findings, Janitor};
+
+/// What an operator can choose about a cluster's decisions.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// How views are partitioned.
+    pub partitioning: Partitioning,
+    /// The time between versions while input flows; by default it follows the cluster's size.
+    pub cut_interval: Option<Duration>,
+    /// The time from the end of one checkpoint to the start of the next.
+    pub checkpoint_interval: Duration,
+    /// Whether checkpoints are as safe as the log, so that input which they cover may be trimmed.
+    pub durable_checkpoints: bool,
+    /// The longest that an in-place repartition may delay a version. If it would take longer, the
+    /// cells are rebuilt instead.
+    pub longest_repartition: Duration,
+    /// Decides when a view changes its plan.
+    pub replanning: Arc<dyn Replanning>,
+    /// How often the control state is logged, so that the control log can be trimmed.
+    pub entries_between_snapshots: u64,
+    /// After a full outage, how long to wait for a node that may have seen a longer log.
+    pub witness_timeout: Duration,
+    /// A view is suspended once a version has waited this long for it.
+    pub suspend_after: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self {
+            partitioning: Partitioning::SkewAware,
+            cut_interval: None,
+            checkpoint_interval: Duration::from_secs(10),
+            durable_checkpoints: true,
+            longest_repartition: Duration::from_millis(400),
+            replanning: Arc::new(ByTraffic),
+            entries_between_snapshots: 2048,
+            witness_timeout: Duration::from_secs(30),
+            suspend_after: Duration::from_secs(60),
+        }
+    }
+}
+
+/// Runs a coordinator until it meets a control entry that it cannot read.
+pub async fn run(
+    endpoint: Endpoint,
+    inbox: mpsc::Receiver<Bytes>,
+    log: Arc<dyn Log>,
+    store: Store,
+    policy: Policy,
+) -> anyhow::Result<()> {
+    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let janitor = Janitor::new(
+        Blobs::new(store, endpoint.clone()),
+        policy.durable_checkpoints,
+    );
+    let coordinator = Coordinator {
+        decider: Decider::new(
+            endpoint.node().clone(),
+            policy,
+            log.partitions(Topic::Input),
+        ),
+        janitor: Some(janitor),
+        last_pass: None,
+        endpoint,
+        log,
+        control,
+        jobs: Jobs::default(),
+        awaiting: None,
+        encoded_layout: Bytes::new(),
+        snapshot_offset: 0,
+        has_input: Rc::default(),
+    };
+    tokio::select! {
+        biased;
+        result = follower.run() => result,
+        never = coordinator.run(inbox) => match never {},
+    }
+}
+
+struct Coordinator {
+    endpoint: Endpoint,
+    log: Arc<dyn Log>,
+    control: Control,
+    decider: Decider,
+    jobs: Jobs<Job, Option<(Janitor, Findings)>>,
+    /// The janitor, or `None` while it is making a pass.
+    janitor: Option<Janitor>,
+    /// When the janitor's last pass began, and the newest checkpoint at that time.
+    last_pass: Option<(Duration, Option<Version>)>,
+    /// Until when to wait for the last entry to be read back.
+    awaiting: Option<Duration>,
+    /// The newest layout, encoded.
+    encoded_layout: Bytes,
+    snapshot_offset: u64,
+    /// Whether the input has been seen to reach the newest cut, since this node started or was halted.
+    has_input: Rc<Cell<bool>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    CheckInput,
+    Decide,
+    Snapshot,
+    TrimInput,
+    TendStore,
+}
+
+impl Coordinator {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Bytes>) -> std::convert::Infallible {
+        // Until the coordinator has read the log, it does not know its cluster's id, so the
+        // endpoint drops every message.
+        tokio::select! {
+            biased;
+            _ = self.control.until(|state| state.mark.offset > 0) => {}
+            _ = self.endpoint.receive(&mut inbox) => {}
+        }
+        let mut changes = self.control.clone();
+        let mut ticked_at = Instant::now();
+        let mut wake = std::pin::pin!(sleep_until(ticked_at));
+        loop {
+            let (mut state, mut incoming) = (None, None);
+            tokio::select! {
+                biased;
+                changed = changes.changed() => state = Some(changed),
+                ended = &mut self.jobs => {
+                    if let Some((janitor, findings)) = ended {
+                        self.janitor = Some(janitor);
+                        self.decider.schedule.note_findings(findings);
+                    }
+                }
+                () = &mut wake => {}
+                received = self.endpoint.receive(&mut inbox) => incoming = Some(received),
+            }
+            let now = Instant::now();
+            self.decider.liveness.now += (now - ticked_at).min(timing::MAX_CLOCK_TICK);
+            ticked_at = now;
+            if let Some(state) = state {
+                self.adopt(state);
+            }
+            // A heartbeat does not trigger a decision. There are many of them, and the next
+            // periodic review comes soon.
+            if incoming.is_none_or(|incoming| self.handle(incoming)) {
+                self.decide();
+                self.tend_store();
+                wake.as_mut().reset(now + self.decider.time_limit());
+            }
+        }
+    }
+
+    /// Handles one message, and returns whether it may have made a cut due.
+    fn handle(&mut self, incoming: Incoming) -> bool {
+        let decider = &mut self.decider;
+        match incoming {
+            Incoming::Notice(_, Notice::Positions(positions, views)) => {
+                for (view, traffic) in &views {
+                    decider.views.observe(*view, decider.liveness.now, traffic);
+                }
+                decider.note_positions(&positions);
+                return true;
+            }
+            Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
+            Incoming::Notice(address, Notice::Hangup) => decider.liveness.note_hangup(&address),
+            Incoming::Call(caller, Call::Status) => {
+                let status = overview::status(&decider.state, &decider.liveness, &decider.views);
+                self.endpoint.reply(&caller, Reply::Status(status));
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+        false
+    }
+
+    /// Records a heartbeat. If it comes from a worker that seems to have missed a layout, sends the
+    /// whole layout, even if this coordinator is a standby.
+    fn hear(&mut self, heartbeat: Heartbeat) {
+        let (now, address) = (self.decider.liveness.now, heartbeat.node.address.clone());
+        let is_behind = heartbeat.node.role == Role::Worker
+            && heartbeat.report.epoch < self.decider.state.layout.epoch;
+        if let Some(heard) = self.decider.liveness.hear(heartbeat) {
+            if !is_behind {
+                heard.layout_sent_at = now;
+            } else if now >= heard.layout_sent_at + timing::RESEND_LAYOUT_AFTER {
+                heard.layout_sent_at = now;
+                self.endpoint
+                    .host()
+                    .send(&address, self.encoded_layout.clone());
+            }
+        }
+    }
+
+    fn adopt(&mut self, state: Arc<ControlState>) {
+        let old = self.decider.state.clone();
+        self.decider.adopt(state.clone());
+        self.endpoint.report().version = state.head();
+        if old.chain != state.chain {
+            self.awaiting = None;
+        }
+        if state.halted.is_some() {
+            self.has_input.set(false);
+            self.jobs.retain(|job| *job != Job::CheckInput);
+        } else if !self.jobs.has(&Job::CheckInput) {
+            self.check_input();
+        }
+        // The log is not trimmed during a halt, because nodes need its earlier entries to check
+        // what it has lost.
+        let leads = self.decider.term().is_some() && state.halted.is_none();
+        if leads {
+            for line in announcements::news(&old, &state, &self.decider.liveness) {
+                tracing::info!("{line}");
+            }
+            for line in announcements::warnings(&old, &state) {
+                tracing::warn!("{line}");
+            }
+        }
+        if old.layout.epoch != state.layout.epoch {
+            self.encoded_layout = self
+                .endpoint
+                .encode_notice(Notice::Layout(state.layout.clone()));
+            if leads {
+                self.send_layout(&old.layout, &state.layout);
+            }
+        }
+        let newest = |state: &ControlState| state.checkpoints.newest_version(Subject::Partitions);
+        let has_moved = old.retention.origin_version() != state.retention.origin_version();
+        if leads && (has_moved || newest(&old) != newest(&state)) {
+            self.trim_input(&state);
+        }
+        let interval = self.decider.policy.entries_between_snapshots;
+        if leads && state.mark.offset >= self.snapshot_offset + interval {
+            self.snapshot(&state);
+        }
+    }
+
+    /// Sends each member what has changed, or the whole of `new` if it has only just joined.
+    fn send_layout(&self, old: &Layout, new: &Layout) {
+        let patch =
+            Patch::between(old, new).map(|it| self.endpoint.encode_notice(Notice::Patch(it)));
+        let (whole, patch) = (
+            &self.encoded_layout,
+            patch.as_ref().unwrap_or(&self.encoded_layout),
+        );
+        tracing::debug!(
+            new.epoch,
+            whole = whole.len(),
+            patch = patch.len(),
+            "a layout"
+        );
+        for (id, member) in &new.workers {
+            let news = if old.workers.contains_key(id) {
+                patch
+            } else {
+                whole
+            };
+            self.endpoint
+                .host()
+                .send(&member.node.address, news.clone());
+        }
+    }
+
+    /// Halts the cluster if input was lost while the cluster was down. Routers would detect that
+    /// too, but only after new decisions had been logged. An older backup of the whole log could
+    /// then no longer be restored, because it would lack those decisions.
+    fn check_input(&mut self) {
+        let (log, control) = (self.log.clone(), self.control.clone());
+        let has_input = self.has_input.clone();
+        self.jobs.start(Job::CheckInput, async move {
+            while let Some((partition, error)) = shortened_input(&*log, &control.state()).await {
+                if !control.was_trimmed(&error).await {
+                    (control.halt(partition, Position::default(), error.to_string())).await;
+                }
+            }
+            has_input.set(true);
+            None
+        });
+    }
+
+    fn decide(&mut self) {
+        let now = self.decider.liveness.now;
+        if self.awaiting.is_some_and(|until| now < until) {
+            return;
+        }
+        let is_log_confirmed = self.control.is_log_confirmed(&self.decider.state);
+        if !is_log_confirmed && !self.has_input.get() {
+            return;
+        }
+        let Some(entry) = self
+            .decider
+            .decide(self.endpoint.host().wall_micros(), is_log_confirmed)
+        else {
+            return;
+        };
+        self.awaiting = Some(now + timing::DECISION_TIMEOUT);
+        let control = self.control.clone();
+        self.jobs.start(Job::Decide, async move {
+            if let Err(error) = control.append(&entry).await {
+                tracing::warn!("a decision may not have been logged: {error}");
+            }
+            None
+        });
+    }
+
+    /// Has the janitor make a pass after each checkpoint, and at intervals.
+    fn tend_store(&mut self) {
+        let (state, now) = (&self.decider.state, self.decider.liveness.now);
+        let newest = state.checkpoints.newest_version(Subject::Partitions);
+        let is_due = (self.last_pass)
+            .is_none_or(|(at, seen)| seen != newest || now >= at + timing::STORE_SWEEP_INTERVAL);
+        let may_act = self.decider.term().is_some() && state.halted.is_none();
+        if let Some(janitor) = self.janitor.take_if(|_| is_due && may_act) {
+            self.last_pass = Some((now, newest));
+            let pass = janitor.pass(state.clone());
+            self.jobs.start(Job::TendStore, async { Some(pass.await) });
+        }
+    }
+
+    /// Trims the input that `state`, which has been read back, no longer needs.
+    fn trim_input(&mut self, state: &ControlState) {
+        let log = self.log.clone();
+        let garbage: Vec<_> = (0..log.partitions(Topic::Input))
+            .map(|index| (Partition::input(index), state.retention.first_kept(index)))
+            .filter(|(_, before)| *before > 0)
+            .collect();
+        self.jobs.start(Job::TrimInput, async move {
+            for (partition, before) in garbage {
+                if let Err(error) = log.trim(partition, before).await {
+                    tracing::warn!("{partition} stays untrimmed for now: {error}");
+                }
+            }
+            None
+        });
+    }
+
+    /// Logs a snapshot of the state, and then trims the control log up to the previous snapshot. A
+    /// snapshot is correct whoever logs it, so this needs no fencing.
+    fn snapshot(&mut self, state: &ControlState) {
+        let before = std::mem::replace(&mut self.snapshot_offset, state.mark.offset);
+        let (log, control) = (self.log.clone(), self.control.clone());
+        let snapshot = Entry::Snapshot(Box::new(state.clone()));
+        self.jobs.start(Job::Snapshot, async move {
+            let trimmed = match control.append(&snapshot).await {
+                Ok(()) => log.trim(Partition::CONTROL, before).await,
+                failed => failed,
+            };
+            if let Err(error) = trimmed {
+                tracing::warn!("the control log stays untrimmed for now: {error}");
+            }
+            None
+        });
+    }
+}

@@ -1,0 +1,336 @@
+//! The failure detector, which judges from heartbeats which nodes are alive. A wrong judgement
+//! costs time, but never makes an answer wrong.
+//!
+//! Times here are on a clock that advances only while the coordinator runs. A coordinator that was
+//! paused therefore does not conclude that every node has been silent.
+//!
+//! # The judgements
+//!
+//! As a node's silence grows, it passes through these states:
+//!
+//! - *On time*: it has been heard as recently as a healthy node is.
+//! - *Overdue*: it is nearly suspect. This matters only if another worker has already failed.
+//! - *Suspect*: a worker's cells are rebuilt elsewhere, but it is still a member (`suspects.rs`).
+//! - *Dead*: a worker is evicted, and a router loses its partitions (`membership.rs`).
+//!
+//! A node that sends heartbeats may still be cut off from its peers. It then falls behind them or,
+//! if it is a router, reports that no worker answers it. Such a node is *quarantined* for a while.
+//!
+//! A node is *fit* to keep its duties if it is neither dead nor quarantined. It is *available* for
+//! new ones if it has also been heard very recently. *In touch* serves a different purpose: a
+//! coordinator that is in touch with no router and no worker takes itself to be the one cut off.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use skewproof_control::{ControlState, Member, Node, Role, Version, ViewId, WorkerId, timing};
+use skewproof_net::{Heartbeat, NodeReport, Usage};
+
+use crate::starvation::Starvation;
+
+#[derive(Default)]
+pub struct Liveness {
+    pub now: Duration,
+    heard: BTreeMap<Node, Heard>,
+    most_are_silent: bool,
+    /// A long silence from which a worker recently came back, plus a margin, and the time until
+    /// which it raises the threshold for suspicion.
+    tolerated: Option<(Duration, Duration)>,
+    starvation: Starvation,
+    /// Until when unanswered probes are blamed on the workers, most of whose threads were held up.
+    probes_excused_until: Duration,
+}
+
+#[derive(Default)]
+pub struct Heard {
+    pub report: NodeReport,
+    pub usage: Usage,
+    /// When it last had the newest layout or was sent it.
+    pub layout_sent_at: Duration,
+    beat: u64,
+    at: Duration,
+    /// Whether it has closed its connection since.
+    hung_up: bool,
+    /// When it last made progress, was busy, or was level with its peers.
+    kept_up_at: Duration,
+    /// When a worker's thread was last seen to have come round to its messages.
+    ticked_at: Duration,
+    quarantined_until: Duration,
+    last_quarantine: Duration,
+}
+
+impl Liveness {
+    /// Records a heartbeat and returns the sender's record. Returns `None` if a newer heartbeat has
+    /// already arrived.
+    pub fn hear(&mut self, heartbeat: Heartbeat) -> Option<&mut Heard> {
+        let (
+            now,
+            Heartbeat {
+                node,
+                beat,
+                usage,
+                report,
+            },
+        ) = (self.now, heartbeat);
+        if node.role == Role::Worker && self.heard.contains_key(&node) {
+            let silence = self.silence(&node);
+            self.note_survived_silence(silence);
+            self.starvation.hear(now, node.incarnation, silence);
+        }
+        let is_router = node.role == Role::Router;
+        let heard = self.heard.entry(node).or_insert_with(|| Heard {
+            kept_up_at: now,
+            ..Heard::default()
+        });
+        if beat < heard.beat {
+            return None;
+        }
+        // A router is quarantined when it stops following the control log. A newer version shows
+        // that it has recovered, so the quarantine ends early.
+        if is_router && !report.isolated && report.version > heard.report.version {
+            heard.quarantined_until = now;
+        }
+        if report.busy || report.version > heard.report.version {
+            heard.kept_up_at = now;
+        }
+        if report.ticks != heard.report.ticks {
+            heard.ticked_at = now;
+        }
+        (heard.beat, heard.at, heard.usage, heard.report) = (beat, now, usage, report);
+        heard.hung_up = false;
+        Some(heard)
+    }
+
+    fn note_survived_silence(&mut self, silence: Duration) {
+        let tolerated = silence + silence / 4;
+        if silence < timing::DEAD_AFTER && tolerated >= self.tolerated_silence() {
+            self.tolerated = Some((tolerated, self.now + timing::SLOW_HEARTBEAT_MEMORY));
+        }
+    }
+
+    fn suspect_after(&self) -> Duration {
+        // Cells that are rebuilt on suspicion get their worker evicted, so this must stretch as well.
+        self.tolerated_silence().max(self.starved_silence())
+    }
+
+    /// How long a healthy worker may be kept from running, if hosts are short of CPU time.
+    pub fn starved_silence(&self) -> Duration {
+        self.starvation.dead_after().unwrap_or_default() * 2 / 3
+    }
+
+    fn dead_after(&self) -> Duration {
+        match self.most_are_silent {
+            true => timing::ALL_DEAD_AFTER,
+            false => timing::DEAD_AFTER.max(self.starvation.dead_after().unwrap_or_default()),
+        }
+    }
+
+    fn tolerated_silence(&self) -> Duration {
+        let tolerated = self.tolerated.filter(|(_, until)| self.now < *until);
+        tolerated.map_or(timing::SUSPECT_AFTER, |(silence, _)| silence)
+    }
+
+    /// Notes that the node at `address` has closed its connection. A living one soon opens another.
+    pub fn note_hangup(&mut self, address: &str) {
+        for (node, heard) in &mut self.heard {
+            heard.hung_up |= *node.address == *address;
+        }
+    }
+
+    /// Whether `node` has closed its connection and not come back. This detects a dead process
+    /// sooner than silence does.
+    pub fn has_left(&self, node: &Node) -> bool {
+        self.heard.get(node).is_some_and(|heard| heard.hung_up)
+            && self.silence(node) > timing::REPLACED_AFTER
+    }
+
+    /// Forgets nodes that have long been silent, and quarantines nodes that are alive but cut off
+    /// from their peers.
+    pub fn review(&mut self, state: &ControlState) {
+        let now = self.now;
+        self.heard
+            .retain(|_, heard| now < heard.at + timing::FORGOTTEN_AFTER);
+        let members = &state.layout.workers;
+        let silent = members
+            .values()
+            .filter(|m| self.silence(&m.node) > timing::REPLACED_AFTER)
+            .count();
+        self.most_are_silent = silent > 1 && silent * 2 > members.len();
+        self.starvation.review(now);
+        let is_held_up = |member: &&Member| {
+            let heard = self.heard.get(&member.node);
+            heard.is_some_and(|heard| heard.at > heard.ticked_at + timing::SUSPECT_AFTER)
+        };
+        if members.values().filter(is_held_up).count() * 2 > members.len() {
+            self.probes_excused_until = now + timing::PROBES_EXCUSED_FOR;
+        }
+        let mut received = Vec::from_iter(members.iter().map(|(id, m)| self.received(*id, m)));
+        received.sort_unstable();
+        let usual = received
+            .get(received.len() / 2)
+            .copied()
+            .unwrap_or_default();
+        let admitted: BTreeSet<_> = members.values().map(|member| &member.node).collect();
+        let hears = |router| self.report(router).is_some_and(|report| !report.isolated);
+        let some_router_hears = self.available(Role::Router).any(hears);
+        for (node, heard) in &mut self.heard {
+            // An isolated router may still be able to send frames, so it is quarantined only if a
+            // better one exists.
+            if heard.report.isolated && some_router_hears && now >= self.probes_excused_until {
+                heard.quarantined_until = heard.quarantined_until.max(now + timing::REPLACED_AFTER);
+            }
+            let expected = match node.role {
+                Role::Worker => admitted.contains(node).then_some(usual),
+                Role::Router => Some(state.head()),
+                Role::Coordinator | Role::Gateway => None,
+            };
+            if expected.is_none_or(|version| heard.report.version >= version) {
+                heard.kept_up_at = now;
+            } else if heard.at > heard.kept_up_at + timing::CUT_OFF_AFTER
+                && now >= heard.quarantined_until
+            {
+                heard.last_quarantine = (heard.last_quarantine * 2)
+                    .clamp(timing::FIRST_QUARANTINE, timing::MAX_QUARANTINE);
+                heard.quarantined_until = now + heard.last_quarantine;
+            }
+        }
+    }
+
+    /// How long `node` has been silent. One that was never heard has been silent since this
+    /// coordinator started.
+    pub fn silence(&self, node: &Node) -> Duration {
+        self.now
+            - self
+                .heard
+                .get(node)
+                .map_or(Duration::ZERO, |heard| heard.at)
+    }
+
+    /// Whether `node` has been heard lately.
+    pub fn is_in_touch(&self, node: &Node) -> bool {
+        self.heard.contains_key(node) && self.silence(node) < timing::IN_TOUCH_WITHIN
+    }
+
+    /// Whether this coordinator hears no router and no worker, and so can judge none of them.
+    pub fn is_isolated(&self) -> bool {
+        let judged = |node: &&Node| matches!(node.role, Role::Router | Role::Worker);
+        !(self.heard.keys().filter(judged)).any(|node| self.is_in_touch(node))
+    }
+
+    pub fn is_quarantined(&self, node: &Node) -> bool {
+        self.heard
+            .get(node)
+            .is_some_and(|heard| self.now < heard.quarantined_until)
+    }
+
+    /// Whether `node` has missed several heartbeats that its peers have not.
+    pub fn is_suspect(&self, node: &Node) -> bool {
+        !self.most_are_silent && self.silence(node) > self.suspect_after()
+    }
+
+    /// Whether `node` has been heard as recently as a healthy one is.
+    pub fn is_on_time(&self, node: &Node) -> bool {
+        self.silence(node) + timing::FAILED_TOGETHER_WITHIN <= timing::SUSPECT_AFTER
+    }
+
+    /// Whether `node` has hung up or is nearly suspect. It may have failed together with a node
+    /// that is already suspect or dead.
+    pub fn is_overdue(&self, node: &Node) -> bool {
+        let hung_up = self.heard.get(node).is_some_and(|heard| heard.hung_up);
+        let is_late = self.silence(node) + timing::FAILED_TOGETHER_WITHIN > self.suspect_after();
+        !self.most_are_silent && (hung_up || is_late)
+    }
+
+    pub fn is_dead(&self, node: &Node) -> bool {
+        let silence = self.silence(node);
+        let replaced = || {
+            let mut others = self
+                .heard
+                .keys()
+                .filter(|other| other.address == node.address);
+            others.any(|other| self.silence(other) < silence)
+        };
+        silence > self.dead_after()
+            || (silence > timing::REPLACED_AFTER && (self.has_left(node) || replaced()))
+    }
+
+    /// Whether `node` can keep its duties.
+    pub fn is_fit(&self, node: &Node) -> bool {
+        !self.is_dead(node) && !self.is_quarantined(node)
+    }
+
+    /// Why `node` was found unfit, for the operator.
+    pub fn eviction_reason(&self, node: &Node) -> String {
+        let report = self.report(node);
+        if self.has_left(node) {
+            "it closed its connection, and opened no other".into()
+        } else if self.is_dead(node) || !self.is_quarantined(node) {
+            format!("no heartbeat for {} ms", self.silence(node).as_millis())
+        } else if report.is_some_and(|report| report.isolated) {
+            "it reaches no worker".into()
+        } else {
+            let version = report.map_or(0, |report| report.version);
+            format!("it is alive, but stuck at version {version} while others move on")
+        }
+    }
+
+    /// The nodes of a role that can be given new duties.
+    pub fn available(&self, role: Role) -> impl Iterator<Item = &Node> {
+        let is_available = move |(node, heard): &(&Node, &Heard)| {
+            node.role == role
+                && self.now <= heard.at + timing::REPLACED_AFTER
+                && self.now >= heard.quarantined_until
+        };
+        self.heard.iter().filter(is_available).map(|(node, _)| node)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&Node, &Heard)> {
+        self.heard.iter()
+    }
+
+    pub fn heard(&self, node: &Node) -> Option<&Heard> {
+        self.heard.get(node)
+    }
+
+    pub fn report(&self, node: &Node) -> Option<&NodeReport> {
+        self.heard.get(node).map(|heard| &heard.report)
+    }
+
+    fn report_as(&self, id: WorkerId, member: &Member) -> Option<&NodeReport> {
+        (self.report(&member.node)).filter(|report| report.member == Some(id))
+    }
+
+    /// The last version that a member is known to have received.
+    pub fn received(&self, id: WorkerId, member: &Member) -> Version {
+        let report = self.report_as(id, member);
+        report.map_or(0, |report| report.version).max(member.joined)
+    }
+
+    /// The last version that a member is known to have applied in `view`, or a slightly earlier one.
+    pub fn applied_in(&self, view: ViewId, id: WorkerId, member: &Member) -> Version {
+        let mut views = self
+            .report_as(id, member)
+            .into_iter()
+            .flat_map(|it| &it.views);
+        // The figures for each view are older than the worker's own, so they count only when the
+        // view has stopped setting the pace.
+        let late = views.find(|it| it.view == view && it.waited > timing::LEFT_BEHIND_AFTER);
+        late.map_or_else(|| self.applied(id, member), |work| work.version)
+    }
+
+    /// The last version that a member has itself reported as applied in `view`. This may be older
+    /// than an estimate from its other figures, but is never too high.
+    pub fn reported_in(&self, view: ViewId, id: WorkerId, member: &Member) -> Version {
+        let mut work = self
+            .report_as(id, member)
+            .into_iter()
+            .flat_map(|it| &it.views);
+        work.find(|it| it.view == view).map_or(0, |it| it.version)
+    }
+
+    /// The last version that a member is known to have applied, in the views that set the pace.
+    pub fn applied(&self, id: WorkerId, member: &Member) -> Version {
+        let report = self.report_as(id, member);
+        report.map_or(0, |report| report.applied).max(member.joined)
+    }
+}

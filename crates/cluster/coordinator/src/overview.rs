@@ -1,0 +1,139 @@
+//! The cluster's [`Status`], put together from the control state and the heartbeats.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use skewproof_control::{Blob, ControlState, Node, Role, Subject, is_kept};
+use skewproof_log::Damage;
+use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, WorkerStatus};
+
+use crate::liveness::Liveness;
+use crate::views::Views;
+
+pub fn status(state: &ControlState, liveness: &Liveness, views: &Views) -> Status {
+    let mut status = Status {
+        migrations: state
+            .migrations
+            .iter()
+            .map(|(_, migration)| migration.clone())
+            .collect(),
+        plans: state
+            .layout
+            .views
+            .values()
+            .filter(|it| state.is_current(it.view.id))
+            .filter_map(|view| views.status(view))
+            .collect(),
+        views: crate::lag::status(state, liveness),
+        checkpoints: checkpoints(state),
+        damage: damage(liveness),
+        ..Status::default()
+    };
+    let living = liveness
+        .all()
+        .map(|(node, _)| node)
+        .filter(|node| !liveness.is_dead(node));
+    let living: BTreeSet<_> = living.map(|node| &node.name).collect();
+    for (node, heard) in liveness.all() {
+        let dead = liveness.is_dead(node);
+        if dead && living.contains(&node.name) {
+            continue;
+        }
+        status.nodes.push(NodeStatus {
+            node: node.name.to_string(),
+            role: node.role.name().into(),
+            address: node.address.to_string(),
+            state: if dead {
+                "silent"
+            } else {
+                condition(state, liveness, node, &heard.report)
+            }
+            .into(),
+            cpu_seconds: heard.usage.cpu_seconds,
+            memory_bytes: heard.usage.memory_bytes,
+            version: match node.role {
+                Role::Worker => heard.report.applied,
+                _ => heard.report.version,
+            },
+            checkpoint_repairs: heard.report.repairs,
+            admission: heard.report.admission,
+            streams: match dead {
+                true => BTreeMap::new(),
+                false => heard.report.streams.clone(),
+            },
+        });
+        status.workers.extend(
+            heard
+                .report
+                .views
+                .iter()
+                .filter(|work| !dead && !is_kept(work.view))
+                .filter_map(|work| {
+                    Some(WorkerStatus {
+                        worker: node.name.to_string(),
+                        view: state.layout.views.get(&work.view)?.view.name.clone(),
+                        records_received: work.records,
+                        bytes_received: work.bytes,
+                        busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
+                        state_bytes: work.state_bytes,
+                        cells: work.cells,
+                    })
+                }),
+        );
+    }
+    status
+}
+
+fn checkpoints(state: &ControlState) -> Vec<CheckpointStatus> {
+    let views = (state.layout.views.iter())
+        .filter(|(id, _)| state.layout.needs_checkpoints(**id) && state.is_current(**id))
+        .map(|(id, it)| (Subject::View(*id), Some(it.view.name.clone())));
+    let describe = |(subject, view)| {
+        let newest = state.checkpoints.newest(subject);
+        let bytes = newest.map(|checkpoint| match subject {
+            Subject::Partitions => {
+                (checkpoint.partitions.iter().map(Blob::bytes)).fold(0, u64::saturating_add)
+            }
+            Subject::View(id) => checkpoint.views[&id].bytes,
+        });
+        CheckpointStatus {
+            view,
+            saved: newest.map(|checkpoint| (checkpoint.version, checkpoint.time_micros)),
+            bytes: bytes.unwrap_or_default(),
+            error: state.checkpoints.trouble(subject).map(String::from),
+        }
+    };
+    [(Subject::Partitions, None)]
+        .into_iter()
+        .chain(views)
+        .map(describe)
+        .collect()
+}
+
+fn damage(liveness: &Liveness) -> Vec<Damage> {
+    let living = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+    Damage::merge(living.flat_map(|(_, heard)| &heard.report.damage))
+}
+
+fn condition(
+    state: &ControlState,
+    liveness: &Liveness,
+    node: &Node,
+    report: &NodeReport,
+) -> &'static str {
+    let leads = state
+        .leader
+        .as_ref()
+        .is_some_and(|(leader, _)| leader == node);
+    match node.role {
+        _ if liveness.is_quarantined(node) => "cut off",
+        Role::Worker => match report.member.and_then(|id| state.layout.workers.get(&id)) {
+            None => "joining",
+            Some(member) if !member.draining => "up",
+            Some(_) if report.views.iter().any(|work| work.cells > 0) => "draining",
+            Some(_) => "drained",
+        },
+        _ if report.version == 0 => "joining",
+        Role::Coordinator if !leads => "standby",
+        _ => "up",
+    }
+}

@@ -1,0 +1,61 @@
+//! The coordinator's view controllers: one for each view in the layout.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use skewproof_control::{Change, ControlState, Deployment, Layout, ViewId};
+use skewproof_hypercube::Traffic;
+use skewproof_net::PlanStatus;
+
+use crate::Policy;
+use crate::controller::{Review, Stability, ViewController};
+use crate::liveness::Liveness;
+use crate::placement::CellCounts;
+use crate::suspects::Suspects;
+
+#[derive(Default)]
+pub struct Views(BTreeMap<ViewId, ViewController>);
+
+impl Views {
+    /// Gives each new view a controller, and drops those of the views that have gone.
+    pub fn adopt(&mut self, layout: &Layout, policy: &Policy) {
+        self.0.retain(|id, _| layout.views.contains_key(id));
+        for (&id, deployment) in &layout.views {
+            let new = || ViewController::new(&deployment.view, policy);
+            self.0.entry(id).or_insert_with(new);
+        }
+    }
+
+    pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
+        if let Some(controller) = self.0.get_mut(&view) {
+            controller.observe(now, traffic);
+        }
+    }
+
+    /// What to log next for each view. `state` must hold the layout last adopted.
+    pub fn changes(
+        &mut self,
+        state: &ControlState,
+        liveness: &Liveness,
+        policy: &Policy,
+        stability: Stability,
+    ) -> Vec<Change> {
+        let suspects = Suspects::new(&state.layout, liveness);
+        let mut review = Review {
+            loads: CellCounts::new(&state.layout, &suspects),
+            suspects,
+            state,
+            liveness,
+            policy,
+            stability,
+        };
+        let views = self.0.values_mut().zip(state.layout.views.values());
+        views
+            .flat_map(|(controller, deployment)| controller.next(&mut review, deployment))
+            .collect()
+    }
+
+    pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {
+        self.0.get(&deployment.view.id)?.status(deployment)
+    }
+}

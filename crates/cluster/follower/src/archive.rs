@@ -1,0 +1,115 @@
+//! The records of one input partition that have been trimmed from the log, and are kept in the
+//! checkpoint store because their streams' retentions have not passed.
+//!
+//! An [`Archive`] is an index of *segments*. A segment is a blob that holds some records of one
+//! stream, without duplicates, packed as input entries. Segments expire oldest first, so what is
+//! archived of a stream always ends at the log's origin, and has no gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use skewproof_control::Blob;
+use skewproof_input::{Fresh, Malformed, Producer, Records, Seen, pack};
+use skewproof_query::{Catalog, Row};
+
+use crate::high_water::HighWaterMarks;
+
+/// A segment under this size is written again with its stream's next records, so that a slow stream
+/// does not leave a blob for every trim.
+const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
+/// Such a segment then spans at most one in this many parts of its stream's retention.
+const SEGMENTS_PER_RETENTION: i64 = 8;
+
+/// The content of a segment.
+pub type ArchivedEntries = Vec<Bytes>;
+
+/// The index of one partition's archive.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Archive {
+    /// Each stream's segments, oldest first. No list is empty.
+    segments: BTreeMap<u64, Vec<Segment>>,
+    /// The streams that may have lost records with an index that was damaged beyond repair.
+    pub damaged: BTreeSet<u64>,
+}
+
+/// Where some of a stream's records are.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    /// It holds [`ArchivedEntries`].
+    pub blob: Blob,
+    /// The times of the first and the last trim point whose records it holds.
+    pub times_micros: (i64, i64),
+    /// The stream's high-water marks at the origin that the first of those points replaced.
+    pub marks_before: Option<Row>,
+}
+
+impl Archive {
+    /// The blobs that it refers to.
+    pub fn blobs(&self) -> impl Iterator<Item = Blob> {
+        self.segments.values().flatten().map(|segment| segment.blob)
+    }
+
+    /// The segments of one stream, oldest first.
+    pub fn of(&self, stream: u64) -> &[Segment] {
+        self.segments.get(&stream).map_or(&[], Vec::as_slice)
+    }
+
+    /// Adds a stream's newest segment.
+    pub fn push(&mut self, stream: u64, segment: Segment) {
+        self.segments.entry(stream).or_default().push(segment);
+    }
+
+    /// Takes out a stream's newest segment, if records of this time should be added to it.
+    pub fn reopen(&mut self, stream: u64, retention: Option<i64>, time: i64) -> Option<Segment> {
+        let is_open = |last: &mut Segment| {
+            let span = time.saturating_sub(last.times_micros.0);
+            last.blob.bytes() < SMALL_SEGMENT_BYTES
+                && retention.is_none_or(|it| span < it / SEGMENTS_PER_RETENTION)
+        };
+        let last = self.segments.get_mut(&stream)?.pop_if(is_open);
+        self.segments.retain(|_, segments| !segments.is_empty());
+        last
+    }
+
+    /// Drops the segments whose streams have been dropped, or no longer keep them at `now_micros`.
+    pub fn expire(&mut self, catalog: &Catalog, now_micros: i64) {
+        let streams = catalog.streams().map(|it| (it.id, it.retention_micros));
+        let retentions = BTreeMap::from_iter(streams);
+        self.damaged.retain(|id| retentions.contains_key(id));
+        self.segments.retain(|id, segments| {
+            let Some(retention) = retentions.get(id) else {
+                return false;
+            };
+            let age = |segment: &Segment| now_micros.saturating_sub(segment.times_micros.1);
+            segments.retain(|segment| retention.is_none_or(|it| age(segment) < it));
+            !segments.is_empty()
+        });
+    }
+
+    /// Turns the marks of all that is before the origin into those of the records that are gone.
+    pub fn exclude_from(&self, marks: &mut HighWaterMarks) {
+        for (stream, segments) in &self.segments {
+            let first = segments.first();
+            marks.set(*stream, first.and_then(|it| it.marks_before.clone()));
+        }
+    }
+
+    /// Packs some of a stream's records as one entry of a segment.
+    pub fn pack(stream: u64, batches: Vec<RecordBatch>) -> Result<Bytes, Malformed> {
+        let request = |batch| Records {
+            stream,
+            producer: Producer::ALL,
+            sequence: 0,
+            skipped: 0,
+            batch,
+        };
+        pack(&Vec::from_iter(batches.into_iter().map(request)))
+    }
+
+    /// The records of one entry of a segment.
+    pub fn unpack(entry: Bytes) -> Result<Fresh, Malformed> {
+        Seen::default().admit(entry)
+    }
+}

@@ -1,0 +1,323 @@
+//! Applies the control log, and shares the resulting state with the rest of the node.
+//!
+//! A node sees no state until it has appended a marker and read it back, so it is up to date before
+//! it does anything.
+//!
+//! # Detecting a shortened log
+//!
+//! A log can lose acknowledged entries, for example when it is restored from an old backup. To
+//! detect that, each node that follows the log is a *witness*: it records on its own disk a prefix
+//! that it has seen, with that prefix's checksum. While catching up, it checks that the log still
+//! contains the prefix. If so, its heartbeats tell the coordinators. If not, decisions that were
+//! acted on have been lost, and the node halts the cluster. The coordinator's `witnesses.rs`
+//! explains why no new decision is made before the witnesses have checked.
+//!
+//! # Resuming
+//!
+//! An operator ends such a halt by replacing the short log with a complete copy. The copy does not
+//! contain the halt entry, so the halt disappears. Four rules make this safe:
+//!
+//! 1. A node records only the [binding](ControlState::binding) prefix, and records nothing while it
+//!    is halted. It therefore does not miss the entries that were appended to the short log.
+//! 2. A halted node repeatedly reads the log from its start, since the log may have been replaced.
+//! 3. A node that cannot find its prefix never finishes catching up. It stays halted whatever the
+//!    log says, and logs the halt again on each pass, so a copy that is still too short is detected
+//!    too.
+//! 4. While the log is known to be short, the rest of the node is told only about the halt. An open
+//!    reader may run on from the short log into the restored one, and the state that it then
+//!    computes matches neither.
+
+use std::convert::Infallible;
+
+use anyhow::Context;
+use bytes::Bytes;
+use skewproof_control::{
+    Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, pause_after_check, timing,
+};
+use skewproof_hash::Seed;
+use skewproof_log::{LogError, Partition, Reader};
+use skewproof_net::{WitnessReport, lock};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Control;
+use crate::input::next_entry;
+
+/// The task that reads the control log for a node. [`Control::new`] creates it.
+pub struct Follower {
+    control: Control,
+    state: ControlState,
+    /// The longest prefix that this node may have acted on.
+    witnessed: Option<Mark>,
+    /// The witnessed prefix, until the current pass over the log has found it.
+    unconfirmed: Option<Mark>,
+    /// The id of the marker that ends catching up, until it has been read back.
+    catching_up: Option<u64>,
+    /// The prefixes that were reported as lost when the current pass began, each with whether the
+    /// pass has found it.
+    lost_prefixes: Vec<(Mark, bool)>,
+}
+
+/// Why a pass over the log has ended.
+enum Interruption {
+    Log(LogError),
+    Shortened(Mark),
+    NoSnapshot,
+    /// The cluster has been halted for long enough that the log may have been restored.
+    Halted,
+}
+
+impl Follower {
+    pub(crate) fn new(control: Control) -> Self {
+        Self {
+            witnessed: control.endpoint.host().witnessed(),
+            control,
+            state: ControlState::default(),
+            unconfirmed: None,
+            catching_up: None,
+            lost_prefixes: Vec::new(),
+        }
+    }
+
+    /// Follows the log for ever. It fails only if the log holds an entry that this build cannot
+    /// decode.
+    pub async fn run(self) -> anyhow::Result<()> {
+        let reporting = report_damage(self.control.clone());
+        tokio::select! {
+            biased;
+            result = self.keep_following() => result,
+            never = reporting => match never {},
+        }
+    }
+
+    async fn keep_following(mut self) -> anyhow::Result<()> {
+        loop {
+            let started = Instant::now();
+            let pause = match self.follow().await? {
+                Interruption::Log(error @ LogError::Corrupt(_)) => {
+                    tracing::warn!("waiting for a good copy of the control log: {error}");
+                    timing::DAMAGE_PAUSE
+                }
+                Interruption::Log(error) => {
+                    tracing::warn!("reading the control log again from its start: {error}");
+                    timing::CONTROL_RETRY_PAUSE
+                }
+                Interruption::NoSnapshot => {
+                    let why = "it is trimmed, and holds no snapshot";
+                    self.halt_this_node(Lacking::Snapshot, why);
+                    pause_after_check(started.elapsed())
+                }
+                Interruption::Shortened(mark) => {
+                    let (name, length) = (&self.control.endpoint.node().name, mark.offset);
+                    let why = format!(
+                        "{name} saw its first {length} entries, and they are no longer there"
+                    );
+                    let loss = self.halt_this_node(Lacking::Control(mark), &why);
+                    match self.append(Command::Halt(loss)).await {
+                        Ok(()) => pause_after_check(started.elapsed()),
+                        Err(_) => timing::CONTROL_RETRY_PAUSE,
+                    }
+                }
+                Interruption::Halted => {
+                    self.withdraw_false_losses().await;
+                    continue;
+                }
+            };
+            sleep(pause).await;
+        }
+    }
+
+    async fn append(&self, command: Command) -> Result<(), LogError> {
+        let id = self.control.endpoint.unique();
+        self.control.append(&Entry::Command { id, command }).await
+    }
+
+    /// Makes this node act as halted until it has next caught up.
+    fn halt_this_node(&self, lacking: Lacking, evidence: &str) -> Loss {
+        let why = format!("the control log has been shortened: {evidence}");
+        let mut state = ControlState::clone(&self.control.state());
+        if state.halted.is_none() {
+            tracing::error!("halting the cluster: {why}");
+        }
+        let loss = Loss { lacking, why };
+        (state.halted.insert(Halt::default())).add(Mark::default(), loss.clone());
+        self.control.latest.set(state);
+        loss
+    }
+
+    /// Clears the reported losses that the last pass has disproved. A report that was in flight
+    /// while the log was being restored can land in the restored log.
+    async fn withdraw_false_losses(&self) {
+        for (report, lacking) in self.state.halted.iter().flat_map(Halt::losses) {
+            if matches!(lacking, Lacking::Control(mark) if self.lost_prefixes.contains(&(mark, true)))
+            {
+                // If this fails, the next pass tries again.
+                let _ = self.append(Command::Resume(report)).await;
+            }
+        }
+    }
+
+    /// Makes one pass over the log from its start, and keeps following it until something
+    /// interrupts.
+    async fn follow(&mut self) -> anyhow::Result<Interruption> {
+        let (started, id) = (Instant::now(), self.control.endpoint.unique());
+        (self.catching_up, self.unconfirmed) = (Some(id), self.witnessed);
+        let losses = self.state.halted.iter().flat_map(Halt::losses);
+        self.lost_prefixes = Vec::from_iter(losses.filter_map(|(_, lacking)| match lacking {
+            Lacking::Control(mark) => Some((mark, false)),
+            Lacking::Input { .. } | Lacking::Snapshot => None,
+        }));
+        let control = self.control.clone();
+        let (mut reader, backlog) = match self.open().await {
+            Ok(Some(opened)) => opened,
+            Ok(None) => return Ok(Interruption::NoSnapshot),
+            Err(error) => return Ok(Interruption::Log(error)),
+        };
+        for bytes in backlog {
+            if let Some(interruption) = self.take(&bytes)? {
+                return Ok(interruption);
+            }
+        }
+        let mut marking = Box::pin(control.keep_appending(Entry::Command {
+            id,
+            command: Command::Seed(Seed::draw()),
+        }));
+        let (mut catching_up_took, mut read_again_at) = (None, None);
+        loop {
+            if self.catching_up.is_none() {
+                let took = *catching_up_took.get_or_insert_with(|| started.elapsed());
+                let soon = || Instant::now() + pause_after_check(took);
+                read_again_at =
+                    (self.state.halted.as_ref()).map(|_| read_again_at.unwrap_or_else(soon));
+            }
+            let entry = tokio::select! {
+                biased;
+                never = &mut marking, if self.catching_up.is_some() => match never {},
+                () = sleep_until(read_again_at.unwrap_or(started)), if read_again_at.is_some() => {
+                    return Ok(Interruption::Halted);
+                }
+                entry = reader.next() => entry,
+            };
+            let interruption = match entry {
+                Ok(entry) => self.take(&entry.bytes)?,
+                Err(error) => Some(Interruption::Log(error)),
+            };
+            if let Some(interruption) = interruption {
+                return Ok(interruption);
+            }
+        }
+    }
+
+    /// Resets the state to the earliest one available, which is the empty state or a snapshot.
+    /// Returns a reader, and the entries between that state and the reader's position. Returns
+    /// `None` if the log is trimmed and holds no snapshot.
+    async fn open(&mut self) -> Result<Option<(Box<dyn Reader>, Vec<Bytes>)>, LogError> {
+        let log = self.control.log.clone();
+        let start = log.bounds(Partition::CONTROL).await?.start;
+        let mut reader = log.read(Partition::CONTROL, start).await?;
+        // A snapshot is saved before the log is trimmed, so it lies before any end seen afterwards.
+        let end = log.bounds(Partition::CONTROL).await?.end;
+        let mut read = Vec::new();
+        self.state = ControlState::default();
+        while self.state.mark.offset < start {
+            if start + read.len() as u64 >= end {
+                return Ok(None);
+            }
+            let entry = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
+            if let Ok(Entry::Snapshot(state)) = STORED.decode(&entry.bytes)
+                && state.mark.offset <= entry.offset
+                && state.is_sound(&ControlState::default())
+            {
+                self.state = *state;
+            }
+            read.push(entry.bytes);
+        }
+        read.drain(..read.len().min((self.state.mark.offset - start) as usize));
+        Ok(Some((reader, read)))
+    }
+
+    fn take(&mut self, bytes: &[u8]) -> anyhow::Result<Option<Interruption>> {
+        let offset = self.state.mark.offset;
+        let entry = STORED
+            .decode(bytes)
+            .with_context(|| format!("control entry {offset}"))?;
+        let answer = self.state.apply(entry, bytes);
+        let mark = self.state.mark;
+        if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
+            self.catching_up = None;
+        }
+        for (lost_prefixes, is_found) in &mut self.lost_prefixes {
+            *is_found |= *lost_prefixes == mark;
+        }
+        if let Some(witnessed) = self.unconfirmed {
+            // If the witnessed prefix ends before the snapshot that this pass started from, it
+            // cannot be compared. The snapshot shows that the log did reach further.
+            if witnessed == mark || witnessed.offset < mark.offset {
+                self.unconfirmed = None;
+            } else if witnessed.offset == mark.offset || self.catching_up.is_none() {
+                return Ok(Some(Interruption::Shortened(witnessed)));
+            }
+        }
+        if self.catching_up.is_none() {
+            self.share();
+        }
+        if let Some((id, answer)) = answer
+            && (self.catching_up.is_none() || answer.as_ref().is_ok_and(Option::is_some))
+            && let Some(waiting) = lock(&self.control.commands).remove(&id)
+        {
+            // A caller that has given up needs no answer.
+            let _ = waiting.send(answer);
+        }
+        Ok(None)
+    }
+
+    /// Publishes the state to the rest of the node, records its prefix on disk, and reports it in
+    /// heartbeats.
+    fn share(&mut self) {
+        assert!(
+            self.unconfirmed.is_none(),
+            "the witnessed prefix is found first"
+        );
+        let (control, state) = (&self.control, &self.state);
+        if state.halted.as_ref().is_some_and(Halt::lacks_control) {
+            let mut kept = ControlState::clone(&control.state());
+            kept.halted.clone_from(&state.halted);
+            return control.latest.set(kept);
+        }
+        // A node that was halted cannot vouch for the log's earlier entries, just like a node that
+        // has only now started.
+        if control.state().halted.is_some() {
+            lock(&control.first_chain).take();
+            if state.halted.is_none() {
+                tracing::info!("the log is whole again, and the halt is over");
+            }
+        }
+        lock(&control.first_chain).get_or_insert(state.chain);
+        control.endpoint.report().witness_report = Some(WitnessReport {
+            chain: state.chain,
+            is_first_hand: control.is_log_confirmed(state),
+        });
+        // A log without any decision may have been emptied by accident. Its cluster id would change
+        // when it is restored, so the node does not adopt that id yet.
+        if state.binding.offset > 0 {
+            control.endpoint.join(state.cluster);
+        }
+        if state.halted.is_none() && self.witnessed != Some(state.binding) {
+            self.witnessed = Some(state.binding);
+            control.endpoint.host().witness(state.binding);
+        }
+        control.latest.set(state.clone());
+    }
+}
+
+/// Keeps this node's heartbeats up to date with the damaged copies of the log that its readers have
+/// found.
+async fn report_damage(control: Control) -> Infallible {
+    loop {
+        let damage = control.log.damage().await;
+        // Each check reads the damaged entries again, which is costly, so it runs less often while
+        // there are any.
+        let pause = timing::DAMAGE_REPORT_INTERVAL * if damage.is_empty() { 1 } else { 6 };
+        control.endpoint.report().damage = damage;
+        sleep(pause).await;
+    }
+}

@@ -1,0 +1,131 @@
+//! A node's handle on the control log: the newest state, and the way to log a command.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use skewproof_control::{
+    Answer, Command, ControlState, Entry, Lacking, Loss, Position, STORED, timing,
+};
+use skewproof_log::{Log, LogError, Partition};
+use skewproof_net::{Endpoint, lock};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::Follower;
+use crate::latest::Latest;
+
+/// A handle on the control log. Its state moves only while the [`Follower`] runs.
+#[derive(Clone)]
+pub struct Control {
+    pub(crate) log: Arc<dyn Log>,
+    pub(crate) endpoint: Endpoint,
+    pub(crate) latest: Arc<Latest>,
+    /// The last state that this handle waited for.
+    seen: Arc<ControlState>,
+    /// The value of [`ControlState::chain`] when this node first caught up, or when its last halt
+    /// ended.
+    pub(crate) first_chain: Arc<Mutex<Option<u32>>>,
+    pub(crate) commands: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
+}
+
+impl Control {
+    /// Creates a handle, and the follower that must be run to keep it up to date.
+    pub fn new(log: Arc<dyn Log>, endpoint: Endpoint) -> (Self, Follower) {
+        let latest = Arc::new(Latest::default());
+        let control = Self {
+            log,
+            endpoint,
+            seen: latest.get(),
+            latest,
+            first_chain: Arc::default(),
+            commands: Arc::default(),
+        };
+        (control.clone(), Follower::new(control))
+    }
+
+    /// The latest state. It is the empty state until the node has caught up.
+    pub fn state(&self) -> Arc<ControlState> {
+        self.latest.get()
+    }
+
+    /// Waits for a newer state than the one that this handle last returned here. Cancel-safe.
+    pub async fn changed(&mut self) -> Arc<ControlState> {
+        self.seen = self
+            .latest
+            .until(|state| !Arc::ptr_eq(state, &self.seen))
+            .await;
+        self.seen.clone()
+    }
+
+    /// Waits for a state in which `holds` is true.
+    pub async fn until(&self, holds: impl Fn(&ControlState) -> bool) -> Arc<ControlState> {
+        self.latest.until(|state| holds(state)).await
+    }
+
+    /// Whether a claim or decision has taken effect since this node started or was last halted.
+    /// That is evidence that the log is complete, because a coordinator consults the witnesses
+    /// before it acts.
+    pub fn is_log_confirmed(&self, state: &ControlState) -> bool {
+        state.mark.offset > 0 && lock(&self.first_chain).is_some_and(|first| first != state.chain)
+    }
+
+    /// Appends `entry` once. After an error, the entry may still appear in the log.
+    pub async fn append(&self, entry: &Entry) -> Result<(), LogError> {
+        self.log
+            .append(Partition::CONTROL, STORED.encode(entry))
+            .await
+            .map(drop)
+    }
+
+    /// Logs `command`, and returns its answer once the follower has applied it. It retries without
+    /// a time limit.
+    pub async fn command(&self, command: Command) -> Answer {
+        let id = self.endpoint.unique();
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut commands = lock(&self.commands);
+            commands.retain(|_, waiting| !waiting.is_closed());
+            commands.insert(id, sender);
+        }
+        tokio::select! {
+            biased;
+            Ok(answer) = receiver => answer,
+            never = self.keep_appending(Entry::Command { id, command }) => match never {},
+        }
+    }
+
+    pub(crate) async fn keep_appending(&self, entry: Entry) -> std::convert::Infallible {
+        loop {
+            let appended = self.append(&entry).await;
+            sleep(if appended.is_ok() {
+                timing::READ_BACK_TIMEOUT
+            } else {
+                timing::CONTROL_RETRY_PAUSE
+            })
+            .await;
+        }
+    }
+
+    /// Whether the entry that `error` could not read was trimmed deliberately. A node that has
+    /// fallen behind must check this before it treats a missing entry as a loss.
+    pub async fn was_trimmed(&self, error: &LogError) -> bool {
+        let LogError::Missing {
+            partition, offset, ..
+        } = error
+        else {
+            return false;
+        };
+        // A marker is never refused.
+        let _ = self.command(Command::Marker).await;
+        *offset < self.state().retention.first_kept(partition.index)
+    }
+
+    /// Halts the cluster until `partition` again holds both the newest cut's prefix and the prefix
+    /// `read`.
+    pub async fn halt(&self, partition: u32, read: Position, why: String) {
+        tracing::error!("halting the cluster: {why}");
+        let lacking = Lacking::Input { partition, read };
+        // A halt is never refused.
+        let _ = self.command(Command::Halt(Loss { lacking, why })).await;
+    }
+}

@@ -1,0 +1,360 @@
+//! A node's interface to the network: one-way notices, calls that get replies, and heartbeats.
+//!
+//! Addresses can be reused by another cluster, so every message names its cluster, and a role sees
+//! only messages from its own. A process belongs to one cluster for its whole life. A worker joins
+//! the cluster of the first coordinator that answers its heartbeat, and every other role joins the
+//! cluster of its log.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use skewproof_control::{Address, ClusterId, Node, Role, timing};
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::{Instant, timeout};
+
+use crate::message::MESSAGES;
+use crate::message::{Body, Envelope};
+use crate::{Call, Heartbeat, Host, NodeReport, Notice, Reply};
+
+/// Sends for one node, and matches replies to its calls. Clones share everything.
+#[derive(Clone)]
+pub struct Endpoint(Arc<Shared>);
+
+struct Shared {
+    node: Node,
+    cluster: OnceLock<ClusterId>,
+    /// When this node last warned that another cluster is sending to it.
+    warned_at: Mutex<Option<Instant>>,
+    coordinators: Vec<Address>,
+    host: Arc<dyn Host>,
+    calls: Mutex<Calls>,
+    /// Other nodes' calls that the role has yet to answer, and how long each caller has been silent.
+    open_calls: Mutex<BTreeMap<(Address, u64), Duration>>,
+    report: Mutex<NodeReport>,
+    news: Notify,
+}
+
+struct Calls {
+    /// The counter starts at the node's random incarnation number, so that a reply to an earlier
+    /// process at this address matches no call.
+    next_id: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Reply>>,
+}
+
+/// A message that the node's role must handle.
+pub enum Incoming {
+    /// A notice, with the address of its sender.
+    Notice(Address, Notice),
+    /// A call, to be answered with [`Endpoint::reply`].
+    Call(Caller, Call),
+}
+
+/// The sender of a call. While this value lives, inquiries about the call are ignored, so the
+/// caller keeps waiting. Dropping it without a reply makes the call fail at the next inquiry.
+pub struct Caller {
+    /// The address of the node that made the call.
+    pub address: Address,
+    id: u64,
+    callee: Endpoint,
+}
+
+impl Caller {
+    /// Whether the caller still waits: it has not cancelled the call, nor been silent for `limit`.
+    pub fn is_waiting(&self, limit: Duration) -> bool {
+        let open_calls = lock(&self.callee.0.open_calls);
+        (open_calls.get(&(self.address.clone(), self.id))).is_some_and(|silence| *silence < limit)
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        lock(&self.callee.0.open_calls).remove(&(self.address.clone(), self.id));
+    }
+}
+
+/// Locks state that no panic can leave half changed.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Endpoint {
+    /// The endpoint of `node`, which reports to the coordinators at these addresses.
+    pub fn new(node: Node, coordinators: &[String], host: Arc<dyn Host>) -> Self {
+        Self(Arc::new(Shared {
+            calls: Mutex::new(Calls {
+                next_id: node.incarnation,
+                waiting: BTreeMap::new(),
+            }),
+            node,
+            cluster: OnceLock::new(),
+            warned_at: Mutex::default(),
+            coordinators: coordinators
+                .iter()
+                .map(|address| address.as_str().into())
+                .collect(),
+            host,
+            open_calls: Mutex::default(),
+            report: Mutex::default(),
+            news: Notify::new(),
+        }))
+    }
+
+    /// Sends the role's latest report to every coordinator, for ever. A real process runs this on
+    /// another thread than the role, with its own `host`, so that a busy node is not taken for dead.
+    pub async fn heartbeats(self, host: Arc<dyn Host>) {
+        for beat in 0.. {
+            let heartbeat = Heartbeat {
+                node: self.node().clone(),
+                beat,
+                usage: host.usage(),
+                report: self.report().clone(),
+            };
+            let bytes = self.encode_notice(Notice::Heartbeat(Box::new(heartbeat)));
+            for coordinator in &self.0.coordinators {
+                host.send(coordinator, bytes.clone());
+            }
+            // The timeout is the normal case, and not an error.
+            let _ = timeout(timing::HEARTBEAT_INTERVAL, self.0.news.notified()).await;
+        }
+    }
+
+    /// This node's identity.
+    pub fn node(&self) -> &Node {
+        &self.0.node
+    }
+
+    /// The cluster that this node belongs to, once it has joined one.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.0.cluster.get().copied()
+    }
+
+    /// The machine under this node.
+    pub fn host(&self) -> &dyn Host {
+        &*self.0.host
+    }
+
+    /// Makes this node one of `cluster`, unless it already belongs to one.
+    pub fn join(&self, cluster: ClusterId) {
+        if self.0.cluster.set(cluster).is_ok() {
+            self.hurry_report();
+        }
+    }
+
+    /// The report that the next heartbeat will carry.
+    pub fn report(&self) -> MutexGuard<'_, NodeReport> {
+        lock(&self.0.report)
+    }
+
+    /// Sends the next heartbeat now, because a coordinator is waiting for what it says.
+    pub fn hurry_report(&self) {
+        self.0.news.notify_one();
+    }
+
+    /// A number that this node has not used before, and that no other is likely to.
+    pub fn unique(&self) -> u64 {
+        let mut calls = lock(&self.0.calls);
+        calls.next_id = calls.next_id.wrapping_add(1);
+        calls.next_id
+    }
+
+    /// Encodes a notice, to be sent through the host to several nodes or several times.
+    pub fn encode_notice(&self, notice: Notice) -> Bytes {
+        self.encode(Body::Notice(notice))
+    }
+
+    /// Sends a notice to every coordinator.
+    pub fn tell_coordinators(&self, notice: Notice) {
+        let bytes = self.encode_notice(notice);
+        for coordinator in &self.0.coordinators {
+            self.host().send(coordinator, bytes.clone());
+        }
+    }
+
+    /// Answers a call.
+    pub fn reply(&self, to: &Caller, reply: Reply) {
+        self.host()
+            .send(&to.address, self.encode(Body::Reply(to.id, reply)));
+    }
+
+    /// Adds to the silence of every caller. The role counts only time in which it has read its
+    /// messages, so that it does not wake from a long task to find all its callers gone.
+    pub fn age_calls(&self, time: Duration) {
+        for silence in lock(&self.0.open_calls).values_mut() {
+            *silence = silence.saturating_add(time);
+        }
+    }
+
+    /// Sends a call once and waits for its reply. A timeout or a lost message is returned as
+    /// [`Reply::Refused`].
+    pub async fn call(&self, to: &str, call: Call, time_limit: Duration) -> Reply {
+        let (message, waiting) = self.prepare_call(to, call);
+        self.host().send(to, message);
+        waiting.reply(time_limit).await
+    }
+
+    /// Encodes a call without sending it. Returns the message, and a handle with which to wait for
+    /// the reply.
+    pub fn prepare_call(&self, to: &str, call: Call) -> (Bytes, Waiting) {
+        let (sender, receiver) = oneshot::channel();
+        let (endpoint, id) = (self.clone(), self.unique());
+        lock(&self.0.calls).waiting.insert(id, sender);
+        let waiting = Waiting {
+            endpoint,
+            callee: to.into(),
+            id,
+            receiver,
+        };
+        (self.encode(Body::Call(id, call)), waiting)
+    }
+
+    /// The next notice or call for the role. This also delivers replies to their callers, so a role
+    /// must keep calling it. Cancel-safe.
+    pub async fn receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Incoming {
+        while let Some(bytes) = inbox.recv().await {
+            if let Some(incoming) = self.open(&bytes) {
+                return incoming;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Like [`Self::receive`], but only if a message is already here.
+    pub fn try_receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Option<Incoming> {
+        std::iter::from_fn(|| inbox.try_recv().ok()).find_map(|bytes| self.open(&bytes))
+    }
+
+    fn open(&self, bytes: &[u8]) -> Option<Incoming> {
+        let envelope: Envelope = MESSAGES
+            .decode(bytes)
+            .inspect_err(|error| tracing::warn!("dropped a message: {error}"))
+            .ok()?;
+        if envelope.cluster.is_none() || envelope.cluster.as_ref() != self.0.cluster.get() {
+            return self.handle_foreign(envelope);
+        }
+        let Envelope { from, body, .. } = envelope;
+        match body {
+            Body::Notice(Notice::Invitation(_)) => None,
+            Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
+            Body::Call(id, call) => {
+                lock(&self.0.open_calls).insert((from.clone(), id), Duration::ZERO);
+                let caller = Caller {
+                    address: from,
+                    id,
+                    callee: self.clone(),
+                };
+                Some(Incoming::Call(caller, call))
+            }
+            Body::Inquiry(id) => {
+                if let Some(silence) = lock(&self.0.open_calls).get_mut(&(from.clone(), id)) {
+                    *silence = Duration::ZERO;
+                } else {
+                    // If the real reply has already been sent, it normally arrives first, and the
+                    // caller ignores this refusal.
+                    let lost = Reply::Refused(format!(
+                        "a message to or from {} was lost",
+                        self.node().name
+                    ));
+                    self.host().send(&from, self.encode(Body::Reply(id, lost)));
+                }
+                None
+            }
+            Body::Cancel(id) => {
+                lock(&self.0.open_calls).remove(&(from, id));
+                None
+            }
+            Body::Reply(id, reply) => {
+                // A caller that has given up needs no answer.
+                let _ = lock(&self.0.calls).waiting.remove(&id)?.send(reply);
+                None
+            }
+        }
+    }
+
+    /// Handles a message from outside the cluster. All are dropped except a worker's heartbeat and
+    /// a coordinator's invitation, which are how a worker joins. An invitation is passed to the
+    /// role only if the worker already belongs to another cluster.
+    fn handle_foreign(&self, envelope: Envelope) -> Option<Incoming> {
+        let (own, node, from) = (self.0.cluster.get(), self.node(), envelope.from);
+        let mut warned_at = lock(&self.0.warned_at);
+        if own.and(envelope.cluster).is_some()
+            && warned_at.is_none_or(|at| at.elapsed() >= timing::FOREIGN_CLUSTER_WARNING_INTERVAL)
+        {
+            *warned_at = Some(Instant::now());
+            tracing::warn!("refusing messages from {from}, which belongs to another cluster");
+        }
+        match (envelope.body, node.role, own) {
+            (Body::Notice(Notice::Heartbeat(beat)), Role::Coordinator, Some(_))
+                if beat.node.role == Role::Worker =>
+            {
+                let invitation = self.encode_notice(Notice::Invitation(beat.node.incarnation));
+                self.host().send(&from, invitation);
+            }
+            (Body::Notice(notice @ Notice::Invitation(invited)), Role::Worker, _)
+                if invited == node.incarnation =>
+            {
+                self.join(envelope.cluster?);
+                return own.map(|_| Incoming::Notice(from, notice));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn encode(&self, body: Body) -> Bytes {
+        MESSAGES.encode(&Envelope {
+            cluster: self.0.cluster.get().copied(),
+            from: self.node().address.clone(),
+            body,
+        })
+    }
+}
+
+/// A call that has been sent. If its caller stops waiting, the callee is told.
+pub struct Waiting {
+    endpoint: Endpoint,
+    callee: Address,
+    id: u64,
+    receiver: oneshot::Receiver<Reply>,
+}
+
+impl Waiting {
+    /// Waits for the reply, and periodically asks the callee whether it still has the call. A lost
+    /// message is thus noticed quickly, even when `time_limit` is long.
+    pub async fn reply(mut self, time_limit: Duration) -> Reply {
+        let (from, mut left) = (&self.callee, time_limit);
+        loop {
+            let wait = left.min(timing::INQUIRY_INTERVAL);
+            left -= wait;
+            match timeout(wait, &mut self.receiver).await {
+                Ok(Ok(reply)) => return reply,
+                Err(_) if !left.is_zero() => {
+                    let inquiry = self.endpoint.encode(Body::Inquiry(self.id));
+                    self.endpoint.host().send(from, inquiry);
+                }
+                _ => return Reply::Refused(format!("{from} did not answer in {time_limit:?}")),
+            }
+        }
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        let unanswered = lock(&self.endpoint.0.calls).waiting.remove(&self.id);
+        if unanswered.is_some() {
+            let cancel = self.endpoint.encode(Body::Cancel(self.id));
+            self.endpoint.host().send(&self.callee, cancel);
+        }
+    }
+}
+
+impl Reply {
+    /// The error message for a reply that is not of the kind that the caller expected.
+    pub fn into_error(self) -> String {
+        match self {
+            Self::Refused(why) => why,
+            _ => "the reply was of the wrong kind".into(),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Everything that a node needs from its machine, apart from the log and timers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use skewproof_control::Mark;
+use tokio::time::Instant;
+
+/// The machine under a node: a real one, or the simulator's.
+pub trait Host: Send + Sync + 'static {
+    /// Sends a message without waiting. It may be lost, delayed, repeated or overtaken, but it
+    /// never arrives altered.
+    fn send(&self, to: &str, message: Bytes);
+
+    /// Like [`Self::send`], but the message may wait briefly to share a packet with a later one.
+    fn send_batched(&self, to: &str, message: Bytes) {
+        self.send(to, message);
+    }
+
+    /// The time of day in microseconds since the Unix epoch. It may jump, and safety never depends
+    /// on it.
+    fn wall_micros(&self) -> i64;
+
+    /// The monotonic clock, as the role's thread sees it. It includes the time of all noted work.
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    /// Notes work that the role's thread has just done. On a real machine it has taken its time
+    /// already. The simulator, whose clock stands still during a computation, charges for it here.
+    fn note_work(&self, _work: Work) {}
+
+    /// What this process has used.
+    fn usage(&self) -> Usage;
+
+    /// Whether the machine, or the process's container, has almost no memory left.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
+    /// The prefix of the control log that is recorded on this node's disk, if there is one.
+    fn witnessed(&self) -> Option<Mark>;
+
+    /// Records on the node's disk that the control log reached `mark`. The write happens in the
+    /// background.
+    fn witness(&self, mark: Mark);
+}
+
+/// An amount of CPU work, in units that do not depend on the machine.
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    /// This many bytes of encoded rows were inserted into cells.
+    BytesInserted(usize),
+    /// A long task did one more of its steps.
+    Step,
+    /// A read visited this many rows.
+    RowsRead(usize),
+}
+
+/// Resources used by a process.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// CPU time since it started.
+    pub cpu_seconds: f64,
+    /// Resident memory that it shares with no other process.
+    pub memory_bytes: u64,
+}

@@ -1,0 +1,35 @@
+//! The messages that nodes exchange, and the transport that carries them.
+//!
+//! Any message may be lost, delayed or repeated, but it never arrives altered. A role sends through
+//! an [`Endpoint`], which reaches the machine only through a [`Host`]. A real process supplies a
+//! host that uses TCP, and the simulator supplies one with a faulty network, so both run the same
+//! role code.
+//!
+//! The crate depends on `control` and on the other crates whose types appear in messages, and on
+//! `security` for TLS. Start with `message.rs`, which lists the whole protocol, and then read
+//! `endpoint.rs`.
+
+mod activity;
+mod endpoint;
+mod host;
+mod machine;
+mod message;
+mod patch;
+mod status;
+mod tcp;
+
+pub use activity::{Activity, ConnectionState, Signal};
+pub use endpoint::{Caller, Endpoint, Incoming, lock};
+pub use host::{Host, Usage, Work};
+pub use machine::{Machine, keep_witness, read_witness};
+pub use message::{
+    Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, Load,
+    NodeReport, Notice, Outcome, Reply, Section, Setback, SourceAttempt, SourceReport, ViewWork,
+    WitnessReport, hangup,
+};
+pub use patch::{Patch, Patched};
+pub use status::{
+    Admission, CheckpointStatus, CopyProgress, Copying, NodeStatus, PlanStatus, Status,
+    StreamReport, ViewStatus, WorkerStatus,
+};
+pub use tcp::{Outbound, listen};

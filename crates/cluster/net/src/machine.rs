@@ -1,0 +1,138 @@
+//! The [`Host`] of a real process. It uses TCP and the system clock, and keeps the witnessed prefix
+//! of the control log in a file.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use skewproof_control::{Address, Mark, STORED, timing};
+use tokio::sync::{mpsc, watch};
+
+use crate::tcp::Urgency;
+use crate::{Host, Outbound, Usage};
+
+const WITNESS_FILE: &str = "witness";
+/// The fixed size of an encoded mark in the file, which is more than any mark needs.
+const WITNESS_BYTES: usize = 28;
+
+/// A machine is short of memory when less than one part in this many is available.
+const MEMORY_RESERVE_DIVISOR: u64 = 10;
+
+/// A real machine.
+pub struct Machine {
+    /// The connections to other nodes.
+    pub outbound: Outbound,
+    /// The node's own address and inbox. Messages to that address bypass the network.
+    pub own: (Address, mpsc::Sender<Bytes>),
+    /// The mark that [`read_witness`] found when the process started.
+    pub witnessed: Option<Mark>,
+    /// Passes new marks to [`keep_witness`].
+    pub marks: watch::Sender<Mark>,
+}
+
+impl Host for Machine {
+    fn send(&self, to: &str, message: Bytes) {
+        if to != &*self.own.0 {
+            self.outbound.send(to, message, Urgency::Now);
+        } else if self.own.1.try_send(message).is_err() {
+            tracing::debug!("dropped a message: the inbox is full");
+        }
+    }
+
+    fn send_batched(&self, to: &str, message: Bytes) {
+        self.outbound.send(to, message, Urgency::Batched);
+    }
+
+    fn wall_micros(&self) -> i64 {
+        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        since_epoch.as_micros().try_into().unwrap_or(i64::MAX)
+    }
+
+    fn usage(&self) -> Usage {
+        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        let cpu_seconds = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
+        Usage {
+            cpu_seconds,
+            memory_bytes: private_memory().unwrap_or(0),
+        }
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        let mut pools = [machine_memory(), container_memory()].into_iter().flatten();
+        pools.any(|(available, total)| available < total / MEMORY_RESERVE_DIVISOR)
+    }
+
+    fn witnessed(&self) -> Option<Mark> {
+        self.witnessed
+    }
+
+    fn witness(&self, mark: Mark) {
+        self.marks.send_replace(mark);
+    }
+}
+
+fn private_memory() -> Option<u64> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = pages.split(' ').skip(1).map(str::parse::<u64>);
+    let (resident, shared) = (pages.next()?.ok()?, pages.next()?.ok()?);
+    Some(resident.saturating_sub(shared) * rustix::param::page_size() as u64)
+}
+
+/// The number that follows `name` at the start of a line of `text`.
+fn field(text: &str, name: &str) -> Option<u64> {
+    let rest = text.lines().find_map(|line| line.strip_prefix(name))?;
+    rest.split_whitespace().next()?.parse().ok()
+}
+
+/// The machine's available memory and its total.
+fn machine_memory() -> Option<(u64, u64)> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    field(&info, "MemAvailable:").zip(field(&info, "MemTotal:"))
+}
+
+/// The same for the process's control group, if that has a limit. Cached files count as available.
+fn container_memory() -> Option<(u64, u64)> {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
+    let group = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
+    let read = |file| std::fs::read_to_string(format!("/sys/fs/cgroup{group}/{file}")).ok();
+    let limit = field(&read("memory.max")?, "")?;
+    let used = field(&read("memory.stat")?, "anon ")?;
+    Some((limit.saturating_sub(used), limit))
+}
+
+/// Reads the mark in `dir`. A missing or damaged file gives `None`, because a node must be able to
+/// start with an empty disk.
+pub fn read_witness(dir: &Path) -> Option<Mark> {
+    let bytes = std::fs::read(dir.join(WITNESS_FILE)).ok()?;
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| STORED.decode(body).ok())?
+}
+
+/// Writes the newest mark to `dir` a few times a second, off the node's own thread.
+pub async fn keep_witness(dir: PathBuf, mut marks: watch::Receiver<Mark>) {
+    while marks.changed().await.is_ok() {
+        let (dir, mark) = (dir.clone(), *marks.borrow_and_update());
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_witness(&dir, mark)).await
+        {
+            tracing::debug!("cannot note the control log's length on disk: {error}");
+        }
+        tokio::time::sleep(timing::WITNESS_INTERVAL).await;
+    }
+}
+
+/// Overwrites the file in place, within one sector, so that this works on a full disk too.
+fn write_witness(dir: &Path, mark: Mark) -> std::io::Result<()> {
+    let mut bytes = STORED.encode(&mark).to_vec();
+    bytes.resize(WITNESS_BYTES, 0);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    std::fs::create_dir_all(dir)?;
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .open(dir.join(WITNESS_FILE))?;
+    file.write_all(&bytes)?;
+    file.sync_data()
+}

@@ -1,0 +1,462 @@
+//! All the messages that nodes exchange.
+//!
+//! Any message may be lost or repeated. Each one is therefore either safe to apply twice, or
+//! carries a number by which the receiver drops a repeat.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use skewproof_control::{
+    Address, CellId, CheckpointAttempt, ClusterId, Format, GridId, Hold, Layout, Node, Position,
+    Saved, Subject, Version, ViewId, WorkerId,
+};
+use skewproof_hypercube::Traffic;
+use skewproof_input::{Progress, Tally};
+
+use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
+
+/// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
+pub(crate) const MESSAGES: Format = Format(13);
+
+/// A message and its sender.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    /// `None` until the sender has read its log or, for a worker, been invited.
+    pub cluster: Option<ClusterId>,
+    pub from: Address,
+    pub body: Body,
+}
+
+/// Makes a [`Notice::Hangup`] in the name of the node that sent `last`, the final message on a
+/// connection that has closed.
+pub fn hangup(last: &[u8]) -> Option<Bytes> {
+    Some(MESSAGES.encode(&Envelope {
+        body: Body::Notice(Notice::Hangup),
+        ..MESSAGES.decode(last).ok()?
+    }))
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    Notice(Notice),
+    Call(u64, Call),
+    Reply(u64, Reply),
+    /// The caller is still waiting for this call. If the callee does not have it, then the call or
+    /// its reply was lost.
+    Inquiry(u64),
+    /// The caller has stopped waiting, so this call need not be answered.
+    Cancel(u64),
+}
+
+/// A message that needs no answer.
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    /// Any node to every coordinator.
+    Heartbeat(Box<Heartbeat>),
+    /// Made by a coordinator's own transport, in the name of a node that has closed its connection.
+    Hangup,
+    /// Coordinator to worker: join my cluster. It answers a heartbeat that named no cluster or a
+    /// different one, and carries that worker's incarnation.
+    Invitation(u64),
+    /// Router to coordinators: how far it has read its input partitions, and any traffic that it has
+    /// sampled.
+    Positions(Vec<(u32, Position)>, Vec<(ViewId, Traffic)>),
+    /// Coordinator to worker: the whole layout.
+    Layout(Arc<Layout>),
+    /// Coordinator to worker: the difference from the previous layout.
+    Patch(Patch),
+    /// Router to worker, which echoes it. A router that gets no echo knows that it is cut off from
+    /// the workers.
+    Probe,
+    /// Router to worker: the rows of one version.
+    Frame(Frame),
+    /// Router to worker: the rows that one view gets from other views in one version.
+    Derived(DerivedFrame),
+    /// Worker to router: send again my derived frames for this view, from this version on.
+    ResendDerived {
+        /// The membership for which the frames were made.
+        worker: WorkerId,
+        /// The view that waits for them.
+        view: ViewId,
+        /// The first version that lacks one of the router's slices.
+        version: Version,
+    },
+    /// Worker to router: a frame is overdue, so tell me which ones you have sent.
+    AskSent {
+        /// A number that increases with each such request from this worker.
+        request_id: u64,
+    },
+    /// Router to worker: the answer to [`Notice::AskSent`]. It follows the frames that it lists on
+    /// the same connection.
+    Sent {
+        /// The number of the request that this answers.
+        request_id: u64,
+        /// Each of the router's partitions, with the last version that it has sent for it.
+        partitions: Vec<(u32, Version)>,
+    },
+    /// Worker to router: send again my frames after this version.
+    Resend {
+        /// The membership for which the frames were made.
+        worker: WorkerId,
+        /// The last version that the worker has received.
+        after: Version,
+    },
+}
+
+/// A message that is answered with a [`Reply`].
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// Gateway to worker: answer these at `version`, once it has been applied.
+    Read {
+        /// The version to read.
+        version: Version,
+        /// Identifies the reader. Cells keep a cache for each one.
+        reader: u64,
+        /// Each request, with the cell that must answer it.
+        requests: Vec<(CellId, skewproof_serve::Request)>,
+    },
+    /// Router to worker: how a cell has changed, for a view that reads the cell's view.
+    Changes(ChangesCall),
+    /// A source of history to a new cell's worker.
+    Load(Load),
+    /// Router to worker: rows of this view that were left out of their frames.
+    Deferred(ViewId, Vec<DeferredRows>),
+    /// Gateway to router: a question about the part of this input partition that `version` holds.
+    Input {
+        /// The version that the question is about.
+        version: Version,
+        /// The input partition.
+        partition: u32,
+        /// What the gateway wants to know.
+        question: InputQuestion,
+    },
+    /// Gateway to the leading coordinator.
+    Status,
+    /// Gateway to gateway: list your SQL connections.
+    Connections,
+    /// Gateway to gateway: signal the SQL connection with this number.
+    Signal(i32, Signal),
+}
+
+/// What a gateway can ask a router about the input in one version.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum InputQuestion {
+    /// Which sequence numbers of each producer the version holds. The answer may leave out
+    /// producers that have not changed since the version `since`.
+    Producers {
+        /// An earlier version whose answer the gateway still has.
+        since: Option<Version>,
+    },
+    /// Each stream's counts.
+    Tallies,
+}
+
+/// The answer to a [`Call`].
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    /// One response for each request of a [`Call::Read`], in the same order.
+    Read(Vec<skewproof_serve::Response>),
+    /// The answer to [`Call::Changes`].
+    Changes(skewproof_derive::Response),
+    /// The cell has applied the [`Load`], or the worker has taken the deferred rows, now or earlier.
+    Loaded,
+    /// The cell has applied only a part of what an earlier node sent for the [`Load`]'s source, so
+    /// it can never be completed.
+    PartlyLoaded,
+    /// The answer to [`InputQuestion::Producers`].
+    Producers(Vec<Progress>),
+    /// The answer to [`InputQuestion::Tallies`], by stream id.
+    Tallies(Vec<(u64, Tally)>),
+    /// The answer to [`Call::Status`].
+    Status(Status),
+    /// The answer to [`Call::Connections`], in the order of their numbers.
+    Connections(Vec<Activity>),
+    /// The answer to [`Call::Signal`]: whether the connection was open.
+    Signalled(bool),
+    /// The call failed for this reason, and may be tried again.
+    Refused(String),
+}
+
+/// One router's rows for one worker in one version.
+#[derive(Serialize, Deserialize)]
+pub struct Frame {
+    /// The membership for which the frame was made. A worker ignores frames for an earlier one.
+    pub worker: WorkerId,
+    /// The version that the rows belong to.
+    pub version: Version,
+    /// The epoch of the layout that routed the frame. A worker does not apply the frame until its
+    /// own layout is at least this new. With an older layout, it could lack a cell that the frame
+    /// has rows for, or mistake a dropped cell for one that got no rows.
+    pub epoch: u64,
+    /// The version's time, copied from the cut.
+    pub time_micros: i64,
+    /// The versions that must stay readable, copied from the cut.
+    pub hold: Hold,
+    /// The checkpoint to save at this version, copied from the cut.
+    pub checkpoint_attempt: Option<CheckpointAttempt>,
+    /// The input partitions that it covers, each with all its sections for this worker.
+    pub partitions: Vec<(u32, Vec<Section>)>,
+    /// The views whose rows from those partitions are left out, and follow in a [`Call::Deferred`].
+    pub deferred: Vec<ViewId>,
+}
+
+/// All that one partition adds, in one version, to one view's cells on one worker.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeferredRows {
+    /// The version that the rows belong to.
+    pub version: Version,
+    /// The input partition.
+    pub partition: u32,
+    /// The rows, of which there may be none.
+    pub sections: Vec<Section>,
+}
+
+/// Some slices of the changes that one view's sources have in one version, for one worker.
+#[derive(Serialize, Deserialize)]
+pub struct DerivedFrame {
+    /// The membership for which the frame was made.
+    pub worker: WorkerId,
+    /// The view that gets the rows.
+    pub view: ViewId,
+    /// The version that the rows belong to.
+    pub version: Version,
+    /// This has the same meaning as [`Frame::epoch`].
+    pub epoch: u64,
+    /// The slices that it covers, each with all its sections for this worker.
+    pub slices: Vec<(u32, Vec<Section>)>,
+}
+
+/// Asks for one page of a cell's changes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ChangesCall {
+    /// The view that the changes are for.
+    pub dependent: ViewId,
+    /// The grid whose plan says which of the cell's groups are whole.
+    pub grid: GridId,
+    /// The cell that must answer.
+    pub cell: CellId,
+    /// The call waits until the cell has applied this version, which it must answer for.
+    pub version: Version,
+    /// What is asked.
+    pub request: skewproof_derive::Request,
+}
+
+/// Encoded rows of one alias for one cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Section {
+    /// The cell that gets the rows.
+    pub cell: CellId,
+    /// Set if the cell will gain these rows only when this plan takes over. The worker sets them
+    /// aside until then.
+    pub repartition: Option<GridId>,
+    /// The index of the view's alias that the rows belong to.
+    pub alias: usize,
+    /// The encoded rows.
+    pub rows: Bytes,
+}
+
+/// One numbered message of a cell's history. A source sends a cell the next load only after the cell
+/// has confirmed the previous one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Load {
+    /// The cell that gets the rows.
+    pub cell: CellId,
+    /// Set if the cell is kept by the build of this grid. It sets the rows aside until the grid takes
+    /// over, as for [`Section::repartition`].
+    pub repartition: Option<GridId>,
+    /// The sender's index among the build's sources.
+    pub source: usize,
+    /// The load's sequence number, counted separately for each source and cell.
+    pub number: u64,
+    /// Set if the source could be taken over while the cell lives on.
+    pub attempt: Option<SourceAttempt>,
+    /// Encoded inputs, each with its alias.
+    pub pieces: Vec<(usize, Bytes)>,
+}
+
+/// Which of the nodes that have delivered a source sent a [`Load`]. Each numbers its loads from zero.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SourceAttempt {
+    /// How many nodes had the source before this one.
+    pub takeovers: u32,
+    /// Whether the source has nothing more for the cell.
+    pub is_last: bool,
+}
+
+/// A node's periodic message to the coordinators. Each one is complete, so a lost one needs no
+/// repair.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender.
+    pub node: Node,
+    /// A sequence number, by which a heartbeat that arrives out of order is ignored.
+    pub beat: u64,
+    /// The resources that its process has used.
+    pub usage: Usage,
+    /// The state of its role.
+    pub report: NodeReport,
+}
+
+/// What a node has done. Each role fills in the parts that concern it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The last version that a worker has received in full; for other roles, the last cut that they
+    /// have read.
+    pub version: Version,
+    /// The last version that a worker has applied, in all the views that it has not left behind.
+    pub applied: Version,
+    /// Whether the worker is busy applying or receiving versions. A worker that is behind but not
+    /// busy is missing messages.
+    pub busy: bool,
+    /// Rises while a worker's thread comes round to its messages. Heartbeats have a thread of their
+    /// own, so they do not show that.
+    pub ticks: u64,
+    /// Whether no worker has answered a router's probes for a while.
+    pub isolated: bool,
+    /// The membership that a worker's `version` belongs to.
+    pub member: Option<WorkerId>,
+    /// The newest layout that a worker has.
+    pub epoch: u64,
+    /// The versions that a gateway may still read.
+    pub hold: Option<Hold>,
+    /// The newest version that a worker can no longer afford to keep pinned, or 0.
+    pub too_old: Version,
+    /// What a node that follows the control log has found there.
+    pub witness_report: Option<WitnessReport>,
+    /// The views that should get no more input for now, because they fill a worker and cannot be
+    /// suspended. Each has its reason.
+    pub backpressure: BTreeMap<ViewId, String>,
+    /// The outcomes of this node's history sources in running builds.
+    pub sources: Vec<SourceReport>,
+    /// Parts of the latest checkpoint attempt that have been saved, or have failed.
+    pub saved: Vec<Saved>,
+    /// How many damaged objects of checkpoints it has repaired.
+    pub repairs: u64,
+    /// A worker's counters for each view, in order of id.
+    pub views: Vec<ViewWork>,
+    /// The layout under which the node last looked at its views.
+    pub views_epoch: u64,
+    /// The time that a router has spent on each view, or that a worker's background jobs have.
+    pub view_seconds: BTreeMap<ViewId, f64>,
+    /// For each view, the oldest version whose deferred rows a router has yet to deliver.
+    pub deferred: BTreeMap<ViewId, Version>,
+    /// The memory that a router keeps for each view that reads other views.
+    pub view_bytes: BTreeMap<ViewId, u64>,
+    /// The views for which the node has given up some work other than that of their cells.
+    pub given_up: BTreeMap<ViewId, Setback>,
+    /// Whether the node's machine, or its container, has almost no memory left.
+    pub is_short_of_memory: bool,
+    /// A gateway's ingest counters.
+    pub admission: Option<Admission>,
+    /// What a gateway has to say about streams, by their ids.
+    pub streams: BTreeMap<u64, StreamReport>,
+    /// The damaged copies of the log that this node has met, and that are damaged still.
+    pub damage: Vec<skewproof_log::Damage>,
+}
+
+impl NodeReport {
+    /// Removes the source reports of builds that have ended.
+    pub fn forget_ended_builds(&mut self, layout: &Layout) {
+        self.sources.retain(|it| layout.is_building(it.grid));
+    }
+}
+
+/// A node's confirmation that the control log still holds the prefix that is recorded on its disk.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WitnessReport {
+    /// The checksum of the claims and decisions that it has read.
+    pub chain: u32,
+    /// Whether the node was already running when the last of those was logged.
+    pub is_first_hand: bool,
+}
+
+/// The outcome of one source's work for a build.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SourceReport {
+    /// The grid that is being built.
+    pub grid: GridId,
+    /// The source's index among the build's sources.
+    pub source: usize,
+    /// What happened.
+    pub outcome: Outcome,
+}
+
+/// The result of delivering one source of a build's history.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The cells have confirmed every piece.
+    Delivered {
+        /// The bytes that were sent to other nodes.
+        bytes: u64,
+    },
+    /// The source has waited a long time for the checkpoint store, and is still waiting. This
+    /// outcome is not final.
+    AwaitingStore,
+    /// This part of the checkpoint at this version is damaged beyond repair.
+    Damaged {
+        /// The part of the checkpoint that is damaged.
+        subject: Subject,
+        /// The checkpoint's version.
+        checkpoint: Version,
+        /// An explanation for the operator.
+        why: String,
+    },
+    /// The input that the view needs has been trimmed, so no build can succeed.
+    Impossible(String),
+    /// Something else went wrong; a new build may succeed.
+    Failed(String),
+}
+
+/// Why a node has dropped its cells of a view, or its other work for it, without being told to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setback {
+    /// The versions that were waiting for the view had reached this many bytes.
+    Backlog(u64),
+    /// The worker had reached its memory limit of this many bytes.
+    Memory(u64),
+    /// Evaluating the view's expressions took too much memory.
+    Expressions,
+    /// The work met a bug, and panicked.
+    Panic,
+}
+
+/// A worker's counters for one view, since the worker started.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ViewWork {
+    /// The view's id.
+    pub view: ViewId,
+    /// The rows that frames have delivered.
+    pub records: u64,
+    /// The encoded size of those rows, and of history from other nodes.
+    pub bytes: u64,
+    /// Time spent applying frames: the part of the load that a plan can spread.
+    pub apply_seconds: f64,
+    /// The part of that time which went to second copies.
+    pub twin_seconds: f64,
+    /// Time spent filling cells that do not answer yet.
+    pub build_seconds: f64,
+    /// The last version that all the view's cells on this worker have applied.
+    pub version: Version,
+    /// How long the next version has been waiting there.
+    pub waited: Duration,
+    /// Whether that version lacks rows that a router has deferred.
+    pub awaits_rows: bool,
+    /// Time spent answering reads.
+    pub read_seconds: f64,
+    /// The memory that the view's cells now use.
+    pub state_bytes: u64,
+    /// The part of that which counts towards limits. A copy made by a migration does not.
+    pub limited_bytes: u64,
+    /// Set while the layout names cells that the worker has dropped.
+    pub setback: Option<Setback>,
+    /// The rows that those cells now store.
+    pub stored_rows: u64,
+    /// The number of those cells.
+    pub cells: u64,
+    /// The plan of the newest pending in-place repartition, and an estimate of the time needed to
+    /// insert its rows.
+    pub repartition: Option<(GridId, Duration)>,
+}

@@ -1,0 +1,166 @@
+//! Brings one partition's archive up to date for the log's next origin.
+//!
+//! It reads the log between the two origins, and writes the records of the streams that must still
+//! be kept as new segments. It changes no existing blob, so an attempt that fails or is given up
+//! leaves only garbage. The `control` crate's `retention.rs` says when this is done, and why.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skewproof_control::{Archiving, Blob, ControlState, Position};
+use skewproof_follower::{Archive, ArchivedEntries, InputReader, PartitionState, Segment};
+use skewproof_log::Log;
+use skewproof_transfer::{Blobs, Pace};
+
+/// Records are packed once they take this much memory, which takes about a millisecond.
+const ENTRY_BYTES: usize = 512 << 10;
+/// A segment is written once it is this large.
+const SEGMENT_BYTES: usize = 4 << 20;
+
+pub struct Archiver {
+    pub log: Arc<dyn Log>,
+    pub blobs: Blobs,
+    pub pace: Pace,
+    /// A state in which `task` is running.
+    pub state: Arc<ControlState>,
+    pub task: Arc<Archiving>,
+    pub partition: u32,
+}
+
+/// The records of one stream that are not yet in a blob.
+#[derive(Default)]
+struct OpenSegment {
+    /// The small segment that these entries began as.
+    reopened: Option<Segment>,
+    entries: ArchivedEntries,
+    batches: Vec<RecordBatch>,
+    batch_bytes: usize,
+}
+
+impl Archiver {
+    /// Returns the index of the new archive, and its size, which is zero only if it is empty.
+    pub async fn run(&self) -> Result<(Blob, u64), String> {
+        let (retention, index) = (&self.state.retention, self.partition as usize);
+        let start: PartitionState = match &retention.origin {
+            Some(origin) => self.blobs.read(origin.partitions[index]).await?,
+            None => PartitionState::default(),
+        };
+        let (mut archive, mut old) = (Archive::default(), None);
+        if let Some(&blob) = retention.archives.get(index) {
+            match self.blobs.read::<Archive>(blob).await {
+                Ok(read) => (archive, old) = (read.clone(), Some((read, blob))),
+                Err(why) => {
+                    tracing::error!("the archive of input partition {index} is lost: {why}");
+                    archive.damaged.extend(start.seen.streams());
+                }
+            }
+        }
+        archive.expire(&self.state.catalog, self.state.time_micros());
+        self.copy(start, &mut archive).await?;
+        let bytes = archive.blobs().map(|blob| blob.bytes()).sum::<u64>();
+        let bytes = bytes.max(archive.damaged.len() as u64);
+        match old.filter(|(old, _)| *old == archive) {
+            Some((_, blob)) => Ok((blob, bytes)),
+            None => Ok((self.blobs.write(self.task.version, archive).await?, bytes)),
+        }
+    }
+
+    async fn copy(&self, mut state: PartitionState, archive: &mut Archive) -> Result<(), String> {
+        let (point, index) = (&self.task.point, self.partition as usize);
+        let mut open = BTreeMap::new();
+        if !self.task.streams.is_empty() {
+            let end: PartitionState = self.blobs.read(point.partitions[index]).await?;
+            let has_records = |id: &&u64| end.seen.records(**id) != state.seen.records(**id);
+            for &stream in self.task.streams.iter().filter(has_records) {
+                open.insert(stream, self.reopen(stream, archive).await);
+            }
+        }
+        if open.is_empty() {
+            return Ok(());
+        }
+        let (start, end) = (state.clone(), point.positions[index]);
+        let mut reader = InputReader::new(self.log.clone(), self.partition, &state);
+        while state.position.offset < end.offset {
+            let entry = reader.next(|| end.offset).await.map_err(text)?;
+            state.pass(&entry);
+            let fresh = state.seen.admit(entry.bytes).map_err(text)?;
+            if fresh.streams().any(|(id, _)| open.contains_key(&id)) {
+                let keep = |stream, batch: RecordBatch| {
+                    if let Some(segment) = open.get_mut(&stream) {
+                        segment.batch_bytes += batch.get_array_memory_size();
+                        segment.batches.push(batch);
+                    }
+                };
+                let is_kept = |stream, _| self.task.streams.contains(&stream);
+                fresh.decode(is_kept, keep).map_err(text)?;
+                for (stream, segment) in &mut open {
+                    self.flush(*stream, segment, false, &start, archive).await?;
+                }
+            }
+            self.pace.step().await;
+        }
+        check_position(state.position, end)?;
+        for (stream, segment) in &mut open {
+            self.flush(*stream, segment, true, &start, archive).await?;
+        }
+        Ok(())
+    }
+
+    /// Starts from the stream's last segment if that is small, and can be read.
+    async fn reopen(&self, stream: u64, archive: &mut Archive) -> OpenSegment {
+        let known = self.state.catalog.streams().find(|it| it.id == stream);
+        let retention = known.and_then(|known| known.retention_micros);
+        let mut open = OpenSegment::default();
+        if let Some(last) = archive.reopen(stream, retention, self.task.point.time_micros) {
+            match self.blobs.read(last.blob).await {
+                Ok(entries) => (open.entries, open.reopened) = (entries, Some(last)),
+                Err(_) => archive.push(stream, last),
+            }
+        }
+        open
+    }
+
+    /// Packs and writes what has grown large enough, or at the end all that is left.
+    async fn flush(
+        &self,
+        stream: u64,
+        open: &mut OpenSegment,
+        is_end: bool,
+        start: &PartitionState,
+        archive: &mut Archive,
+    ) -> Result<(), String> {
+        if open.batch_bytes >= ENTRY_BYTES || (is_end && !open.batches.is_empty()) {
+            let batches = std::mem::take(&mut open.batches);
+            (open.entries).push(Archive::pack(stream, batches).map_err(text)?);
+            open.batch_bytes = 0;
+        }
+        let bytes: usize = open.entries.iter().map(|entry| entry.len()).sum();
+        if bytes >= SEGMENT_BYTES || (is_end && bytes > 0) {
+            let entries = std::mem::take(&mut open.entries);
+            let time = self.task.point.time_micros;
+            let (first_time, marks_before) = match open.reopened.take() {
+                Some(old) => (old.times_micros.0, old.marks_before),
+                None => (time, start.high_water.of(stream).cloned()),
+            };
+            let segment = Segment {
+                blob: self.blobs.write(self.task.version, entries).await?,
+                times_micros: (first_time, time),
+                marks_before,
+            };
+            archive.push(stream, segment);
+        }
+        Ok(())
+    }
+}
+
+fn check_position(read: Position, expected: Position) -> Result<(), String> {
+    match read == expected {
+        true => Ok(()),
+        false => Err("the input partition has been rewritten".into()),
+    }
+}
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

@@ -1,0 +1,219 @@
+//! A router's background jobs: sending history to new cells, saving its partitions for a
+//! checkpoint, archiving input, and logging a halt.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::Either;
+use skewproof_control::{
+    CheckpointPart, ControlState, GridId, HistorySource, Layout, Position, Saved, Version, timing,
+};
+use skewproof_derive::Slices;
+use skewproof_follower::Control;
+use skewproof_log::Log;
+use skewproof_net::{Endpoint, SourceReport};
+use skewproof_transfer::{Blobs, Destinations, Jobs, Pace, StateSender};
+
+use crate::archiver::Archiver;
+use crate::derived::Snapshot;
+use crate::history::History;
+use crate::partition_reader::PartitionReader;
+use crate::recent::Recent;
+
+pub struct Background {
+    endpoint: Endpoint,
+    log: Arc<dyn Log>,
+    blobs: Blobs,
+    control: Control,
+    pub pace: Pace,
+    destinations: Destinations,
+    /// The running jobs. Each returns whether it has logged a halt.
+    jobs: Jobs<Job, bool>,
+    /// The epoch of the last layout that was adopted.
+    epoch: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    /// A build's source, and how many times it had been taken over when this router got it.
+    History(GridId, usize, Option<u32>),
+    SavePartition(u32),
+    /// The version at which the archiving began, and a partition.
+    Archive(Version, u32),
+    Halt,
+}
+
+impl Background {
+    pub fn new(endpoint: Endpoint, log: Arc<dyn Log>, blobs: Blobs, control: Control) -> Self {
+        Self {
+            endpoint,
+            log,
+            blobs,
+            control,
+            pace: Pace::default(),
+            destinations: Destinations::default(),
+            jobs: Jobs::default(),
+            epoch: 0,
+        }
+    }
+
+    /// Runs the jobs until one of them ends. Cancel-safe.
+    pub async fn run(&mut self) {
+        if (&mut self.jobs).await {
+            self.jobs.retain(|job| *job != Job::Halt);
+        }
+    }
+
+    /// Starts this router's sources in the layout's builds, and stops those of builds that have ended.
+    pub fn adopt(&mut self, layout: &Layout, recent: &Recent) {
+        if std::mem::replace(&mut self.epoch, layout.epoch) == layout.epoch {
+            return;
+        }
+        self.jobs
+            .retain(|job| !matches!(job, Job::History(grid, ..) if !layout.is_building(*grid)));
+        self.endpoint.report().forget_ended_builds(layout);
+        self.destinations.adopt(layout);
+        for (deployment, build) in layout.builds() {
+            for (index, source) in build.sources.iter().enumerate() {
+                let grid = build.grid.id;
+                let job = Job::History(grid, index, build.takeovers_of(index));
+                if source.router() != Some(self.endpoint.node()) || self.jobs.has(&job) {
+                    continue;
+                }
+                let endpoint = self.endpoint.clone();
+                let state_sender = StateSender::new(
+                    endpoint.clone(),
+                    (layout, &self.destinations),
+                    deployment.view.clone(),
+                    build,
+                    index,
+                );
+                let (pace, control) = (self.pace.clone(), self.control.clone());
+                let delivery = match source {
+                    HistorySource::Replay {
+                        partition,
+                        from,
+                        to,
+                        ..
+                    } => {
+                        let (log, blobs) = (self.log.clone(), self.blobs.clone());
+                        History::new(log, blobs, pace, deployment, (build, index), state_sender)
+                            .deliver((*partition, *from, *to), recent, control)
+                            .boxed_local()
+                    }
+                    HistorySource::Views { slices, .. } => {
+                        let slices = Slices {
+                            count: layout.assignment.len() as u32,
+                            chosen: slices.clone(),
+                        };
+                        Snapshot::new(deployment, build, pace, state_sender)
+                            .deliver(endpoint.clone(), control, slices)
+                            .boxed_local()
+                    }
+                    HistorySource::Cell(_) | HistorySource::Checkpoint { .. } => continue,
+                };
+                let delivery = self.pace.charged(deployment.view.id, delivery);
+                let delivery = match layout.is_favoured(deployment) {
+                    true => Either::Left(delivery),
+                    false => Either::Right(self.pace.in_turn(!layout.has_critical(), delivery)),
+                };
+                self.jobs.start(job, async move {
+                    let outcome = delivery.await;
+                    endpoint.report().sources.push(SourceReport {
+                        grid,
+                        source: index,
+                        outcome,
+                    });
+                    endpoint.hurry_report();
+                    false
+                });
+            }
+        }
+    }
+
+    /// Saves a partition's state as of the version that its reader has just closed.
+    pub fn save_partition(&mut self, index: u32, reader: &PartitionReader) {
+        let (version, state) = (reader.version(), reader.closed().clone());
+        let (blobs, endpoint) = (self.blobs.clone(), self.endpoint.clone());
+        self.jobs.start(Job::SavePartition(index), async move {
+            let seen = &state.seen;
+            let records = seen.streams().map(|id| (id, seen.records(id))).collect();
+            let outcome = blobs.write(version, state).await;
+            let saved = Saved {
+                version,
+                part: CheckpointPart::Partition(index),
+                outcome: outcome.map(|blob| (blob, blob.bytes())),
+                records,
+            };
+            report_saved(&endpoint, saved);
+            false
+        });
+    }
+
+    /// Archives this router's partitions if the control state asks for that. Each is tried until
+    /// it succeeds, or is no longer asked for.
+    pub fn archive(&mut self, state: &Arc<ControlState>) {
+        let task = (state.retention.archiving.as_ref()).filter(|task| task.written.is_none());
+        let own = (0..).zip(&state.layout.assignment);
+        let own = own.filter(|(_, router)| router.as_ref() == Some(self.endpoint.node()));
+        let wanted = own.filter_map(|(partition, _)| Some((task?, partition)));
+        let wanted = Vec::from_iter(wanted);
+        self.jobs.retain(|job| match *job {
+            Job::Archive(version, partition) => {
+                (wanted.iter()).any(|(task, own)| (task.version, *own) == (version, partition))
+            }
+            _ => true,
+        });
+        for (task, partition) in wanted {
+            let job = Job::Archive(task.version, partition);
+            if self.jobs.has(&job) {
+                continue;
+            }
+            let archiver = Archiver {
+                log: self.log.clone(),
+                blobs: self.blobs.clone(),
+                pace: self.pace.clone(),
+                state: state.clone(),
+                task: task.clone(),
+                partition,
+            };
+            let endpoint = self.endpoint.clone();
+            self.jobs.start(job, async move {
+                loop {
+                    let saved = Saved {
+                        version: archiver.task.version,
+                        part: CheckpointPart::Archive(partition),
+                        outcome: archiver.run().await,
+                        records: Vec::new(),
+                    };
+                    let is_done = saved.outcome.is_ok();
+                    report_saved(&endpoint, saved);
+                    if is_done {
+                        return false;
+                    }
+                    tokio::time::sleep(timing::CHECKPOINT_RETRY_PAUSE).await;
+                }
+            });
+        }
+    }
+
+    /// Logs a loss. See [`Control::halt`].
+    pub fn halt(&mut self, partition: u32, read: Position, why: String) {
+        let control = self.control.clone();
+        self.jobs.start(Job::Halt, async move {
+            control.halt(partition, read, why).await;
+            true
+        });
+    }
+
+    pub fn is_halting(&self) -> bool {
+        self.jobs.has(&Job::Halt)
+    }
+}
+
+/// Puts a part's outcome in the heartbeats, in place of its previous one.
+fn report_saved(endpoint: &Endpoint, saved: Saved) {
+    let mut report = endpoint.report();
+    report.saved.retain(|earlier| earlier.part != saved.part);
+    report.saved.push(saved);
+}

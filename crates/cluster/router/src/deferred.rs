@@ -1,0 +1,270 @@
+//! Routes the rows that were left out of frames, one view at a time, and delivers them.
+//!
+//! Each deferred view has a queue of versions and a job that works through it in slices. The views
+//! take turns, and live work comes between the slices, so a costly view delays only itself.
+//!
+//! # Why deferred rows arrive exactly once
+//!
+//! A version is queued with the layout under which its frames were built, so its rows are those that
+//! the frames would have held. They are sent until the worker confirms them. A cell applies a
+//! version only when it has every partition that the frames said was deferred, and takes only the
+//! first copy of each.
+//!
+//! If this router is lost, or drops a queue that has grown too long, the cells wait for ever. The
+//! coordinator sees from the heartbeats that nobody has those rows, and has the view built again.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use skewproof_control::{ControlState, Cut, Layout, Version, ViewId, WorkerId, timing};
+use skewproof_follower::Control;
+use skewproof_hypercube::Traffic;
+use skewproof_input::{Fresh, Malformed};
+use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
+use skewproof_transfer::{Jobs, Pace, Workload};
+use tokio::time::sleep;
+
+use crate::frames::CompiledView;
+use crate::partition_reader::Closed;
+
+/// The most input that is kept for deferred views. They share it.
+const MAX_BYTES: u64 = 128 << 20;
+/// Versions are routed together until they have this many records, to save round trips.
+const BATCH_RECORDS: usize = 32 << 10;
+/// A batch of versions is also ended at this number, so that a costly view shows progress.
+const BATCH_VERSIONS: usize = 16;
+
+/// One version's input, which the views that were deferred in it share.
+struct Input {
+    cut: Cut,
+    layout: Arc<Layout>,
+    partitions: Vec<Closed>,
+    records: usize,
+    /// The size of all the input that had been deferred before this.
+    bytes_before: u64,
+}
+
+/// One view's versions, oldest first. A version stays until its rows have been confirmed.
+type Queue = Rc<RefCell<VecDeque<Rc<Input>>>>;
+
+/// What a job has done with one batch of versions.
+struct Delivered {
+    view: ViewId,
+    compiled: CompiledView,
+    records: usize,
+    time: Duration,
+}
+
+pub struct Deferred {
+    endpoint: Endpoint,
+    control: Control,
+    pace: Pace,
+    queues: BTreeMap<ViewId, Queue>,
+    /// The views that have been deferred and whose jobs are not running.
+    idle: BTreeMap<ViewId, CompiledView>,
+    traffic: Vec<(ViewId, Traffic)>,
+    jobs: Jobs<ViewId, Result<Delivered, Malformed>>,
+    bytes: u64,
+}
+
+impl Deferred {
+    pub fn new(endpoint: Endpoint, control: Control, pace: Pace) -> Self {
+        Self {
+            endpoint,
+            control,
+            pace,
+            queues: BTreeMap::new(),
+            idle: BTreeMap::new(),
+            traffic: Vec::new(),
+            jobs: Jobs::default(),
+            bytes: 0,
+        }
+    }
+
+    /// Whether some of `view`'s rows have yet to be delivered.
+    pub fn has(&self, view: ViewId) -> bool {
+        self.queues.contains_key(&view)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// The oldest version that each such view is owed.
+    pub fn oldest(&self) -> BTreeMap<ViewId, Version> {
+        let oldest =
+            |(view, queue): (&ViewId, &Queue)| Some((*view, queue.borrow().front()?.cut.version));
+        self.queues.iter().filter_map(oldest).collect()
+    }
+
+    /// Queues a version for each of `views`. Its frames were built under `layout`.
+    pub fn add(
+        &mut self,
+        views: &[ViewId],
+        cut: &Cut,
+        layout: &Arc<Layout>,
+        partitions: Vec<Closed>,
+    ) {
+        if views.is_empty() {
+            return;
+        }
+        let entries = || partitions.iter().flat_map(|closed| &closed.entries);
+        let (bytes_before, records) = (self.bytes, entries().map(Fresh::records).sum());
+        self.bytes += (size_of::<Input>() + entries().map(Fresh::bytes).sum::<usize>()) as u64;
+        self.retain(|oldest, _| bytes_before - oldest.bytes_before < MAX_BYTES);
+        let input = Rc::new(Input {
+            cut: cut.clone(),
+            layout: layout.clone(),
+            partitions,
+            records,
+            bytes_before,
+        });
+        for &view in views {
+            let is_new = !self.has(view);
+            self.queues
+                .entry(view)
+                .or_default()
+                .borrow_mut()
+                .push_back(input.clone());
+            if is_new {
+                let compiled = self.idle.remove(&view);
+                self.start(
+                    view,
+                    compiled.unwrap_or_else(|| CompiledView::new(&layout.views[&view])),
+                );
+            }
+        }
+    }
+
+    /// Cancels the work for views that have been dropped, or have lost their cells.
+    pub fn adopt(&mut self, layout: &Layout) {
+        self.idle.retain(|view, _| layout.needs_checkpoints(*view));
+        self.retain(|oldest, view| {
+            (layout.views.get(&view)).is_some_and(|it| it.emptied_at <= oldest.layout.epoch)
+        });
+    }
+
+    /// Drops the queues, and cancels the jobs, of the views that fail `keep` with their oldest input.
+    fn retain(&mut self, keep: impl Fn(&Input, ViewId) -> bool) {
+        (self.queues).retain(|view, queue| queue.borrow().front().is_none_or(|it| keep(it, *view)));
+        self.jobs.retain(|view| self.queues.contains_key(view));
+    }
+
+    /// The traffic that has been routed since the last call.
+    pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
+        let idle = self
+            .idle
+            .iter_mut()
+            .map(|(view, it)| (*view, it.take_traffic()));
+        let all = std::mem::take(&mut self.traffic).into_iter().chain(idle);
+        all.filter(|(_, traffic)| !traffic.is_empty()).collect()
+    }
+
+    /// Runs the jobs until one has delivered a batch. Returns its view, the time that routing it
+    /// took, and its number of records. Cancel-safe.
+    pub async fn run(&mut self) -> Result<(ViewId, Duration, usize), Malformed> {
+        let mut done = (&mut self.jobs).await?;
+        let view = done.view;
+        if self
+            .queues
+            .get(&view)
+            .is_some_and(|it| !it.borrow().is_empty())
+        {
+            if self.traffic.iter().all(|(sampled, _)| *sampled != view) {
+                self.traffic.push((view, done.compiled.take_traffic()));
+            }
+            self.start(view, done.compiled);
+        } else {
+            self.queues.remove(&view);
+            self.idle.insert(view, done.compiled);
+        }
+        Ok((view, done.time, done.records))
+    }
+
+    /// Starts a job for the oldest versions in `view`'s queue.
+    fn start(&mut self, view: ViewId, mut compiled: CompiledView) {
+        let (queue, mut batch, mut records) = (self.queues[&view].clone(), Vec::new(), 0);
+        for input in queue.borrow().iter().take(BATCH_VERSIONS) {
+            if records < BATCH_RECORDS {
+                records += input.records;
+                batch.push(input.clone());
+            }
+        }
+        let (endpoint, control, pace) = (
+            self.endpoint.clone(),
+            self.control.clone(),
+            self.pace.clone(),
+        );
+        self.jobs.start(view, async move {
+            let (versions, mut rows) = (batch.len(), BTreeMap::new());
+            let is_critical = batch[0].layout.views[&view].is_never_suspended();
+            let is_cheap = compiled.program().is_cheap_to_project();
+            let workload = Workload {
+                view,
+                is_critical,
+                is_cheap,
+            };
+            let routing = pace.in_slices(endpoint.host(), workload, move || {
+                for input in batch {
+                    compiled.route_deferred(
+                        &input.layout,
+                        &input.cut,
+                        &input.partitions,
+                        &mut rows,
+                    )?;
+                }
+                Ok((compiled, rows))
+            });
+            let before = pace.charged_to(view);
+            let (compiled, rows) = pace
+                .in_turn(is_critical, pace.charged(view, routing))
+                .await?;
+            let time = pace.charged_to(view).saturating_sub(before);
+            let deliver = |(worker, rows)| deliver(&endpoint, &control, view, worker, rows);
+            join_all(rows.into_iter().map(deliver)).await;
+            queue.borrow_mut().drain(..versions);
+            Ok(Delivered {
+                view,
+                compiled,
+                records,
+                time,
+            })
+        });
+    }
+}
+
+/// Sends `rows` until `worker` confirms them, or no longer has a cell of `view`.
+async fn deliver(
+    endpoint: &Endpoint,
+    control: &Control,
+    view: ViewId,
+    worker: WorkerId,
+    rows: Vec<DeferredRows>,
+) {
+    let address = |state: &ControlState| {
+        let mut cells = state
+            .layout
+            .views
+            .get(&view)?
+            .all_grids()
+            .flat_map(|grid| grid.copies());
+        let member = state.layout.workers.get(&worker);
+        member
+            .filter(|_| cells.any(|(_, cell)| cell.worker == worker))
+            .map(|it| it.node.address.clone())
+    };
+    while let Some(address) = address(&control.state()) {
+        let call = Call::Deferred(view, rows.clone());
+        if let Reply::Loaded = endpoint
+            .call(&address, call, timing::FIRST_LOAD_TIMEOUT)
+            .await
+        {
+            return;
+        }
+        sleep(timing::LOAD_RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,331 @@
+//! Turns one version's records into a frame for each worker.
+//!
+//! # Why frames make versions exact
+//!
+//! A cut fixes a prefix of every input partition, and duplicates are removed in log order. Every
+//! router therefore finds the same records in a given version of a given partition. Where a record
+//! goes depends only on the plans of the grids that receive that version, and the control log fixes
+//! those before it logs the cut. So any two routers that frame the same partition and version give
+//! each live cell the same rows, and a worker may use whichever copy arrives first.
+//!
+//! Every member gets a frame for every version, even if it has no rows in it. A frame lists the
+//! partitions that it covers. A worker thus knows that a version is complete once it has every
+//! partition, without any other barrier (see the worker's `assembly.rs`).
+//!
+//! A view that would hold up the frames is left out of them, and they say so. Its rows follow later
+//! (see `deferred.rs`).
+//!
+//! While a build runs, a record is routed under both the old and the new plan. A cell that is in
+//! both grids gets its usual rows once, and gets the rows that it gains under the new plan in
+//! separately marked sections.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skewproof_control::{Cut, Deployment, GridId, Layout, Placement, Version, ViewId, WorkerId};
+use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Traffic};
+use skewproof_input::{Fresh, Malformed};
+use skewproof_join::{Program, join_graph};
+use skewproof_net::{DeferredRows, Frame, Section};
+use skewproof_transfer::{Routable, RoutedRows};
+
+use crate::partition_reader::Closed;
+use crate::projection::{project, project_under};
+use crate::recent::{Recent, Routed};
+use crate::triage::{Cost, Triage};
+
+/// Builds frames. It holds each view's compiled routes and a sample of its traffic.
+#[derive(Default)]
+pub struct Framer {
+    views: BTreeMap<ViewId, CompiledView>,
+    pub recent: Recent,
+    pub triage: Triage,
+}
+
+pub struct CompiledView {
+    program: Arc<Program>,
+    graph: JoinGraph,
+    /// A sample of the rows routed since the last report.
+    traffic: Traffic,
+    routes: BTreeMap<GridId, Routes>,
+}
+
+/// Sections, each with its cell's index and its worker.
+type Sections = Vec<(CellIndex, WorkerId, Section)>;
+/// For each view, its sections from each partition.
+type SectionsByView = BTreeMap<ViewId, Vec<Sections>>;
+
+impl Framer {
+    /// Compiles what is new in `layout`, and forgets what has gone.
+    pub fn adopt(&mut self, layout: &Layout) {
+        self.triage.adopt(layout);
+        self.views.retain(|id, _| layout.views.contains_key(id));
+        for (id, deployment) in &layout.views {
+            let view = self.views.entry(*id);
+            view.or_insert_with(|| CompiledView::new(deployment))
+                .adopt(deployment);
+        }
+    }
+
+    /// Builds a frame for every worker that was a member before `cut`. `layout` must be the one
+    /// that was last adopted. Also returns the views that are left out: those that `is_behind`, and
+    /// those that are too costly.
+    pub fn frames(
+        &mut self,
+        layout: &Layout,
+        cut: &Cut,
+        partitions: &[Closed],
+        is_behind: impl Fn(ViewId) -> bool,
+    ) -> Result<(Vec<Frame>, Vec<ViewId>), Malformed> {
+        let (routed, deferred) = self.route(layout, cut, partitions, is_behind)?;
+        let due = layout
+            .workers
+            .iter()
+            .filter(|(_, member)| member.joined < cut.version);
+        let mut frames: Vec<Frame> = due
+            .map(|(worker, _)| Frame {
+                worker: *worker,
+                version: cut.version,
+                epoch: layout.epoch,
+                time_micros: cut.time_micros,
+                hold: cut.hold.clone(),
+                checkpoint_attempt: cut.checkpoint_attempt.clone(),
+                partitions: partitions
+                    .iter()
+                    .map(|part| (part.partition, Vec::new()))
+                    .collect(),
+                deferred: deferred.clone(),
+            })
+            .collect();
+        for (view, parts) in routed {
+            let grid = layout.views[&view].grid_at(cut.version);
+            for (part, (closed, sections)) in partitions.iter().zip(parts).enumerate() {
+                if let Some(grid) = grid.filter(|_| !closed.is_empty()) {
+                    let kept = sections.iter().map(|(index, _, it)| (*index, it.clone()));
+                    (self.recent).keep(Routed::new(
+                        view,
+                        grid,
+                        cut.version,
+                        closed,
+                        kept.collect(),
+                    ));
+                }
+                for (_, worker, section) in sections {
+                    if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.worker) {
+                        frames[at].partitions[part].1.push(section);
+                    }
+                }
+            }
+        }
+        Ok((frames, deferred))
+    }
+
+    /// The sections of each view that is not deferred, for each partition, and the views that are.
+    fn route(
+        &mut self,
+        layout: &Layout,
+        cut: &Cut,
+        partitions: &[Closed],
+        is_behind: impl Fn(ViewId) -> bool,
+    ) -> Result<(SectionsByView, Vec<ViewId>), Malformed> {
+        let entries = || partitions.iter().flat_map(|closed| &closed.entries);
+        let streams = BTreeSet::from_iter(entries().flat_map(Fresh::streams).map(|(id, _)| id));
+        let records = entries().map(Fresh::records).sum();
+        let (mut views, mut costs, mut deferred) = (Vec::new(), Vec::new(), Vec::new());
+        for ((id, view), deployment) in self.views.iter_mut().zip(layout.views.values()) {
+            let fed = fed_cells(deployment, cut.version);
+            let has_input = (deployment.view.streams()).any(|it| streams.contains(&it.id));
+            if fed.is_empty() {
+                continue;
+            } else if has_input && (is_behind(*id) || self.triage.defers(*id)) {
+                deferred.push(*id);
+            } else {
+                views.push((view, fed, vec![Sections::new(); partitions.len()]));
+                costs.push(Cost::new(layout, deployment, records));
+            }
+        }
+        let programs = Vec::from_iter(views.iter().map(|(view, ..)| view.program.clone()));
+        for (part, closed) in partitions.iter().enumerate() {
+            let route = |number: usize, routable| {
+                let (view, fed, sections) = &mut views[number];
+                view.route(&routable, fed, |index, worker, section| {
+                    sections[part].push((index, worker, section));
+                });
+            };
+            let supervise = |number: usize, work: &mut dyn FnMut()| costs[number].attempt(work);
+            project_under(
+                &programs,
+                &closed.entries,
+                cut.time_micros,
+                layout.workers.len(),
+                route,
+                supervise,
+            )?;
+        }
+        let mut routed = BTreeMap::new();
+        self.triage.note_input(records);
+        for ((view, _, sections), cost) in views.into_iter().zip(costs) {
+            let id = view.program.view().id;
+            self.triage.note_cost(id, &cost, records);
+            match cost.is_exhausted() {
+                true => deferred.push(id),
+                false => drop(routed.insert(id, sections)),
+            }
+        }
+        Ok((routed, deferred))
+    }
+
+    /// The traffic since the last call.
+    pub fn take_traffic(&mut self) -> Vec<(ViewId, Traffic)> {
+        let views = self.views.iter_mut();
+        views
+            .map(|(id, view)| (*id, view.take_traffic()))
+            .filter(|(_, traffic)| !traffic.is_empty())
+            .collect()
+    }
+}
+
+/// The cells that receive a version, grouped by their plan.
+pub type FedCells = BTreeMap<GridId, Fed>;
+
+#[derive(Default)]
+pub struct Fed {
+    /// How many cells the plan has.
+    size: usize,
+    /// The cells that receive all their rows under this plan, each with its index.
+    all_rows: Vec<(usize, Placement)>,
+    /// The earlier plan that this one repartitions in place, and the cells that are kept from it.
+    /// They receive only the rows that they gain.
+    repartitioned: Option<(GridId, Vec<(usize, Placement)>)>,
+}
+
+pub fn fed_cells(deployment: &Deployment, version: Version) -> FedCells {
+    let mut fed = FedCells::new();
+    let (mut listed, mut previous) = (BTreeSet::new(), None);
+    for grid in deployment.all_grids().filter(|grid| version <= grid.until) {
+        let earlier = previous.replace(grid);
+        if version <= grid.born {
+            continue;
+        }
+        let fed = fed.entry(grid.plan_id).or_default();
+        fed.size = grid.cells.len();
+        for (index, cell) in grid.copies() {
+            if listed.insert(cell.id) {
+                fed.all_rows.push((index, cell));
+            } else if let Some(earlier) =
+                earlier.filter(|earlier| grid.repartitions(earlier, index, cell.id))
+            {
+                let (_, cells) = fed
+                    .repartitioned
+                    .get_or_insert((earlier.plan_id, Vec::new()));
+                cells.push((index, cell));
+            }
+        }
+    }
+    fed
+}
+
+impl CompiledView {
+    pub fn new(deployment: &Deployment) -> Self {
+        let graph = join_graph(&deployment.view);
+        Self {
+            program: Program::new(deployment.view.clone()),
+            traffic: Traffic::new(&graph),
+            graph,
+            routes: BTreeMap::new(),
+        }
+    }
+
+    /// Compiles the plans that are new in `deployment`, and forgets those that have gone.
+    pub fn adopt(&mut self, deployment: &Deployment) {
+        (self.routes).retain(|plan, _| deployment.all_grids().any(|grid| grid.plan_id == *plan));
+        for grid in deployment.all_grids() {
+            let compile = || Routes::new(&self.graph, &grid.plan);
+            self.routes.entry(grid.plan_id).or_insert_with(compile);
+        }
+    }
+
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    pub fn take_traffic(&mut self) -> Traffic {
+        self.traffic.take(&self.graph)
+    }
+
+    /// Adds to `rows` what the frames of `cut` would have held of this view alone, had they been
+    /// built under `layout`. Every worker that has a cell of the view gets an item for each partition.
+    pub fn route_deferred(
+        &mut self,
+        layout: &Layout,
+        cut: &Cut,
+        partitions: &[Closed],
+        rows: &mut BTreeMap<WorkerId, Vec<DeferredRows>>,
+    ) -> Result<(), Malformed> {
+        let deployment = &layout.views[&self.program.view().id];
+        self.adopt(deployment);
+        let (fed, program) = (fed_cells(deployment, cut.version), self.program.clone());
+        for closed in partitions {
+            let cells = fed.values().flat_map(|fed| &fed.all_rows);
+            let mut own = BTreeMap::from_iter(cells.map(|(_, cell)| (cell.worker, Vec::new())));
+            project(
+                &[&program],
+                &closed.entries,
+                cut.time_micros,
+                own.len(),
+                |_, routable| {
+                    self.route(&routable, &fed, |_, worker, section| {
+                        own.entry(worker).or_default().push(section);
+                    });
+                },
+            )?;
+            for (worker, sections) in own {
+                rows.entry(worker).or_default().push(DeferredRows {
+                    version: cut.version,
+                    partition: closed.partition,
+                    sections,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `send` a section for each of the `fed` cells that gets any of the rows.
+    pub fn route(
+        &mut self,
+        routable: &Routable,
+        fed: &FedCells,
+        mut send: impl FnMut(CellIndex, WorkerId, Section),
+    ) {
+        let inputs = &routable.inputs;
+        let label = |row, variable| inputs.value(row, variable).to_string();
+        (self.traffic).observe(inputs.alias(), inputs.len(), &routable.fingerprints, &label);
+        let mut send = |split: &RoutedRows<'_>, cells: &[(usize, Placement)], repartition| {
+            let encoded = split.encode_each(cells.iter().map(|(index, _)| *index));
+            for ((index, cell), rows) in cells.iter().zip(encoded) {
+                if let Some(rows) = rows {
+                    let section = Section {
+                        cell: cell.id,
+                        repartition,
+                        alias: split.alias(),
+                        rows,
+                    };
+                    send(*index, cell.worker, section);
+                }
+            }
+        };
+        // Plans are visited in order of id, so the rows have already been divided under the earlier
+        // plan of a repartition.
+        let mut splits = BTreeMap::new();
+        for (plan, fed) in fed {
+            let split = routable.split(fed.size, &self.routes[plan]);
+            send(&split, &fed.all_rows, None);
+            if let Some((earlier, cells)) = &fed.repartitioned
+                && let Some(had) = splits.get(earlier)
+            {
+                send(&split.clone().without(had), cells, Some(*plan));
+            }
+            splits.insert(*plan, split);
+        }
+    }
+}

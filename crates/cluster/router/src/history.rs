@@ -1,0 +1,312 @@
+//! Replays one input partition into the new cells of a build.
+//!
+//! Recovery replays the input since a checkpoint, and a new view's backfill replays all of it. The
+//! most recent part comes from the router's cache (`recent.rs`), as far back as that reaches
+//! without a gap. The rest comes from the log, and from the archive of what has been trimmed.
+//!
+//! The replay gives exactly the records that live frames gave. It starts from the duplicate filter
+//! as it was at the starting point, so it discards the same repeats. The cached part begins at
+//! exactly the position where the log part ends. Finally, the running checksum at that position
+//! must match, which proves that the log still holds the same entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use skewproof_control::{
+    Blob, Build, Deployment, Grid, GridId, Position, ReplayStart, Subject, Version,
+};
+use skewproof_follower::{Archive, ArchivedEntries, Control, InputReader, PartitionState};
+use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
+use skewproof_input::{Fresh, Malformed};
+use skewproof_join::{Program, join_graph};
+use skewproof_log::{Log, LogError};
+use skewproof_net::Outcome;
+use skewproof_transfer::{Blobs, Pace, Routable, StateSender, Workload, owned_by};
+use tokio::time::Instant;
+
+use crate::projection::project;
+use crate::recent::{Recent, Routed};
+
+/// How many records are combined in one step of a replay. This is enough for pre-aggregation to
+/// pay, and takes only a few milliseconds.
+const REPLAY_STEP_RECORDS: usize = 32 << 10;
+/// Cached sections are small, so they are resent in batches of about this size.
+const RESEND_STEP_BYTES: usize = 64 << 10;
+
+/// The job that delivers one replay source.
+pub struct History {
+    log: Arc<dyn Log>,
+    blobs: Blobs,
+    /// The build's grid, and which of its sources this is.
+    source: (GridId, usize),
+    pace: Pace,
+    is_critical: bool,
+    program: Arc<Program>,
+    graph: JoinGraph,
+    plan: Arc<Plan>,
+    /// The indexes of the new cells.
+    wanted: Vec<CellIndex>,
+    routes: Routes,
+    state_sender: StateSender,
+    /// The time of the last version that is replayed.
+    time_micros: i64,
+}
+
+enum Fault {
+    Checkpoint(Version, String),
+    /// The log holds other entries than a cut names.
+    Rewritten,
+    Missing(LogError),
+    /// The input that the view needs has been trimmed.
+    Trimmed(String),
+    Unreadable(String),
+}
+
+fn unreadable(why: Malformed) -> Fault {
+    Fault::Unreadable(why.to_string())
+}
+
+impl History {
+    pub fn new(
+        log: Arc<dyn Log>,
+        blobs: Blobs,
+        pace: Pace,
+        deployment: &Deployment,
+        (build, source): (&Build, usize),
+        state_sender: StateSender,
+    ) -> Self {
+        let (graph, Grid { plan, cells, .. }) = (join_graph(&deployment.view), &build.grid);
+        Self {
+            log,
+            blobs,
+            source: (build.grid.id, source),
+            pace,
+            is_critical: deployment.is_never_suspended(),
+            program: Program::new(deployment.view.clone()),
+            routes: Routes::new(&graph, plan),
+            graph,
+            plan: plan.clone(),
+            wanted: (0..cells.len())
+                .filter(|at| build.is_new(&cells[*at]))
+                .collect(),
+            state_sender,
+            time_micros: build.time_micros,
+        }
+    }
+
+    /// Delivers the input of `partition` between `from` and `to`. The cached rows are taken at once,
+    /// and the returned future does the rest.
+    pub fn deliver(
+        self,
+        (partition, from, to): (u32, ReplayStart, Position),
+        recent: &Recent,
+        control: Control,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let (to, kept) = match from {
+            ReplayStart::StreamsCreated(Position { offset, .. })
+            | ReplayStart::Checkpoint { offset, .. } => {
+                recent.tail(self.program.view().id, partition, offset, to)
+            }
+            ReplayStart::Origin(..) => (to, Vec::new()),
+        };
+        self.deliver_both((partition, from, to), kept, control)
+    }
+
+    /// Delivers the input up to `to` from the log, and the cached input that follows it from `kept`.
+    async fn deliver_both(
+        mut self,
+        (partition, from, to): (u32, ReplayStart, Position),
+        kept: Vec<Rc<Routed>>,
+        control: Control,
+    ) -> Outcome {
+        let started = Instant::now();
+        let delivered = match self.deliver_cached(&kept).await {
+            Ok(()) => {
+                self.replay(partition, from, to, control.state().time_micros())
+                    .await
+            }
+            Err(why) => Err(Fault::Unreadable(why.to_string())),
+        };
+        let (view, took) = (&self.program.view().name, started.elapsed());
+        tracing::debug!(%view, kept = kept.len(), ?took, "a source has been read");
+        let why = match delivered {
+            Ok(()) => return self.state_sender.finish().await,
+            Err(Fault::Checkpoint(checkpoint, why)) => {
+                return Outcome::Damaged {
+                    subject: Subject::Partitions,
+                    checkpoint,
+                    why,
+                };
+            }
+            Err(Fault::Trimmed(why)) => return Outcome::Impossible(why),
+            Err(Fault::Unreadable(why)) => return Outcome::Failed(why),
+            // The coordinator trims no input while a build is replaying it (see `retention.rs` in
+            // `control`). So this build has already ended, and the log has lost nothing.
+            Err(Fault::Missing(error)) if control.was_trimmed(&error).await => {
+                return Outcome::Failed(error.to_string());
+            }
+            Err(Fault::Missing(error)) => error.to_string(),
+            Err(Fault::Rewritten) => format!("input partition {partition} has been rewritten"),
+        };
+        control
+            .halt(partition, Position::default(), why.clone())
+            .await;
+        Outcome::Failed(why)
+    }
+
+    /// Delivers the cached rows as history, which is unrelated to repeating a lost frame. A row may
+    /// have been routed to several cells, so only its owner's copy is used, as in a checkpoint.
+    async fn deliver_cached(&mut self, kept: &[Rc<Routed>]) -> anyhow::Result<()> {
+        let program = self.program.clone();
+        for run in kept.chunk_by(|a, b| a.plan_id == b.plan_id) {
+            let old = &run[0].plan;
+            let owners = |alias| old.owners(&self.graph, alias, &self.plan, &self.wanted);
+            let owners: Vec<_> = (0..self.graph.aliases.len()).map(owners).collect();
+            let mut sections: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for routed in run {
+                for (cell, alias, rows) in routed.sections().filter(|it| owners[it.1][it.0]) {
+                    sections.entry((cell, alias)).or_default().push(rows);
+                }
+                self.pace.step().await;
+            }
+            for ((cell, alias), sections) in sections {
+                let own_rows = owned_by(&self.graph, old, cell);
+                let bytes: usize = sections.iter().map(|rows| rows.len()).sum();
+                for batch in sections.chunks(sections.len().div_ceil(1 + bytes / RESEND_STEP_BYTES))
+                {
+                    let all = Routable::new(program.view(), program.decode_all(alias, batch)?);
+                    if let Some(rows) = all.hand_over(1, &own_rows).encode(0) {
+                        self.carry(alias, &rows).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `now_micros` is no earlier than the cut of any record that is replayed.
+    async fn replay(
+        &mut self,
+        partition: u32,
+        from: ReplayStart,
+        to: Position,
+        now_micros: i64,
+    ) -> Result<(), Fault> {
+        let mut state = match from {
+            ReplayStart::StreamsCreated(position) => PartitionState {
+                position,
+                ..PartitionState::default()
+            },
+            ReplayStart::Origin(blob, archive) => self.replay_archive(blob, archive).await?,
+            ReplayStart::Checkpoint { offset, .. } if offset == to.offset => return Ok(()),
+            ReplayStart::Checkpoint {
+                version,
+                partition_state,
+                ..
+            } => (self.blobs.read_for(self.source, partition_state).await)
+                .map_err(|why| Fault::Checkpoint(version, why))?,
+        };
+        let mut reader = match from {
+            ReplayStart::StreamsCreated(position) => {
+                InputReader::at(self.log.clone(), partition, position.offset)
+            }
+            _ => InputReader::new(self.log.clone(), partition, &state),
+        };
+        while state.position.offset < to.offset {
+            let (mut entries, mut records) = (Vec::new(), 0);
+            while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
+                let entry = reader.next(|| to.offset).await;
+                let entry = entry.map_err(Fault::Missing)?;
+                state.pass(&entry);
+                let fresh = state.seen.admit(entry.bytes).map_err(unreadable)?;
+                records += fresh.records();
+                entries.push(fresh);
+                self.pace.step().await;
+            }
+            self.carry_entries(entries, now_micros).await?;
+        }
+        if state.position != to {
+            return Err(Fault::Rewritten);
+        }
+        Ok(())
+    }
+
+    /// Delivers the view's records from before the start of the trimmed log, and returns the
+    /// partition's state at that point. Fails if the view may need records that are gone.
+    async fn replay_archive(
+        &mut self,
+        origin: Blob,
+        index: Option<Blob>,
+    ) -> Result<PartitionState, Fault> {
+        let lost = |what: &str, why: &str| {
+            Fault::Trimmed(format!(
+                "the log has been trimmed, and its {what} is unreadable: {why}"
+            ))
+        };
+        let origin = self.blobs.read::<PartitionState>(origin).await;
+        let mut origin = origin.map_err(|why| lost("new start", &why))?;
+        let archive = match index {
+            Some(index) => (self.blobs.read(index).await).map_err(|why| lost("archive", &why))?,
+            None => Archive::default(),
+        };
+        archive.exclude_from(&mut origin.high_water);
+        let view = self.program.view().clone();
+        if let Some(stream) = origin.high_water.needed_by(&view, self.time_micros) {
+            return Err(Fault::Trimmed(format!(
+                "it may need records of \"{stream}\" that have been trimmed from the log; \
+                 only a recent range within the stream's retention can do without them"
+            )));
+        }
+        for stream in BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id)) {
+            if archive.damaged.contains(&stream) {
+                return Err(lost("archive", "an earlier index was beyond repair"));
+            }
+            for segment in archive.of(stream) {
+                let entries = self.blobs.read::<ArchivedEntries>(segment.blob).await;
+                for entry in entries.map_err(|why| lost("archive", &why))? {
+                    let fresh = Archive::unpack(entry).map_err(unreadable)?;
+                    self.carry_entries(vec![fresh], segment.times_micros.1)
+                        .await?;
+                }
+            }
+        }
+        Ok(origin)
+    }
+
+    async fn carry_entries(&mut self, entries: Vec<Fresh>, time_micros: i64) -> Result<(), Fault> {
+        let (program, cells) = (self.program.clone(), self.state_sender.cells());
+        let projecting = move || {
+            let mut batches = Vec::new();
+            let keep = |_, routable| batches.push(routable);
+            project(&[program], &entries, time_micros, cells, keep).map(|()| batches)
+        };
+        let workload = Workload {
+            view: self.program.view().id,
+            is_critical: self.is_critical,
+            is_cheap: self.program.is_cheap_to_project(),
+        };
+        let batches = self
+            .pace
+            .in_slices(self.state_sender.host(), workload, projecting)
+            .await
+            .map_err(unreadable)?;
+        for routable in batches {
+            self.route(routable).await;
+        }
+        Ok(())
+    }
+
+    async fn carry(&mut self, alias: usize, rows: &[u8]) -> anyhow::Result<()> {
+        let inputs = self.program.decode(alias, rows)?;
+        self.route(Routable::new(self.program.view(), inputs)).await;
+        Ok(())
+    }
+
+    async fn route(&mut self, routable: Routable) {
+        self.state_sender
+            .carry(routable.split(self.state_sender.cells(), &self.routes))
+            .await;
+        self.pace.step().await;
+    }
+}

@@ -1,0 +1,455 @@
+//! The router role, which reads input partitions and sends every worker one frame for each version.
+//!
+//! A router keeps nothing that it cannot recompute from the log and the checkpoints. Any router can
+//! therefore take over any partition, and two routers that both believe they own a partition do no
+//! harm. Routers also replay history from the log into new cells, because workers never read the
+//! log themselves.
+//!
+//! The crate depends on `follower` to read the log, on `hypercube` and `join` to route rows, on
+//! `transfer` to send history, and on `net`. This file has the event loop. To follow a record, read
+//! `intake.rs`, `partition_reader.rs`, `projection.rs` and `frames.rs` in that order. `credit.rs`
+//! limits how far a router reads ahead of the workers, and `triage.rs` keeps a costly view from
+//! delaying the others. `derived` carries the changes of one view to another.
+
+mod archiver;
+mod background;
+mod credit;
+mod deferred;
+mod derived;
+mod frames;
+mod history;
+mod intake;
+mod partition_reader;
+mod projection;
+mod recent;
+mod recheck;
+mod triage;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::FutureExt;
+use skewproof_checkpoint::Store;
+use skewproof_control::{ControlState, Cut, Position, Subject, Version, timing};
+use skewproof_follower::Control;
+use skewproof_input::{Fresh, Seen};
+use skewproof_log::Log;
+use skewproof_net::{Call, Caller, Endpoint, Incoming, InputQuestion, Notice, Reply};
+use skewproof_transfer::Blobs;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+
+use crate::background::Background;
+use crate::credit::Credit;
+use crate::deferred::Deferred;
+use crate::derived::DerivedStreams;
+use crate::frames::Framer;
+use crate::intake::{Arrival, Intake};
+use crate::partition_reader::{Closed, PartitionReader};
+
+/// At each tick of the traffic timer, a router sends some workers a *probe*, which they echo. It
+/// reports itself as isolated after this many ticks without an echo. It counts ticks instead of
+/// time, so that a pause of its own process does not look like isolation.
+const QUIET_TICKS_WHEN_ISOLATED: u32 = 6;
+const PROBES_A_TICK: usize = 3;
+const ENTRIES_BETWEEN_SLICES: usize = 32;
+const MAX_PARKED_CALLS: usize = 1024;
+
+/// Runs a router. It returns only if the log holds an entry that it cannot decode.
+pub async fn run(
+    endpoint: Endpoint,
+    inbox: mpsc::Receiver<Bytes>,
+    log: Arc<dyn Log>,
+    store: Store,
+) -> anyhow::Result<()> {
+    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let blobs = Blobs::new(store, endpoint.clone());
+    let rechecking = recheck::run(log.clone(), blobs.clone(), control.clone());
+    let background = Background::new(
+        endpoint.clone(),
+        log.clone(),
+        blobs.clone(),
+        control.clone(),
+    );
+    let router = Router {
+        state: control.state(),
+        adopted_at: Instant::now(),
+        deferred: Deferred::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        derived: DerivedStreams::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        background,
+        endpoint,
+        log,
+        blobs,
+        control,
+        intake: Intake::default(),
+        framer: Framer::default(),
+        credit: Credit::default(),
+        parked: VecDeque::new(),
+        report_at: None,
+        quiet_until: Instant::now(),
+        quiet_ticks: 0,
+    };
+    tokio::select! {
+        biased;
+        result = follower.run() => result,
+        result = router.run(inbox) => result,
+        never = rechecking => match never {},
+    }
+}
+
+struct Router {
+    endpoint: Endpoint,
+    log: Arc<dyn Log>,
+    blobs: Blobs,
+    control: Control,
+    state: Arc<ControlState>,
+    adopted_at: Instant,
+    intake: Intake,
+    framer: Framer,
+    background: Background,
+    deferred: Deferred,
+    derived: DerivedStreams,
+    credit: Credit,
+    /// Gateways' questions that are waiting for a partition reader to reach their version.
+    parked: VecDeque<(Caller, Version, u32, InputQuestion)>,
+    /// When to report positions that have moved.
+    report_at: Option<Instant>,
+    /// The earliest time for the next such report.
+    quiet_until: Instant,
+    /// Ticks of the traffic timer since a worker answered a probe.
+    quiet_ticks: u32,
+}
+
+impl Router {
+    async fn run(mut self, mut inbox: mpsc::Receiver<Bytes>) -> anyhow::Result<()> {
+        let mut changes = self.control.clone();
+        let mut traffic = interval(timing::TRAFFIC_INTERVAL);
+        traffic.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let read_ahead = self.may_read_ahead();
+            let report_at = self.report_at.unwrap_or_else(Instant::now);
+            tokio::select! {
+                biased;
+                state = changes.changed() => self.adopt(state),
+                never = self.derived.run() => match never {},
+                () = self.background.run() => {}
+                () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
+                _ = traffic.tick() => {
+                    self.probe_workers();
+                    self.report_traffic();
+                    self.review_views();
+                }
+                done = self.deferred.run() => {
+                    let (view, time, records) = done.context("the input of a deferred view")?;
+                    self.framer.triage.note_work(view, time, records);
+                }
+                incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
+                (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
+                    self.take(partition, arrival)?;
+                    if !self.deferred.is_empty() || self.background.pace.has_long_jobs() {
+                        self.take_ready().await?;
+                    }
+                    // Yield, so that reading a long backlog does not delay cuts and network
+                    // messages.
+                    tokio::task::yield_now().await;
+                }
+            }
+            let started = Instant::now();
+            while self.close_next_version()? {
+                self.background.pace.note_live_work(started.elapsed());
+                self.answer_parked();
+                // Nothing is written before the yield, so the questions about this version's
+                // changes share the writes of its frames.
+                self.derived.run().now_or_never();
+                if started.elapsed() > timing::HASTY_TRIAGE_AFTER {
+                    self.review_views();
+                }
+                tokio::task::yield_now().await;
+            }
+            // Start history sources only after closing versions, so that a build's last version of
+            // history is already in the cache of recent rows.
+            self.background
+                .adopt(&self.state.layout, &self.framer.recent);
+            self.background.archive(&self.state);
+            if let Some(version) = self.state.checkpoints.newest_version(Subject::Partitions) {
+                self.framer.recent.forget_through(version);
+            }
+        }
+    }
+
+    fn may_read_ahead(&self) -> bool {
+        let uncut = self
+            .intake
+            .readers
+            .values()
+            .map(PartitionReader::uncut_records);
+        (self.credit).has_room(uncut.sum(), self.state.layout.routers(), Instant::now())
+    }
+
+    /// Takes some more of the entries that have already been fetched. Costly views get a slice of
+    /// time whenever the router yields, and must not get one for every entry.
+    async fn take_ready(&mut self) -> anyhow::Result<()> {
+        for _ in 0..ENTRIES_BETWEEN_SLICES {
+            let read_ahead = self.may_read_ahead();
+            let poll = poll_fn(|cx| Poll::Ready(self.intake.poll(cx, &self.state, read_ahead)));
+            let Poll::Ready((partition, arrival)) = poll.await else {
+                break;
+            };
+            self.take(partition, arrival)?;
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, state: Arc<ControlState>) {
+        let previous = std::mem::replace(&mut self.state, state.clone());
+        self.endpoint.report().version = state.head();
+        let now = Instant::now();
+        let quiet_since = std::mem::replace(&mut self.adopted_at, now);
+        self.credit.skip_outage(quiet_since, now);
+        self.credit.advance(state.applied(), now);
+        self.credit.forget_frames(state.frontier());
+        if previous.layout.epoch != state.layout.epoch {
+            self.credit.is_migrating = state.layout.builds().any(|(view, build)| {
+                view.serving()
+                    .is_some_and(|old| old.plan_id != build.grid.plan_id)
+            });
+            self.framer.adopt(&state.layout);
+            self.deferred.adopt(&state.layout);
+        }
+        self.derived.adopt(&state);
+        if state.halted.is_some() || self.background.is_halting() {
+            self.intake = Intake::default();
+        } else {
+            self.intake.adopt(
+                &state,
+                self.endpoint.node(),
+                &self.log,
+                &self.blobs,
+                &self.control,
+            );
+        }
+    }
+
+    /// Halts the cluster and stops reading all partitions. They restart from a checkpoint when the
+    /// halt ends.
+    fn halt(&mut self, partition: u32, read: Position, why: String) {
+        self.background.halt(partition, read, why);
+        self.intake = Intake::default();
+    }
+
+    fn take(&mut self, partition: u32, arrival: Arrival) -> anyhow::Result<()> {
+        match (arrival, self.intake.readers.get_mut(&partition)) {
+            (Arrival::Start(version, state), _) => {
+                self.intake
+                    .readers
+                    .insert(partition, PartitionReader::new(partition, version, state));
+            }
+            (Arrival::Entry(entry), Some(reader)) => {
+                let offset = reader.position().offset;
+                let place = || format!("entry {offset} of input partition {partition}");
+                reader.read(entry, &self.state).with_context(place)?;
+                self.report_at = Some(self.quiet_until);
+            }
+            (Arrival::Entry(_), None) => {}
+            (Arrival::Lost(why), reader) => {
+                // Entries that no cut names yet may have been acknowledged, so they must come back too.
+                let cut = self.state.newest_position(partition);
+                let uncut = (reader.map(|reader| reader.position()))
+                    .filter(|read| read.offset > cut.offset);
+                self.halt(partition, uncut.unwrap_or_default(), why);
+            }
+        }
+        Ok(())
+    }
+
+    /// Probes a few workers, moving on to others while none answers, and reports whether any has answered lately.
+    fn probe_workers(&mut self) {
+        let workers = &self.state.layout.workers;
+        self.quiet_ticks = if workers.is_empty() {
+            0
+        } else {
+            self.quiet_ticks.saturating_add(1)
+        };
+        self.endpoint.report().isolated = self.quiet_ticks > QUIET_TICKS_WHEN_ISOLATED;
+        let probe = self.endpoint.encode_notice(Notice::Probe);
+        // Workers that joined together are likely to share a machine, so those probed are far apart.
+        let first = self.quiet_ticks as usize % workers.len().max(1);
+        let stride = workers.len().div_ceil(PROBES_A_TICK).max(1);
+        let probed = workers.values().cycle().skip(first).step_by(stride);
+        for member in probed.take(PROBES_A_TICK) {
+            self.endpoint
+                .host()
+                .send(&member.node.address, probe.clone());
+        }
+    }
+
+    /// Reports the read positions to the leader. Standby coordinators get them with the less
+    /// frequent traffic reports.
+    fn report_positions(&mut self) {
+        let spacing = timing::MIN_POSITION_REPORT_SPACING
+            .max(timing::POSITION_REPORT_SPACING * self.state.layout.routers() as u32);
+        (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
+        if let Some((leader, _)) = &self.state.leader {
+            let report = Notice::Positions(self.positions(), Vec::new());
+            let report = self.endpoint.encode_notice(report);
+            self.endpoint.host().send(&leader.address, report);
+        }
+    }
+
+    fn positions(&self) -> Vec<(u32, Position)> {
+        let partitions = self.intake.readers.iter();
+        Vec::from_iter(partitions.map(|(index, reader)| (*index, reader.position())))
+    }
+
+    /// Closes the oldest version that any reader is ready for, and sends its frames.
+    fn close_next_version(&mut self) -> anyhow::Result<bool> {
+        let state = self.state.clone();
+        let ready = self
+            .intake
+            .readers
+            .values()
+            .filter_map(|reader| reader.ready_cut(&state));
+        let Some(cut) = ready.min_by_key(|cut| cut.version) else {
+            return Ok(false);
+        };
+        let mut closed = Vec::new();
+        for (partition, reader) in &mut self.intake.readers {
+            if reader
+                .ready_cut(&state)
+                .is_none_or(|ready| ready.version != cut.version)
+            {
+                continue;
+            }
+            match reader.close(cut) {
+                Ok(records) => closed.push(records),
+                Err(diverged) => {
+                    let partition = *partition;
+                    self.halt(partition, Position::default(), diverged.to_string());
+                    return Ok(false);
+                }
+            }
+            reader.forget_dropped_streams(&state);
+            if cut.checkpoint_attempt.is_some() {
+                self.background.save_partition(*partition, reader);
+            }
+        }
+        if cut.version > state.frontier() {
+            (self.send_frames(cut, closed))
+                .with_context(|| format!("the input of version {}", cut.version))?;
+        }
+        Ok(true)
+    }
+
+    fn send_frames(&mut self, cut: &Cut, partitions: Vec<Closed>) -> anyhow::Result<()> {
+        let layout = &self.state.layout;
+        let mut sent = BTreeMap::new();
+        let is_behind = |view| self.deferred.has(view);
+        let (frames, deferred) = self.framer.frames(layout, cut, &partitions, is_behind)?;
+        for frame in frames {
+            let worker = frame.worker;
+            let bytes = self.endpoint.encode_notice(Notice::Frame(frame));
+            self.endpoint
+                .host()
+                .send(&layout.workers[&worker].node.address, bytes.clone());
+            sent.insert(worker, bytes);
+        }
+        let entries = partitions.iter().flat_map(|reader| &reader.entries);
+        let records = entries.map(Fresh::records).sum();
+        self.credit.send(cut.version, records, sent, Instant::now());
+        self.deferred.add(&deferred, cut, layout, partitions);
+        Ok(())
+    }
+
+    /// Sends every coordinator the sampled rows from which it plans, in a report of positions.
+    fn report_traffic(&mut self) {
+        let mut traffic = self.framer.take_traffic();
+        traffic.extend(self.deferred.take_traffic());
+        traffic.extend(self.derived.take_traffic());
+        (self.endpoint).tell_coordinators(Notice::Positions(self.positions(), traffic));
+    }
+
+    /// Chooses again which views to defer, and reports what each has cost.
+    fn review_views(&mut self) {
+        let (layout, pace) = (&self.state.layout, &self.background.pace);
+        for (view, time) in self.framer.triage.review(layout, Instant::now()) {
+            pace.charge(view, time);
+        }
+        let mut report = self.endpoint.report();
+        (report.view_seconds, report.deferred) = (pace.charges(layout), self.deferred.oldest());
+        let footprints = pace.footprints();
+        (report.view_bytes, report.given_up) = (footprints.state_bytes(), footprints.given_up());
+        report.is_short_of_memory =
+            !report.view_bytes.is_empty() && self.endpoint.host().is_short_of_memory();
+        report.views_epoch = layout.epoch;
+    }
+
+    fn handle(&mut self, incoming: Incoming) {
+        match incoming {
+            Incoming::Notice(_, Notice::Probe) => self.quiet_ticks = 0,
+            Incoming::Notice(from, Notice::AskSent { request_id }) => {
+                let partitions = self.intake.readers.iter();
+                let partitions = partitions
+                    .map(|(at, reader)| (*at, reader.version()))
+                    .collect();
+                let sent = self.endpoint.encode_notice(Notice::Sent {
+                    request_id,
+                    partitions,
+                });
+                self.endpoint.host().send(&from, sent);
+            }
+            Incoming::Notice(from, Notice::Resend { worker, after }) => {
+                for frame in self.credit.frames_after(worker, after) {
+                    self.endpoint.host().send(&from, frame.clone());
+                }
+            }
+            Incoming::Notice(
+                from,
+                Notice::ResendDerived {
+                    worker,
+                    view,
+                    version,
+                },
+            ) => self.derived.resend(view, worker, version, &from),
+            Incoming::Call(
+                caller,
+                Call::Input {
+                    version,
+                    partition,
+                    question,
+                },
+            ) => {
+                if self.parked.len() == MAX_PARKED_CALLS {
+                    self.parked.pop_front();
+                }
+                self.parked
+                    .push_back((caller, version, partition, question));
+                self.answer_parked();
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+    }
+
+    fn answer_parked(&mut self) {
+        self.parked
+            .retain(|(caller, version, partition, question)| {
+                let reader = self.intake.readers.get(partition);
+                let Some(reader) = reader.filter(|reader| reader.version() >= *version) else {
+                    return true;
+                };
+                let reply = match (reader.seen_at(*version), question) {
+                    (Some(seen), InputQuestion::Producers { since }) => {
+                        let earlier = since.and_then(|since| reader.seen_at(since));
+                        Reply::Producers(seen.producers_since(earlier.unwrap_or(&Seen::default())))
+                    }
+                    (Some(seen), InputQuestion::Tallies) => Reply::Tallies(seen.tallies()),
+                    (None, _) => Reply::Refused(format!("version {version} is no longer held")),
+                };
+                self.endpoint.reply(caller, reply);
+                false
+            });
+    }
+}

@@ -1,0 +1,231 @@
+//! Buffers one input partition's records between reading them from the log and assigning them to a
+//! version.
+//!
+//! To *close* a version is to take the records up to its cut out of the buffer. Duplicates are
+//! discarded in log order, so every router finds the same records in a version. Before it releases
+//! them, the reader checks that its running checksum equals the cut's. A log that has been
+//! rewritten is therefore detected before any wrong record reaches a worker.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use skewproof_control::{ControlState, Cut, Position, Version};
+use skewproof_follower::{ChecksummedEntry, PartitionState};
+use skewproof_input::{Fresh, Malformed, Seen};
+use skewproof_query::Catalog;
+
+/// These bound a reader's memory, and with it the size of a version.
+const MAX_UNCUT_RECORDS: usize = 256 << 10;
+const MAX_UNCUT_BYTES: usize = 64 << 20;
+const MAX_UNCUT_ENTRIES: usize = 1024;
+
+/// One version's part of a partition.
+pub struct Closed {
+    pub partition: u32,
+    pub input: Range<Position>,
+    pub entries: Vec<Fresh>,
+}
+
+impl Closed {
+    /// Whether it has no entries, not even of duplicates.
+    pub fn is_empty(&self) -> bool {
+        self.input.start == self.input.end
+    }
+}
+
+pub struct PartitionReader {
+    partition: u32,
+    /// The last version closed, and the state at its cut.
+    version: Version,
+    closed: PartitionState,
+    uncut: VecDeque<Uncut>,
+    /// The duplicate filter at each version that a gateway may still ask about.
+    held: BTreeMap<Version, Seen>,
+    /// A catalog whose dropped streams have not yet been forgotten, and the newest version when
+    /// that catalog was seen.
+    pending_catalog: Option<(Version, Arc<Catalog>)>,
+}
+
+/// An entry that has been read and is in no closed version.
+struct Uncut {
+    after: PartitionState,
+    /// The entry's new records, or `None` if every worker has already received them.
+    fresh: Option<Fresh>,
+    records: usize,
+}
+
+/// The partition does not hold the prefix that a cut names.
+#[derive(Debug, thiserror::Error)]
+#[error("input partition {partition} no longer holds the entries of version {version}")]
+pub struct Diverged {
+    partition: u32,
+    version: Version,
+}
+
+impl PartitionReader {
+    pub fn new(partition: u32, version: Version, closed: PartitionState) -> Self {
+        Self {
+            partition,
+            version,
+            closed,
+            uncut: VecDeque::new(),
+            held: BTreeMap::new(),
+            pending_catalog: None,
+        }
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    pub fn closed(&self) -> &PartitionState {
+        &self.closed
+    }
+
+    pub fn seen_at(&self, version: Version) -> Option<&Seen> {
+        self.held.get(&version)
+    }
+
+    /// How far the partition has been read.
+    pub fn position(&self) -> Position {
+        self.newest().position
+    }
+
+    fn newest(&self) -> &PartitionState {
+        self.uncut.back().map_or(&self.closed, |entry| &entry.after)
+    }
+
+    /// The next cut to close, if its entries have all been read.
+    pub fn ready_cut<'a>(&self, control: &'a ControlState) -> Option<&'a Cut> {
+        let cut = control.cut_after(self.version)?;
+        (cut.position(self.partition).offset <= self.position().offset).then_some(&**cut)
+    }
+
+    /// Whether a logged cut is waiting for more of this partition.
+    pub fn is_behind(&self, control: &ControlState) -> bool {
+        control.head() > self.version && self.ready_cut(control).is_none()
+    }
+
+    pub fn uncut_records(&self) -> usize {
+        self.uncut.iter().map(|entry| entry.records).sum()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.uncut.len() < MAX_UNCUT_ENTRIES
+            && self.uncut_records() < MAX_UNCUT_RECORDS
+            && self
+                .uncut
+                .iter()
+                .flat_map(|entry| &entry.fresh)
+                .map(Fresh::bytes)
+                .sum::<usize>()
+                < MAX_UNCUT_BYTES
+    }
+
+    /// Takes the partition's next entry.
+    pub fn read(
+        &mut self,
+        entry: ChecksummedEntry,
+        control: &ControlState,
+    ) -> Result<(), Malformed> {
+        let mut after = self.newest().clone();
+        after.pass(&entry);
+        let fresh = after.seen.admit(entry.bytes)?;
+        after.high_water.note(&fresh, &control.catalog)?;
+        // Every cut that the state still has will be closed, so only entries before the oldest of
+        // those may be merged.
+        let settled = control.frontier().min(control.applied());
+        let received = control.offset_at(settled, self.partition);
+        let is_received = after.position.offset <= received;
+        if is_received {
+            // Every worker has these records already; only the reader's own state needed them.
+            self.uncut.clear();
+        }
+        let fresh = (!is_received).then_some(fresh);
+        self.uncut.push_back(Uncut {
+            after,
+            records: fresh.as_ref().map_or(0, Fresh::records),
+            fresh,
+        });
+        Ok(())
+    }
+
+    /// Frees the producers of dropped streams, which also removes them from the next checkpoint.
+    ///
+    /// A client that reads a version from before the DROP may still ask about the stream. So a
+    /// catalog takes effect here only after a later version has been closed. Records that arrive
+    /// late for a dropped stream are forgotten by a later call.
+    pub fn forget_dropped_streams(&mut self, control: &ControlState) {
+        let is_due = |(head, _): &mut (Version, _)| *head < self.version;
+        if let Some((_, catalog)) = self.pending_catalog.take_if(is_due) {
+            for stream in catalog.dropped_among(self.closed.seen.streams()) {
+                let uncut = self.uncut.iter_mut().map(|entry| &mut entry.after);
+                for state in uncut.chain([&mut self.closed]) {
+                    state.seen.forget(stream);
+                    state.high_water.forget(stream);
+                }
+            }
+        }
+        (self.pending_catalog).get_or_insert_with(|| (control.head(), control.catalog.clone()));
+    }
+
+    /// Closes the version of `cut`, which must be the result of [`Self::ready_cut`]. Returns the
+    /// records since the previous version.
+    pub fn close(&mut self, cut: &Cut) -> Result<Closed, Diverged> {
+        assert!(cut.version > self.version, "a version is closed once");
+        let (start, end) = (self.closed.position, cut.position(self.partition));
+        let mut records = Vec::new();
+        while let Some(entry) = self
+            .uncut
+            .pop_front_if(|e| e.after.position.offset <= end.offset)
+        {
+            self.closed = entry.after;
+            records.extend(entry.fresh);
+        }
+        if self.closed.position != end {
+            return Err(Diverged {
+                partition: self.partition,
+                version: cut.version,
+            });
+        }
+        self.version = cut.version;
+        self.held.insert(cut.version, self.closed.seen.clone());
+        self.held.retain(|version, _| cut.hold.contains(*version));
+        Ok(Closed {
+            partition: self.partition,
+            input: start..end,
+            entries: records,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_reader_closes_versions_that_have_been_received_but_not_applied() {
+        let bytes = skewproof_input::pack(&[]).unwrap();
+        let (mut control, mut position) = (ControlState::default(), Position::default());
+        for version in 1..=4 {
+            position = position.after(&bytes);
+            control.cuts.push_back(Arc::new(Cut {
+                version,
+                positions: vec![position],
+                frontier: version - 1,
+                applied: 1,
+                ..Cut::default()
+            }));
+        }
+        let mut reader = PartitionReader::new(0, 0, PartitionState::default());
+        for _ in 1..=4 {
+            let (bytes, checksum) = (bytes.clone(), Position::default().after(&bytes).checksum);
+            (reader.read(ChecksummedEntry { bytes, checksum }, &control)).unwrap();
+        }
+        while let Some(cut) = reader.ready_cut(&control) {
+            reader.close(cut).unwrap();
+        }
+        assert_eq!(reader.version(), 4);
+    }
+}

@@ -1,0 +1,124 @@
+//! Writes and reads checkpoint blobs for a node, retrying through outages of the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use skewproof_checkpoint::{Error, Store};
+use skewproof_control::{Blob, GridId, Version, timing};
+use skewproof_net::{Endpoint, Outcome, SourceReport};
+use tokio::time::{sleep, timeout};
+
+/// A page's alias and its number in the cell.
+pub type PageName = (usize, u32);
+
+/// The content of a blob of pages: encoded inputs by page.
+pub type Pages = Vec<(PageName, Bytes)>;
+
+/// The blob that holds each of a cell's saved pages.
+pub type Manifest = BTreeMap<PageName, Blob>;
+
+/// A node's access to its cluster's part of the store.
+#[derive(Clone)]
+pub struct Blobs {
+    store: Store,
+    endpoint: Endpoint,
+}
+
+impl Blobs {
+    /// Gives the node behind `endpoint` access to `store`.
+    pub fn new(store: Store, endpoint: Endpoint) -> Self {
+        Self { store, endpoint }
+    }
+
+    /// The part of the store that belongs to this node's cluster. A node learns of checkpoints only
+    /// after it has joined a cluster, so the id is known by then.
+    pub fn store(&self) -> Store {
+        (self.store).of_cluster(self.endpoint.cluster().unwrap_or_default())
+    }
+
+    /// Saves a value for the checkpoint at `version`. It tries only twice, since the caller holds
+    /// a snapshot meanwhile, and a failure must be reported.
+    pub async fn write<T>(&self, version: Version, value: T) -> Result<Blob, String>
+    where
+        T: Serialize + Send + Sync + 'static,
+    {
+        let (store, value) = (self.store(), Arc::new(value));
+        let attempt = || store.put(version, self.endpoint.unique(), value.clone());
+        if let Ok(blob) = attempt().await {
+            return Ok(blob);
+        }
+        sleep(timing::FIRST_STORE_RETRY_PAUSE).await;
+        attempt().await.map_err(|error| {
+            tracing::warn!("cannot save a part of checkpoint {version}: {error}");
+            format!(
+                "{} cannot write to the store: {error}",
+                self.endpoint.node().name
+            )
+        })
+    }
+
+    /// Reads a blob, retrying for as long as the store is unavailable. An error means that the blob
+    /// is damaged beyond repair.
+    pub async fn read<T: DeserializeOwned + Send + 'static>(
+        &self,
+        blob: Blob,
+    ) -> Result<T, String> {
+        let (store, mut pause) = (self.store(), timing::FIRST_STORE_RETRY_PAUSE);
+        loop {
+            let read = store.get(blob).await;
+            self.report_repairs();
+            match read {
+                Ok(value) => return Ok(value),
+                Err(Error::Damaged(why)) => return Err(why),
+                Err(error) if pause == timing::FIRST_STORE_RETRY_PAUSE => {
+                    tracing::warn!("waiting to read a checkpoint: {error}");
+                }
+                Err(_) => {}
+            }
+            sleep(pause).await;
+            pause = timing::MAX_STORE_RETRY_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// Like [`Self::read`], on behalf of a build's source. While the read is overdue, the node's
+    /// heartbeats say so, and the coordinator can replace the build with one that replays the log.
+    pub async fn read_for<T: DeserializeOwned + Send + 'static>(
+        &self,
+        (grid, source): (GridId, usize),
+        blob: Blob,
+    ) -> Result<T, String> {
+        let mut reading = std::pin::pin!(self.read(blob));
+        if let Ok(read) = timeout(timing::STORE_TIMEOUT, &mut reading).await {
+            return read;
+        }
+        self.endpoint.report().sources.push(SourceReport {
+            grid,
+            source,
+            outcome: Outcome::AwaitingStore,
+        });
+        let _overdue = Overdue(&self.endpoint, (grid, source));
+        reading.await
+    }
+
+    /// Puts the number of objects that this node has repaired in its next heartbeat.
+    pub fn report_repairs(&self) {
+        self.endpoint.report().repairs = self.store.repairs();
+    }
+}
+
+/// Withdraws one report of an overdue read when the read ends or is dropped.
+struct Overdue<'a>(&'a Endpoint, (GridId, usize));
+
+impl Drop for Overdue<'_> {
+    fn drop(&mut self) {
+        let sources = &mut self.0.report().sources;
+        let is_this = |it: &SourceReport| {
+            (it.grid, it.source) == self.1 && matches!(it.outcome, Outcome::AwaitingStore)
+        };
+        if let Some(at) = sources.iter().position(is_this) {
+            sources.remove(at);
+        }
+    }
+}

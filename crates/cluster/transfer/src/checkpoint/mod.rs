@@ -1,0 +1,5 @@
+//! Saving a cell's pages to the checkpoint store, and restoring them into the cells of a build.
+
+pub mod blobs;
+pub mod restorer;
+pub mod saver;

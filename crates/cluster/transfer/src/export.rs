@@ -1,0 +1,63 @@
+//! The sending side of a migration, which gives one old cell's rows to the new cells that need
+//! them.
+
+use std::collections::BTreeMap;
+
+use skewproof_control::{Grid, timing};
+use skewproof_hypercube::{CellIndex, Transfer};
+use skewproof_join::{Page, join_graph};
+use skewproof_net::Outcome;
+use skewproof_query::View;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Pace, Routable, StateSender};
+
+/// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
+/// same two grids, or a copied row would be sent twice or not at all.
+pub fn plan_transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> Transfer {
+    // For each new cell, the old cell that is preferred as the sender of the rows that it needs.
+    let beside: Vec<Option<CellIndex>> = if old.plan.has_shape_of(&new.plan) {
+        // Each cell takes as many rows as it can from the old cell at the same index. A cell that
+        // is kept is not a source, so it is sent only the rows that it gains.
+        (0..new.cells.len()).map(Some).collect()
+    } else {
+        let by_worker: BTreeMap<_, _> = old.cells.iter().map(|cell| cell.worker).zip(0..).collect();
+        new.cells
+            .iter()
+            .map(|cell| by_worker.get(&cell.worker).copied())
+            .collect()
+    };
+    Transfer::new(&join_graph(view), &old.plan, &new.plan, source, &beside)
+}
+
+/// Sends the rows of `pages`, a snapshot of one cell, as `transfer` directs. `sources` is the
+/// number of cells that are exporting, which sets the pace.
+pub async fn export(
+    view: &View,
+    sources: usize,
+    pages: Vec<Page>,
+    transfer: Transfer,
+    mut state_sender: StateSender,
+    pace: Pace,
+) -> Outcome {
+    let all_pages = u32::try_from(pages.len() * sources).unwrap_or(u32::MAX);
+    let page_spacing = timing::MAX_EXPORT_SPREAD.min(timing::EXPORT_PAGE_SPACING * all_pages)
+        / pages.len().max(1) as u32;
+    let (started, live_before) = (Instant::now(), pace.live_time());
+    let mut due = started;
+    for page in pages {
+        // An overloaded worker does not pause between pages. The migration exists to relieve it,
+        // and every version is waiting for it until then.
+        let is_overloaded = (pace.live_time() - live_before) * 3 > started.elapsed();
+        if Instant::now() < due && !is_overloaded {
+            sleep_until(due).await;
+        }
+        due += page_spacing;
+        let routable = Routable::new(view, page.inputs());
+        state_sender
+            .carry(routable.hand_over(state_sender.cells(), &transfer))
+            .await;
+        pace.step().await;
+    }
+    state_sender.finish().await
+}

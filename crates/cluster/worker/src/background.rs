@@ -1,0 +1,231 @@
+//! A worker's background jobs: exporting and restoring rows for builds, and saving its cells for
+//! checkpoints.
+//!
+//! Exports and saves work on a snapshot that is taken between two versions, so the cells go on
+//! applying versions meanwhile.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_checkpoint::Store;
+use skewproof_control::{
+    Blob, CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Saved, Version,
+    ViewId, WorkerId,
+};
+use skewproof_hypercube::Routes;
+use skewproof_join::{Program, join_graph};
+use skewproof_net::{Endpoint, SourceReport};
+use skewproof_transfer::{
+    Base, Blobs, Destinations, Jobs, Pace, Restorer, Saver, StateSender, export, plan_transfer,
+};
+
+use crate::cells::Cells;
+
+pub struct Background {
+    endpoint: Endpoint,
+    blobs: Blobs,
+    pub pace: Pace,
+    destinations: Destinations,
+    jobs: Jobs<Job, Finished>,
+    /// What each cell saved in recent attempts. The next attempt names the one that became a
+    /// checkpoint, and uses it as its base.
+    bases: BTreeMap<(CellId, Version), Arc<Base>>,
+    /// The version of the newest checkpoint attempt.
+    attempt: Version,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Job {
+    HistorySource(GridId, usize),
+    Save(CellId),
+}
+
+enum Finished {
+    HistorySource(SourceReport),
+    Save(CellId, Version, Result<(Blob, Base), String>),
+}
+
+impl Background {
+    pub fn new(endpoint: Endpoint, store: Store) -> Self {
+        Self {
+            blobs: Blobs::new(store, endpoint.clone()),
+            endpoint,
+            pace: Pace::default(),
+            destinations: Destinations::default(),
+            jobs: Jobs::default(),
+            bases: BTreeMap::new(),
+            attempt: 0,
+        }
+    }
+
+    /// Stops saving if a worker has been evicted between two layouts. That has cancelled the attempt,
+    /// and the recovery that follows needs the store's bandwidth.
+    pub fn stop_cancelled_saves(&mut self, old: &Layout, new: &Layout) {
+        if !old.workers.keys().all(|id| new.workers.contains_key(id)) {
+            self.jobs.retain(|job| !matches!(job, Job::Save(_)));
+        }
+    }
+
+    /// Forgets the builds that have ended, and the cells that have gone.
+    pub fn adopt(&mut self, layout: &Layout, cells: &Cells) {
+        self.bases.retain(|(cell, _), _| cells.has(*cell));
+        self.jobs.retain(
+            |job| !matches!(job, Job::HistorySource(grid, _) if !layout.is_building(*grid)),
+        );
+        self.endpoint.report().forget_ended_builds(layout);
+        self.destinations.adopt(layout);
+    }
+
+    /// Starts the exports that `view`'s build needs from the cells that are at its `born` version.
+    ///
+    /// The snapshot must be taken at exactly that version. This is called after each of a cell's
+    /// versions and for each new layout, so it cannot miss the moment. The next version's frames were
+    /// routed under a layout that contains the build, and wait until the worker has that layout.
+    pub fn start_exports(&mut self, layout: &Layout, cells: &mut Cells, view: ViewId) {
+        let deployment = layout.views.get(&view);
+        if let Some((deployment, build)) =
+            deployment.and_then(|it| Some((it, it.lifecycle.build()?)))
+        {
+            let Some(old) = deployment.serving() else {
+                return;
+            };
+            for (source, kind) in build.sources.iter().enumerate() {
+                let (grid, job) = (build.grid.id, Job::HistorySource(build.grid.id, source));
+                let HistorySource::Cell(index) = *kind else {
+                    continue;
+                };
+                let cell = old.cells.get(index).filter(|_| !self.jobs.has(&job));
+                let Some((program, pages)) =
+                    cell.and_then(|cell| cells.snapshot(cell.id, build.grid.born))
+                else {
+                    continue;
+                };
+                let transfer = plan_transfer(&deployment.view, old, &build.grid, index);
+                let state_sender = StateSender::new(
+                    self.endpoint.clone(),
+                    (layout, &self.destinations),
+                    deployment.view.clone(),
+                    build,
+                    source,
+                );
+                let (sources, pace) = (build.sources.len(), self.pace.clone());
+                self.jobs.start(
+                    job,
+                    self.pace.charged(view, async move {
+                        let outcome =
+                            export(program.view(), sources, pages, transfer, state_sender, pace)
+                                .await;
+                        Finished::HistorySource(SourceReport {
+                            grid,
+                            source,
+                            outcome,
+                        })
+                    }),
+                );
+            }
+        }
+    }
+
+    /// Starts reading the parts of checkpoints that the layout's builds give to `member`.
+    pub fn start_restores(&mut self, layout: &Layout, member: Option<WorkerId>) {
+        for (deployment, build) in layout.builds() {
+            for (source, kind) in build.sources.iter().enumerate() {
+                let (grid, view) = (build.grid.id, &deployment.view);
+                let HistorySource::Checkpoint {
+                    worker,
+                    version,
+                    manifests,
+                } = kind
+                else {
+                    continue;
+                };
+                if Some(*worker) != member || self.jobs.has(&Job::HistorySource(grid, source)) {
+                    continue;
+                }
+                let (endpoint, to) = (self.endpoint.clone(), (layout, &self.destinations));
+                let restorer = Restorer {
+                    blobs: self.blobs.clone(),
+                    pace: self.pace.clone(),
+                    program: Program::new(view.clone()),
+                    routes: Routes::new(&join_graph(view), &build.grid.plan),
+                    state_sender: StateSender::new(endpoint, to, view.clone(), build, source)
+                        .in_bulk(),
+                    source: (grid, source),
+                };
+                let restoring = restorer.restore(*version, manifests.clone());
+                let restoring = self.pace.charged(view.id, restoring);
+                self.jobs
+                    .start(Job::HistorySource(grid, source), async move {
+                        let outcome = restoring.await;
+                        Finished::HistorySource(SourceReport {
+                            grid,
+                            source,
+                            outcome,
+                        })
+                    });
+            }
+        }
+    }
+
+    /// Notes that a checkpoint is to be taken at `version`, and ends any earlier attempt.
+    pub fn begin_attempt(&mut self, version: Version) {
+        self.attempt = version;
+        self.jobs.retain(|job| !matches!(job, Job::Save(_)));
+        self.endpoint.report().saved.clear();
+    }
+
+    /// Saves `cell` as of the version that it has just applied, if `attempt` wants it. A cell that
+    /// is far behind may reach an attempt only after a later one has begun, and then saves nothing.
+    pub fn start_save(
+        &mut self,
+        layout: &Layout,
+        cells: &mut Cells,
+        cell: CellId,
+        attempt: &CheckpointAttempt,
+    ) -> Option<()> {
+        let (view, version) = cells.applied_by(cell).filter(|it| it.1 == self.attempt)?;
+        let base = *attempt.bases.get(&view)?;
+        let grid = layout.views.get(&view)?.grid_at(version)?;
+        let index = grid.cells.iter().position(|it| it.id == cell)?;
+        let (program, pages) = cells.snapshot(cell, version)?;
+        let saver = Saver {
+            blobs: self.blobs.clone(),
+            pace: self.pace.clone(),
+            program,
+            plan: grid.plan.clone(),
+            index,
+            version,
+            spread: Duration::from_millis(attempt.spread_ms.into()),
+        };
+        (self.bases).retain(|(of, saved_at), _| *of != cell || Some(*saved_at) == base);
+        let base = base.and_then(|base| self.bases.get(&(cell, base)));
+        let saving = self.pace.charged(view, saver.save(pages, base.cloned()));
+        self.jobs.start(Job::Save(cell), async move {
+            Finished::Save(cell, version, saving.await)
+        });
+        Some(())
+    }
+
+    /// Runs the jobs until one of them ends, and reports its outcome in a heartbeat. Cancel-safe.
+    pub async fn run(&mut self) {
+        match (&mut self.jobs).await {
+            Finished::HistorySource(report) => self.endpoint.report().sources.push(report),
+            Finished::Save(cell, version, saved) => {
+                let outcome = saved.map(|(manifest, base)| {
+                    let bytes = base.bytes();
+                    self.bases.insert((cell, version), Arc::new(base));
+                    (manifest, bytes)
+                });
+                let part = CheckpointPart::Cell(cell);
+                self.endpoint.report().saved.push(Saved {
+                    version,
+                    part,
+                    outcome,
+                    records: Vec::new(),
+                });
+            }
+        }
+        self.endpoint.hurry_report();
+    }
+}

@@ -1,0 +1,522 @@
+//! The cells that a worker holds, grouped by view. This module hands each version out to them,
+//! chooses which cell works next, and charges that work to its view. No I/O happens here.
+//!
+//! # Which views the cluster waits for
+//!
+//! Routers send only as much as workers have lately applied, so a slow cell would slow down every
+//! view. A view whose oldest version has waited too long is therefore *left behind*, provided that
+//! some other view is keeping up. It goes on at its own speed, and the version that the worker
+//! reports as applied no longer counts it. If all views are waiting, the worker itself is slow, and
+//! they all set the pace.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{
+    CellId, Grid, Layout, Lifecycle, Version, ViewId, WorkerId, is_kept, timing,
+};
+use skewproof_join::{Cell, Page, Program};
+use skewproof_net::{
+    Caller, DeferredRows, DerivedFrame, Host, Load, Section, Setback, ViewWork, Work,
+};
+use skewproof_query::ViewOptions;
+use skewproof_serve::{Request, Responder};
+use skewproof_slice::contain;
+use tokio::time::Instant;
+
+use crate::assembly::VersionInput;
+use crate::hosted::{CutInfo, Done, Hosted, Input};
+use crate::limits::{self, Footprint};
+use crate::reads::{CellRead, ReadSlice};
+use crate::schedule::{FairQueue, Kind};
+
+#[derive(Default)]
+pub struct Cells {
+    cells: BTreeMap<CellId, Hosted>,
+    views: BTreeMap<ViewId, HostedView>,
+    /// The newest version that has been handed out to the cells.
+    received: Version,
+    /// By that version's cut, this version and all later ones are held whether or not they are pinned.
+    held_from: Version,
+    /// The cells that have work, for each kind of work.
+    ready: [FairQueue; Kind::ALL.len()],
+    /// The cells that were dropped to save memory, or after a panic. They must never be created again,
+    /// since they would lack their rows.
+    dropped: BTreeMap<CellId, Setback>,
+    /// Whether there is no memory for more history.
+    is_full: bool,
+}
+
+/// What the worker knows about one view of the layout, which need not have a cell here.
+#[derive(Default)]
+struct HostedView {
+    cells: Vec<CellId>,
+    options: ViewOptions,
+    /// Whether any worker has a cell of it, and it is no kept view, for which nothing waits.
+    may_set_pace: bool,
+    /// Whether it is rebuilding lost cells.
+    is_recovering: bool,
+    may_suspend: bool,
+    /// Whether it is critical, or is read by a view that is.
+    is_urgent: bool,
+    work: ViewWork,
+}
+
+impl HostedView {
+    fn kind(&self, input: Input) -> Kind {
+        match (input, self.is_urgent) {
+            (Input::Version, true) => Kind::CriticalVersion,
+            (Input::Version, false) => Kind::Version,
+            (Input::History, _) if !self.is_recovering => Kind::Migration,
+            (Input::History, true) => Kind::CriticalRecovery,
+            (Input::History, false) => Kind::Recovery,
+        }
+    }
+
+    fn left_behind_after(&self) -> Duration {
+        match self.options.is_critical() {
+            true => timing::CRITICAL_LEFT_BEHIND_AFTER,
+            false => timing::LEFT_BEHIND_AFTER,
+        }
+    }
+}
+
+/// The outcome of one slice of a cell's work.
+pub struct Slice {
+    pub cell: CellId,
+    /// Whether it went on with a task that an earlier slice had started.
+    pub was_resumed: bool,
+    pub done: Option<Done>,
+}
+
+impl Cells {
+    /// Creates and drops cells, so as to hold those that `layout` gives to `worker`.
+    pub fn adopt(&mut self, layout: &Layout, worker: Option<WorkerId>) {
+        let (mut before, mut dependents) = (std::mem::take(&mut self.cells), Vec::new());
+        let dropped = std::mem::take(&mut self.dropped);
+        self.views.retain(|view, _| layout.views.contains_key(view));
+        for queue in &mut self.ready {
+            queue.retain_views(|view| layout.views.contains_key(&view));
+        }
+        for (&id, deployment) in &layout.views {
+            let mut own: BTreeMap<_, Vec<&Grid>> = BTreeMap::new();
+            for grid in deployment.all_grids() {
+                for (_, cell) in grid.copies().filter(|(_, it)| Some(it.worker) == worker) {
+                    own.entry(cell.id).or_default().push(grid);
+                }
+            }
+            let view = self.views.entry(id).or_default();
+            (view.work.view, view.options) = (id, deployment.options);
+            view.work.setback = None;
+            own.retain(|cell, _| {
+                let setback = dropped.get(cell).copied();
+                self.dropped.extend(setback.map(|it| (*cell, it)));
+                view.work.setback = view.work.setback.or(setback);
+                setback.is_none()
+            });
+            view.may_suspend = layout.may_suspend(deployment);
+            view.is_urgent = layout.is_urgent(deployment);
+            view.cells = own.keys().copied().collect();
+            view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
+            view.is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
+            for (cell, grids) in own {
+                let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
+                let old = before.remove(&cell).filter(|old| old.view == id);
+                let mut hosted = old.unwrap_or_else(new);
+                hosted.adopt(&grids);
+                if deployment.view.reads_views() {
+                    hosted.adopt_derived(cell, &grids, layout.assignment.len() as u32);
+                    dependents.push(cell);
+                }
+                hosted.is_twin = grids[0].twins.values().any(|twin| twin.id == cell);
+                self.cells.insert(cell, hosted);
+            }
+        }
+        // Those that have been interrupted no longer wait for anything.
+        dependents.into_iter().for_each(|cell| self.wake(cell));
+    }
+
+    pub fn has(&self, cell: CellId) -> bool {
+        self.cells.contains_key(&cell)
+    }
+
+    /// The view that `cell` belongs to, and the last version that the cell has applied.
+    pub fn applied_by(&self, cell: CellId) -> Option<(ViewId, Version)> {
+        (self.cells.get(&cell)).map(|hosted| (hosted.view, hosted.applied))
+    }
+
+    /// Queues the next version for every cell that takes it.
+    pub fn receive(
+        &mut self,
+        version: Version,
+        input: VersionInput,
+        now: Instant,
+    ) -> anyhow::Result<()> {
+        self.held_from = input.hold.from;
+        let cut = Rc::new(CutInfo {
+            version,
+            time_micros: input.time_micros,
+            hold: input.hold,
+            checkpoint_attempt: input.checkpoint_attempt,
+        });
+        let mut sections: Vec<Section> = input.partitions.into_values().flatten().collect();
+        sections.sort_by_key(|section| section.cell);
+        for (&id, hosted) in self.cells.iter_mut().rev() {
+            sections.truncate(sections.partition_point(|section| section.cell <= id));
+            let own = sections.split_off(sections.partition_point(|section| section.cell < id));
+            if hosted.takes(version) {
+                let awaited = input
+                    .deferred
+                    .get(&hosted.view)
+                    .cloned()
+                    .unwrap_or_default();
+                let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
+                let view = self.views.entry(hosted.view).or_default();
+                view.work.records += rows as u64;
+                view.work.bytes += bytes as u64;
+                self.ready[view.kind(Input::Version) as usize].push(hosted.view, id);
+            }
+        }
+        self.received = version;
+        Ok(())
+    }
+
+    /// Gives `view`'s cells their deferred rows, whose version must have been received.
+    pub fn receive_deferred(&mut self, view: ViewId, mut rows: DeferredRows) -> anyhow::Result<()> {
+        let Some(view) = self.views.get_mut(&view) else {
+            return Ok(());
+        };
+        for (id, hosted) in (self.cells.iter_mut()).filter(|(_, it)| it.view == view.work.view) {
+            let own = rows.sections.extract_if(.., |it| it.cell == *id).collect();
+            let (records, bytes) = hosted.receive_deferred(rows.version, rows.partition, own)?;
+            view.work.records += records as u64;
+            view.work.bytes += bytes as u64;
+            self.ready[view.kind(Input::Version) as usize].push(hosted.view, *id);
+        }
+        Ok(())
+    }
+
+    /// Hands out a frame of derived rows, which was routed under no newer layout than the cells'.
+    pub fn receive_derived(&mut self, mut frame: DerivedFrame) {
+        let cells = self.views.get(&frame.view).map(|view| view.cells.clone());
+        for cell in cells.unwrap_or_default() {
+            let hosted = self.cells.get_mut(&cell);
+            let version = frame.version;
+            let Some(hosted) = hosted.filter(|it| it.takes(version) && it.applied < version) else {
+                continue;
+            };
+            for (slice, sections) in &mut frame.slices {
+                let own = sections.extract_if(.., |section| section.cell == cell);
+                hosted.derived.add(version, *slice, own.collect());
+            }
+            self.wake(cell);
+        }
+    }
+
+    /// The slices of derived rows that may have been lost, each with its view and its version. That
+    /// is suspected when a later version has come first, or when the version has waited for long.
+    pub fn overdue_slices(&self, now: Instant) -> Vec<(ViewId, Version, u32)> {
+        let mut overdue = Vec::new();
+        for hosted in self.cells.values() {
+            let Some((version, since)) = hosted.next_version().zip(hosted.waiting_since()) else {
+                continue;
+            };
+            let is_late = now > since + timing::FRAME_OVERDUE_AFTER;
+            let missing = hosted.derived.missing(version);
+            let lost = missing.filter(|it| is_late || hosted.derived.is_overtaken(version, *it));
+            overdue.extend(lost.map(|slice| (hosted.view, version, slice)));
+        }
+        overdue
+    }
+
+    /// Queues a load for its cell, which must be here.
+    pub fn receive_load(&mut self, caller: Caller, load: Load) {
+        let cell = load.cell;
+        if let Some(hosted) = self.cells.get_mut(&cell) {
+            hosted.receive_load(caller, load);
+            self.wake(cell);
+        }
+    }
+
+    /// Has `cell` wait for its turn, if it has work.
+    pub fn wake(&mut self, cell: CellId) {
+        let Some(hosted) = self.cells.get(&cell) else {
+            return;
+        };
+        for input in [Input::Version, Input::History] {
+            if hosted.has(input) {
+                let kind = self.views[&hosted.view].kind(input);
+                self.ready[kind as usize].push(hosted.view, cell);
+            }
+        }
+    }
+
+    pub fn has_work(&self, kind: Kind) -> bool {
+        !self.ready[kind as usize].is_empty() && (kind.input() == Input::Version || !self.is_full)
+    }
+
+    /// Gives one slice of time to the next cell that has work of this kind. That cell gets no other
+    /// until it is woken. Cells for which `must_wait` holds are passed over, and need waking too.
+    pub fn run(
+        &mut self,
+        kind: Kind,
+        host: &dyn Host,
+        must_wait: impl Fn(CellId) -> bool,
+    ) -> anyhow::Result<Option<Slice>> {
+        let (input, queue) = (kind.input(), &mut self.ready[kind as usize]);
+        let Some(cell) = queue.pop().filter(|cell| !must_wait(*cell)) else {
+            return Ok(None);
+        };
+        let Some(hosted) = self.cells.get_mut(&cell).filter(|it| it.has(input)) else {
+            return Ok(None);
+        };
+        let (running, started, timer) = (hosted.running(), host.now(), Instant::now());
+        let slice = hosted.task_cost.begin_slice(host);
+        let Some(done) = contain(|| hosted.run(input, || slice.may_go_on(host))) else {
+            let view = hosted.view;
+            self.drop_view(view, Setback::Panic);
+            return Ok(None);
+        };
+        let done = done?;
+        if done.is_none() {
+            hosted.task_cost.end_slice(slice, host);
+        }
+        let work = &mut self.views.entry(hosted.view).or_default().work;
+        if let Some(Done::Version { bytes, .. } | Done::Load { bytes, .. }) = done {
+            host.note_work(Work::BytesInserted(bytes));
+        }
+        if let Some(Done::Version { rows, bytes, .. }) = done {
+            work.records += rows as u64;
+            work.bytes += bytes as u64;
+            hosted.inserted.0 += rows;
+        }
+        let (time, is_version) = (timer.elapsed(), running.unwrap_or(input) == Input::Version);
+        if is_version {
+            hosted.inserted.1 += time;
+        }
+        match is_version && hosted.applied + u64::from(done.is_none()) >= hosted.from {
+            true => {
+                work.apply_seconds += time.as_secs_f64();
+                work.twin_seconds += time.as_secs_f64() * f64::from(hosted.is_twin);
+            }
+            false => work.build_seconds += time.as_secs_f64(),
+        }
+        queue.charge(hosted.view, host.now() - started);
+        Ok(Some(Slice {
+            cell,
+            was_resumed: running.is_some(),
+            done,
+        }))
+    }
+
+    /// Counts history that `cell` has been sent by another node.
+    pub fn note_history(&mut self, cell: CellId, bytes: usize) {
+        if let Some(hosted) = self.cells.get(&cell) {
+            self.views.entry(hosted.view).or_default().work.bytes += bytes as u64;
+        }
+    }
+
+    fn cells_of<'a>(&'a self, view: &'a HostedView) -> impl Iterator<Item = &'a Hosted> {
+        view.cells.iter().map(|cell| &self.cells[cell])
+    }
+
+    /// Whether a read of `cell` at `version` can be answered, or refused, without waiting. It waits
+    /// for all the view's cells here, so that a reader's requests to them keep their order.
+    pub fn can_answer(&self, cell: CellId, version: Version) -> bool {
+        version <= self.received
+            && self.cells.get(&cell).is_none_or(|hosted| {
+                (self.cells_of(&self.views[&hosted.view])).all(|it| version <= it.readable())
+            })
+    }
+
+    /// Starts on a request. A subscription's cache is taken out of the cell until the request has
+    /// been answered, so dropping a request that is half answered drops that too.
+    pub fn begin_read(
+        &mut self,
+        cell: CellId,
+        reader: u64,
+        version: Version,
+        request: Request,
+    ) -> Box<CellRead> {
+        let reader = request.is_standing().then_some(reader);
+        let cache = (self.cells.get_mut(&cell).zip(reader))
+            .and_then(|(hosted, reader)| hosted.readers.remove(&reader));
+        let mut responder = cache.map_or_else(Responder::default, |(responder, _)| responder);
+        Box::new(CellRead {
+            cell,
+            reader,
+            version,
+            answering: responder.begin(version, request),
+            responder,
+        })
+    }
+
+    /// Works on a request for one slice of time.
+    pub fn resume_read(&mut self, mut read: Box<CellRead>, host: &dyn Host) -> ReadSlice {
+        let hosted = self.cells.get_mut(&read.cell);
+        let hosted = hosted.filter(|it| (it.from..=it.until).contains(&read.version));
+        let Some((view, (cell, readers))) = hosted.and_then(|it| Some((it.view, it.idle()?)))
+        else {
+            return ReadSlice::Refused;
+        };
+        let (ends_at, timer) = (host.now() + timing::READ_SLICE, Instant::now());
+        let may_go_on = |rows| {
+            host.note_work(Work::RowsRead(rows));
+            host.now() < ends_at
+        };
+        // A read changes no cell, so a panic costs only that read and its cache.
+        let resume = || read.responder.resume(&mut read.answering, cell, may_go_on);
+        let Some(response) = contain(resume) else {
+            return ReadSlice::Refused;
+        };
+        self.views.entry(view).or_default().work.read_seconds += timer.elapsed().as_secs_f64();
+        let Some(response) = response else {
+            return ReadSlice::Unfinished(read);
+        };
+        readers.extend(read.reader.map(|reader| (reader, (read.responder, timer))));
+        ReadSlice::Answered(response)
+    }
+
+    /// A cell, if it is here and idle, and answers for `version`.
+    pub fn readable(&mut self, cell: CellId, version: Version) -> Option<&Cell> {
+        let hosted = self.cells.get_mut(&cell);
+        let hosted = hosted.filter(|hosted| (hosted.from..=hosted.until).contains(&version))?;
+        Some(hosted.idle()?.0)
+    }
+
+    /// Charges `view` for time that was spent reading another view on its behalf.
+    pub fn note_reading(&mut self, view: ViewId, time: Duration) {
+        if let Some(view) = self.views.get_mut(&view) {
+            view.work.read_seconds += time.as_secs_f64();
+        }
+    }
+
+    /// A cell's stored inputs, if it is at exactly `version`.
+    pub fn snapshot(
+        &mut self,
+        cell: CellId,
+        version: Version,
+    ) -> Option<(Arc<Program>, Vec<Page>)> {
+        let hosted = self.cells.get_mut(&cell);
+        let (cell, _) = hosted.filter(|it| it.applied == version)?.idle()?;
+        Some((cell.program().clone(), cell.snapshot()))
+    }
+
+    /// Readers of a view that is recovering or behind are waiting for it, and so do not count as
+    /// idle.
+    pub fn forget_idle_readers(&mut self, now: Instant) {
+        for hosted in self.cells.values_mut() {
+            let is_behind =
+                (hosted.waiting_since()).is_some_and(|at| now > at + timing::LEFT_BEHIND_AFTER);
+            if is_behind || self.views[&hosted.view].is_recovering {
+                (hosted.readers.values_mut()).for_each(|(_, used)| *used = now);
+            }
+            hosted
+                .readers
+                .retain(|_, (_, used)| now < *used + timing::READER_LIFETIME);
+        }
+    }
+
+    /// The last version that all of `view`'s cells here have applied, and how long the next one has
+    /// been waiting.
+    fn progress(&self, view: &HostedView, now: Instant) -> (Version, Duration) {
+        let behind = self.cells_of(view);
+        let behind = behind.filter_map(|it| Some((it.applied, now - it.waiting_since()?)));
+        behind.min().unwrap_or((self.received, Duration::ZERO))
+    }
+
+    /// The last version that has been applied by every view that has not been left behind.
+    pub fn applied(&self, now: Instant) -> Version {
+        let (mut of_all, mut of_punctual) = (self.received, None);
+        for view in self.views.values().filter(|view| view.may_set_pace) {
+            let (version, waited) = self.progress(view, now);
+            of_all = of_all.min(version);
+            if waited <= view.left_behind_after() {
+                of_punctual = Some(version.min(of_punctual.unwrap_or(version)));
+            }
+        }
+        of_punctual.unwrap_or(of_all)
+    }
+
+    /// Drops the cells of a view that takes too much memory, and returns each view's counters.
+    pub fn review(&mut self, memory_limit: Option<u64>, now: Instant) -> Vec<ViewWork> {
+        let (work, pace) = (self.work(now), self.applied(now));
+        let footprint = |(view, work): (&HostedView, &ViewWork)| {
+            let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
+            Footprint {
+                view: work.view,
+                state_bytes: work.limited_bytes,
+                backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
+                may_suspend: view.may_suspend,
+            }
+        };
+        let footprints = Vec::from_iter(self.views.values().zip(&work).map(footprint));
+        self.is_full = !limits::has_room_for_history(&footprints, memory_limit);
+        let Some((view, setback)) = limits::setback(&footprints, memory_limit) else {
+            return work;
+        };
+        self.drop_view(view, setback);
+        self.work(now)
+    }
+
+    /// Drops all the cells of `view`. The coordinator hears of it, and detaches or suspends the view.
+    fn drop_view(&mut self, view: ViewId, why: Setback) {
+        let view = self.views.entry(view).or_default();
+        view.work.setback = Some(why);
+        for cell in view.cells.drain(..) {
+            self.cells.remove(&cell);
+            self.dropped.insert(cell, why);
+        }
+    }
+
+    /// The memory that only pinned versions need, under the newest version that needs each part of it.
+    pub fn held_bytes(&mut self) -> BTreeMap<Version, u64> {
+        let mut held = BTreeMap::new();
+        for hosted in self.cells.values_mut() {
+            let replaced = [(hosted.until, hosted.measure().0)];
+            let is_replaced = hosted.until < self.held_from;
+            for (version, bytes) in if is_replaced {
+                &replaced[..]
+            } else {
+                &hosted.pins
+            } {
+                *held.entry(*version).or_default() += *bytes as u64;
+            }
+        }
+        held
+    }
+
+    fn work(&mut self, now: Instant) -> Vec<ViewWork> {
+        let report = |(id, view): (&ViewId, &HostedView)| {
+            let (version, waited) = self.progress(view, now);
+            let work = ViewWork {
+                version,
+                waited,
+                awaits_rows: self
+                    .cells_of(view)
+                    .any(|it| it.applied == version && it.awaits_rows()),
+                ..view.work
+            };
+            (*id, work)
+        };
+        let mut work = BTreeMap::from_iter(self.views.iter().map(report));
+        // The bytes of each view's newest cells, by whether they are still being built.
+        let mut newest: BTreeMap<(ViewId, bool), u64> = BTreeMap::new();
+        for hosted in self.cells.values_mut() {
+            let (work, (bytes, rows)) = (work.entry(hosted.view).or_default(), hosted.measure());
+            work.cells += 1;
+            work.repartition = work.repartition.max(hosted.newest_repartition());
+            work.state_bytes += bytes as u64;
+            work.stored_rows += rows as u64;
+            if hosted.until == Version::MAX {
+                let total = (newest.entry((hosted.view, hosted.from == Version::MAX))).or_default();
+                let pinned: usize = hosted.pins.iter().map(|(_, bytes)| bytes).sum();
+                *total += bytes.saturating_sub(pinned) as u64;
+                work.limited_bytes = work.limited_bytes.max(*total);
+            }
+        }
+        work.into_values().collect()
+    }
+}

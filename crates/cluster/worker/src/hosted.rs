@@ -1,0 +1,507 @@
+//! One cell on a worker, with the versions and the history that are waiting for it.
+//!
+//! Every cell has its own queue of versions and its own applied version, so a cell that is slow
+//! delays no other. Its work comes in *tasks*: applying one version, or inserting a little history.
+//! A task runs in slices, and owns the cell's contents until it ends. So a reader never sees half a
+//! version, and dropping the cell cancels the task.
+//!
+//! # Why a cell that is behind stays exact
+//!
+//! Everything about a version that depends on the layout is settled when the version is queued,
+//! under a layout at least as new as the one that routed it: whether the cell takes the version,
+//! and which rows of a repartition it gains there. Applying the version later needs only what is in
+//! the queue, however the layout has changed since. Rows from other views are the exception. They
+//! come later, and the cell stops waiting for them once a layout says that it will be resynced.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use skewproof_control::{
+    CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId,
+};
+use skewproof_join::{Cell, Inputs, Program};
+use skewproof_net::{Caller, Load, Section};
+use skewproof_serve::Responder;
+use skewproof_slice::Sliced;
+use skewproof_transfer::{Loader, Loading};
+use tokio::time::Instant;
+
+use crate::derived::DerivedInput;
+use crate::repartition::Repartition;
+use crate::resync::Resync;
+use crate::task::TaskCost;
+
+/// No row is expected to be inserted faster than this.
+const MIN_SECONDS_A_ROW: f64 = 100e-9;
+/// Each source has one load in flight to a cell, so only repeats can exceed this.
+const MAX_WAITING_LOADS: usize = 2048;
+
+/// What a version's cut tells every cell.
+pub struct CutInfo {
+    pub version: Version,
+    pub time_micros: i64,
+    pub hold: Hold,
+    pub checkpoint_attempt: Option<CheckpointAttempt>,
+}
+
+/// One version's input for one cell.
+struct Queued {
+    cut: Rc<CutInfo>,
+    received_at: Instant,
+    sections: Vec<Section>,
+    /// The partitions whose rows a router has deferred, and has yet to deliver.
+    awaited: Vec<u32>,
+    /// The repartitions that take over at this version, by plan.
+    gained: BTreeMap<GridId, Repartition>,
+}
+
+impl Queued {
+    fn bytes(&self) -> usize {
+        let sections = self.sections.iter();
+        size_of::<Self>()
+            + sections
+                .map(|it| size_of::<Section>() + it.rows.len())
+                .sum::<usize>()
+    }
+}
+
+/// The two kinds of work that wait for a cell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Input {
+    Version,
+    History,
+}
+
+/// What a task has done.
+pub enum Done {
+    Version {
+        cut: Rc<CutInfo>,
+        rows: usize,
+        bytes: usize,
+    },
+    Load {
+        caller: Rc<Caller>,
+        loading: Loading,
+        bytes: usize,
+    },
+}
+
+struct Contents {
+    cell: Cell,
+    history: Loader,
+}
+
+type Task = Sliced<(Box<Contents>, anyhow::Result<Done>)>;
+
+/// Each reader's cache, and when it was last used.
+type Readers = BTreeMap<u64, (Responder, Instant)>;
+
+pub struct Hosted {
+    pub view: ViewId,
+    program: Arc<Program>,
+    /// The cell receives the versions after `born` up to `until`, and answers reads for those from
+    /// `from` onwards.
+    born: Version,
+    pub from: Version,
+    pub until: Version,
+    pub applied: Version,
+    /// Whether it is the second copy at its index.
+    pub is_twin: bool,
+    /// Exactly one of these two is set.
+    contents: Option<Box<Contents>>,
+    task: Option<(Input, Task)>,
+    /// Oldest first. The version that is being applied stays here, without its rows.
+    queue: VecDeque<Queued>,
+    /// Oldest first. The load that is being inserted stays here too.
+    loads: VecDeque<(Rc<Caller>, Rc<Load>)>,
+    /// The plan whose rows have been queued, and what the cell will gain under each later one.
+    plan: GridId,
+    repartitions: BTreeMap<GridId, Repartition>,
+    /// Whether the build that created the cell is still running.
+    takes_history: bool,
+    pub derived: DerivedInput,
+    /// The resync that has yet to take effect, and the newest grid for which one was started.
+    resync: Option<Box<Resync>>,
+    resynced_by: GridId,
+    /// The rows that frames have brought, and the time that inserting them took.
+    pub inserted: (usize, Duration),
+    /// The bytes and the rows that the cell held when it was last measured.
+    size: (usize, usize),
+    /// The bytes of that which only each pinned version needs.
+    pub pins: Vec<(Version, usize)>,
+    pub task_cost: TaskCost,
+    pub readers: Readers,
+}
+
+impl Hosted {
+    /// An empty cell, which `first` is the oldest grid to contain.
+    pub fn new(program: Arc<Program>, first: &Grid) -> Self {
+        let contents = Contents {
+            cell: Cell::new(program.clone()),
+            history: Loader::default(),
+        };
+        Self {
+            view: program.view().id,
+            program,
+            born: first.born,
+            from: first.from,
+            until: first.until,
+            applied: first.born,
+            is_twin: false,
+            contents: Some(Box::new(contents)),
+            task: None,
+            queue: VecDeque::new(),
+            loads: VecDeque::new(),
+            plan: first.plan_id,
+            repartitions: BTreeMap::new(),
+            takes_history: true,
+            derived: DerivedInput::default(),
+            resync: None,
+            resynced_by: 0,
+            inserted: (0, Duration::ZERO),
+            size: (0, 0),
+            pins: Vec::new(),
+            task_cost: TaskCost::default(),
+            readers: BTreeMap::new(),
+        }
+    }
+
+    /// Follows a new layout. `grids` are all the grids that contain this cell, oldest first. It
+    /// prepares a repartition for each later plan among them, and drops any other.
+    pub fn adopt(&mut self, grids: &[&Grid]) {
+        let readable = grids.iter().find(|grid| !grid.is_interrupted());
+        self.from = readable.map_or(Version::MAX, |grid| grid.from);
+        self.until = grids[grids.len() - 1].until;
+        self.takes_history = grids[0].from == Version::MAX;
+        let mut before = std::mem::take(&mut self.repartitions);
+        for grid in grids.iter().filter(|grid| grid.plan_id > self.plan) {
+            let repartition = (self.repartitions.entry(grid.plan_id)).or_insert_with(|| {
+                before
+                    .remove(&grid.plan_id)
+                    .unwrap_or_else(Repartition::new)
+            });
+            repartition.from = repartition.from.min(grid.from);
+        }
+    }
+
+    /// The rest of [`Self::adopt`], for the cell `id` of a view that reads other views.
+    pub fn adopt_derived(&mut self, id: CellId, grids: &[&Grid], slices: u32) {
+        self.derived.adopt(grids, slices);
+        // A cell that is older than a grid has been kept by it.
+        let is_resync = |grid: &&&Grid| grid.derived == DerivedRows::Resynced && id < grid.id;
+        let Some(grid) = grids.iter().find(is_resync) else {
+            return self.resync = None;
+        };
+        if std::mem::replace(&mut self.resynced_by, grid.id) != grid.id {
+            self.resync = Some(Box::new(Resync::new(self.program.clone(), grid)));
+        }
+        if let Some(resync) = &mut self.resync {
+            resync.from = grid.from;
+        }
+    }
+
+    pub fn takes(&self, version: Version) -> bool {
+        self.born < version && version <= self.until
+    }
+
+    /// Queues the next version, which still lacks the rows of the `awaited` partitions. Returns what
+    /// [`Self::add`] does.
+    pub fn receive(
+        &mut self,
+        cut: Rc<CutInfo>,
+        sections: Vec<Section>,
+        awaited: Vec<u32>,
+        now: Instant,
+    ) -> anyhow::Result<(usize, usize)> {
+        let mut gained = BTreeMap::new();
+        while let Some(due) =
+            (self.repartitions.first_entry()).filter(|next| next.get().from <= cut.version)
+        {
+            assert!(*due.key() > self.plan, "a cell gains a plan's rows once");
+            self.plan = *due.key();
+            gained.insert(self.plan, due.remove());
+        }
+        self.queue.push_back(Queued {
+            cut,
+            received_at: now,
+            sections: Vec::with_capacity(sections.len()),
+            awaited,
+            gained,
+        });
+        self.add(self.queue.len() - 1, sections)
+    }
+
+    /// Takes the cell's deferred rows of one partition, unless it has them already. Returns what
+    /// [`Self::add`] does.
+    pub fn receive_deferred(
+        &mut self,
+        version: Version,
+        partition: u32,
+        sections: Vec<Section>,
+    ) -> anyhow::Result<(usize, usize)> {
+        let place = self
+            .queue
+            .binary_search_by_key(&version, |it| it.cut.version);
+        let Some(place) = place
+            .ok()
+            .filter(|at| self.queue[*at].awaited.contains(&partition))
+        else {
+            return Ok((0, 0));
+        };
+        self.queue[place].awaited.retain(|it| *it != partition);
+        self.add(place, sections)
+    }
+
+    /// Adds rows to the version at this place in the queue. Those that are for a repartition are set
+    /// aside instead, and their number and their bytes are returned. Such a repartition takes over
+    /// at a later version, which cannot have been started.
+    fn add(&mut self, place: usize, sections: Vec<Section>) -> anyhow::Result<(usize, usize)> {
+        let mut set_aside = (0, 0);
+        for section in sections {
+            let Some(plan) = section.repartition else {
+                self.queue[place].sections.push(section);
+                continue;
+            };
+            let inputs = self.program.decode(section.alias, &section.rows);
+            let inputs = inputs.context("rows from another node")?;
+            set_aside = (set_aside.0 + inputs.len(), set_aside.1 + section.rows.len());
+            let mut queued = self.queue.range_mut(place..);
+            let repartition = (self.repartitions.get_mut(&plan))
+                .or_else(|| queued.find_map(|it| it.gained.get_mut(&plan)));
+            // Rows for an unknown repartition belong to a build that has been aborted.
+            if let Some(repartition) = repartition {
+                repartition.add(inputs);
+            }
+        }
+        Ok(set_aside)
+    }
+
+    pub fn receive_load(&mut self, caller: Caller, load: Load) {
+        if self.loads.len() < MAX_WAITING_LOADS {
+            self.loads.push_back((Rc::new(caller), Rc::new(load)));
+        }
+    }
+
+    /// Whether there is work of this kind that can be done now.
+    pub fn has(&self, input: Input) -> bool {
+        match input {
+            Input::Version => self.has_version(),
+            Input::History => !self.loads.is_empty(),
+        }
+    }
+
+    /// Whether the next version's input is complete.
+    fn has_version(&self) -> bool {
+        self.queue.front().is_some_and(|next| {
+            next.awaited.is_empty() && self.derived.missing(next.cut.version).next().is_none()
+        })
+    }
+
+    /// Whether the next version lacks deferred rows.
+    pub fn awaits_rows(&self) -> bool {
+        self.queue.front().is_some_and(|it| !it.awaited.is_empty())
+    }
+
+    /// The oldest version that has been received and has not been applied.
+    pub fn next_version(&self) -> Option<Version> {
+        self.queue.front().map(|queued| queued.cut.version)
+    }
+
+    /// When the oldest version that has not been applied was received.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.queue.front().map(|queued| queued.received_at)
+    }
+
+    /// The kind of the task that has been started and has not ended, if there is one.
+    pub fn running(&self) -> Option<Input> {
+        self.task.as_ref().map(|(input, _)| *input)
+    }
+
+    /// Runs one slice of the running task or, if there is none, of a new one for `input`. The slice
+    /// lasts for as long as `may_go_on` says so. An error leaves the cell incomplete, so it must
+    /// stop the worker.
+    pub fn run(
+        &mut self,
+        input: Input,
+        may_go_on: impl FnMut() -> bool,
+    ) -> anyhow::Result<Option<Done>> {
+        let was_resumed = self.task.is_some();
+        if !was_resumed {
+            let task = match input {
+                Input::Version => self.start_version()?,
+                Input::History => match self.set_load_aside()? {
+                    Some(done) => return Ok(Some(done)),
+                    None => self.start_load(),
+                },
+            };
+            self.task = task.map(|task| (input, task));
+        }
+        let task = self.task.as_mut();
+        let Some((contents, done)) = task.and_then(|(_, task)| task.run_while(may_go_on)) else {
+            return Ok(None);
+        };
+        (self.contents, self.task) = (Some(contents), None);
+        self.task_cost = TaskCost::default();
+        if was_resumed {
+            self.measure();
+        }
+        let done = done?;
+        match &done {
+            Done::Version { cut, .. } => {
+                assert!(cut.version > self.applied, "a version is applied once");
+                self.applied = cut.version;
+                self.queue.pop_front();
+            }
+            Done::Load {
+                loading: Loading::Unfinished,
+                ..
+            } => {}
+            Done::Load { .. } => drop(self.loads.pop_front()),
+        }
+        Ok(Some(done))
+    }
+
+    fn start_version(&mut self) -> anyhow::Result<Option<Task>> {
+        let Some(version) = self.next_version().filter(|_| self.contents.is_some()) else {
+            return Ok(None);
+        };
+        let derived = self.derived.take(version);
+        self.add(0, derived)?;
+        let (Some(next), Some(mut contents)) = (self.queue.front_mut(), self.contents.take())
+        else {
+            return Ok(None);
+        };
+        let (from, cut) = (self.from, next.cut.clone());
+        let mut sections = std::mem::take(&mut next.sections);
+        sections.sort_by_key(|section| section.alias);
+        let gained = std::mem::take(&mut next.gained).into_values();
+        let gained = Vec::from_iter(gained.flat_map(|it| it.inputs));
+        if let Some(resync) = &mut self.resync {
+            resync.before_version(&mut contents.cell, version);
+        }
+        let resync = self.resync.take_if(|resync| resync.from <= version);
+        Ok(Some(Sliced::new(move || {
+            if let Some(resync) = resync {
+                resync.finish(&mut contents.cell);
+            }
+            let done = apply(&mut contents.cell, from, cut, &sections, gained);
+            (contents, done)
+        })))
+    }
+
+    fn start_load(&mut self) -> Option<Task> {
+        let (caller, load) = self.loads.front()?.clone();
+        let mut contents = self.contents.take()?;
+        Some(Sliced::new(move || {
+            let Contents { cell, history } = &mut *contents;
+            let done = (history.advance(cell, &load)).map(|(loading, bytes)| Done::Load {
+                caller,
+                loading,
+                bytes,
+            });
+            (contents, done)
+        }))
+    }
+
+    /// Sets the oldest load aside, if it is for a repartition or a resync. Refuses it if it is for a
+    /// build that has ended without waiting for it.
+    fn set_load_aside(&mut self) -> anyhow::Result<Option<Done>> {
+        let is_history = |load: &Load| load.repartition.is_none() && self.takes_history;
+        let Some((caller, load)) = self.loads.pop_front_if(|(_, load)| !is_history(load)) else {
+            return Ok(None);
+        };
+        let repartition = (load.repartition).and_then(|plan| self.repartitions.get_mut(&plan));
+        let resync = (self.resync.as_mut()).filter(|it| load.repartition == Some(it.grid));
+        let (loading, bytes) = match (repartition, resync) {
+            (Some(repartition), _) => repartition.load(&self.program, &load)?,
+            (None, Some(resync)) => resync.load(&load)?,
+            (None, None) => (Loading::Refused, 0),
+        };
+        Ok(Some(Done::Load {
+            caller,
+            loading,
+            bytes,
+        }))
+    }
+
+    /// The cell and its readers' caches, unless a task is changing it.
+    pub fn idle(&mut self) -> Option<(&mut Cell, &mut Readers)> {
+        Some((&mut self.contents.as_mut()?.cell, &mut self.readers))
+    }
+
+    /// The newest version whose reads need not wait for this cell.
+    pub fn readable(&self) -> Version {
+        let before_first = self.from.saturating_sub(1);
+        match self.running() {
+            Some(_) => before_first,
+            None if self.applied >= self.until => Version::MAX,
+            None => self.applied.max(before_first),
+        }
+    }
+
+    /// The bytes and the rows that the cell holds. A cell cannot be measured during a task, so
+    /// what the process has gained in that task is added to its last size.
+    pub fn measure(&mut self) -> (usize, usize) {
+        if let Some(Contents { cell, .. }) = self.contents.as_deref() {
+            self.size = (cell.state_bytes(), cell.stored_rows());
+            self.pins = cell.pins().collect();
+        }
+        let netting = self.resync.as_ref().map_or(0, |resync| resync.bytes());
+        (self.size.0 + netting + self.task_cost.bytes(), self.size.1)
+    }
+
+    /// The size of the versions that are waiting.
+    pub fn backlog_bytes(&self) -> usize {
+        self.queue.iter().map(Queued::bytes).sum::<usize>() + self.derived.bytes()
+    }
+
+    /// The newest repartition, and how long it would take to add at the cell's usual pace.
+    pub fn newest_repartition(&self) -> Option<(GridId, Duration)> {
+        let (plan, repartition) = self.repartitions.last_key_value()?;
+        let (rows, time) = self.inserted;
+        let each = (time.as_secs_f64() / rows.max(1) as f64).max(MIN_SECONDS_A_ROW);
+        Some((
+            *plan,
+            Duration::from_secs_f64(each * repartition.rows as f64),
+        ))
+    }
+}
+
+/// Applies one version to a cell that answers reads from version `from` onwards.
+fn apply(
+    cell: &mut Cell,
+    from: Version,
+    cut: Rc<CutInfo>,
+    sections: &[Section],
+    gained: Vec<Inputs>,
+) -> anyhow::Result<Done> {
+    // All history has arrived by now. So this makes the version before exact, and the views that
+    // read this one can be told what has changed since.
+    let baseline = from.saturating_sub(1);
+    if cut.version == from {
+        cell.seal(baseline);
+    }
+    cell.expire(cut.time_micros);
+    if !cut.hold.deletions.contains(&cell.program().view().id) {
+        cell.forget_deletions(cut.time_micros);
+    }
+    let mut rows = 0;
+    // The sections of one alias are inserted as one batch, so that their cache misses overlap.
+    for batch in sections.chunk_by(|a, b| a.alias == b.alias) {
+        let encoded = Vec::from_iter(batch.iter().map(|section| &section.rows[..]));
+        rows +=
+            (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
+    }
+    for inputs in gained {
+        cell.insert(&inputs);
+    }
+    cell.seal(cut.version);
+    let pinned = &cut.hold.pinned[cut.hold.pinned.partition_point(|pin| *pin < from)..];
+    let held_from = cut.hold.start_for(cell.program().view().id);
+    cell.retain(held_from.max(baseline).min(cut.version), pinned);
+    let bytes = sections.iter().map(|section| section.rows.len()).sum();
+    Ok(Done::Version { cut, rows, bytes })
+}

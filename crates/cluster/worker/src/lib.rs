@@ -1,0 +1,478 @@
+//! The worker role, which holds cells, applies versions to each in order, and answers reads.
+//!
+//! A worker makes no decisions and never reads the log. It follows the layouts that coordinators
+//! send, and writes only checkpoints. A worker that was paused or cut off does no harm when it
+//! returns. Its cells are still exact at the versions that they have applied, no current layout
+//! names them, and it drops them as soon as it receives one.
+//!
+//! Its one thread goes round in turns. Each turn takes in the messages that have come, answers the
+//! routers' probes, and then does about [`timing::WORKER_TURN`] of the work that is waiting, in the
+//! order and the shares that `schedule` gives. No backlog of one kind can keep it from the others.
+//!
+//! The crate depends on `join` for the state of a cell, on `serve` for answering reads, on
+//! `transfer` for moving state, and on `net`. This file has the event loop. Read `assembly.rs`
+//! next, which collects frames into versions, then `cells.rs`, which hands them out, and
+//! `hosted.rs`, which applies them to one cell.
+
+mod assembly;
+mod background;
+mod cells;
+mod changes;
+mod derived;
+mod hosted;
+mod limits;
+mod reads;
+mod repartition;
+mod resync;
+mod schedule;
+mod task;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use skewproof_checkpoint::Store;
+use skewproof_control::{CellId, Layout, Version, ViewId, WorkerId, timing};
+use skewproof_net::{
+    Call, Caller, DeferredRows, DerivedFrame, Endpoint, Incoming, Load, Notice, Patched, Reply,
+    ViewWork,
+};
+use skewproof_query::View;
+use skewproof_transfer::Loading;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::assembly::Assembly;
+use crate::background::Background;
+use crate::cells::Cells;
+use crate::changes::Changes;
+use crate::hosted::{CutInfo, Done};
+use crate::reads::Reads;
+use crate::schedule::{Kind, Schedule};
+
+const MAX_MESSAGES_AT_ONCE: usize = 256;
+/// Bounds the memory of derived frames that wait for a layout. A dropped one is sent again.
+const MAX_EARLY_FRAMES: usize = 4096;
+/// Ends a turn even if the clock stands still.
+const MAX_TASKS_IN_A_TURN: usize = 256;
+
+/// Runs a worker. Once its cells hold `memory_limit` bytes, a view is suspended or, if none can be,
+/// the cluster refuses the input of the large ones.
+pub async fn run(
+    endpoint: Endpoint,
+    mut inbox: mpsc::Receiver<Bytes>,
+    store: Store,
+    memory_limit: Option<u64>,
+) -> anyhow::Result<()> {
+    let mut worker = Worker {
+        background: Background::new(endpoint.clone(), store),
+        endpoint,
+        memory_limit,
+        layout: Arc::default(),
+        patched: Patched::new(&Layout::default()),
+        member: None,
+        invited_since: None,
+        ticked_at: Instant::now(),
+        assembly: Assembly::default(),
+        cells: Cells::default(),
+        schedule: Schedule::default(),
+        reads: Reads::default(),
+        changes: Changes::default(),
+        derived_frames: Vec::new(),
+        loads: Vec::new(),
+        deferred: Vec::new(),
+        resting: BTreeMap::new(),
+    };
+    let mut ticks = interval(timing::HEARTBEAT_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        let has_work = Kind::ALL.into_iter().any(|kind| worker.is_ready(kind));
+        let mut ticked = false;
+        tokio::select! {
+            biased;
+            () = worker.background.run() => {}
+            _ = ticks.tick() => ticked = true,
+            () = tokio::task::yield_now(), if has_work => {}
+            incoming = worker.endpoint.receive(&mut inbox), if !has_work => worker.handle(incoming),
+        }
+        for _ in 0..MAX_MESSAGES_AT_ONCE {
+            let Some(incoming) = worker.endpoint.try_receive(&mut inbox) else {
+                break;
+            };
+            worker.handle(incoming);
+        }
+        anyhow::ensure!(
+            (worker.invited_since)
+                .is_none_or(|(first, last)| last < first + timing::ORPHANED_AFTER),
+            "this worker's cluster is silent, and its coordinators now serve another: restart it"
+        );
+        worker.adopt_newest_layout();
+        worker.hand_out_input()?;
+        worker.take_turn()?;
+        if ticked {
+            worker.tick();
+        }
+    }
+}
+
+struct Worker {
+    endpoint: Endpoint,
+    memory_limit: Option<u64>,
+    layout: Arc<Layout>,
+    /// The newest layout that has arrived, still encoded, to which the leader's patches are applied.
+    patched: Patched,
+    member: Option<WorkerId>,
+    /// The times of the first and the latest invitation from another cluster, since this worker's
+    /// own cluster last sent anything. An *invitation* is a coordinator's answer to a heartbeat that
+    /// does not name its cluster.
+    invited_since: Option<(Instant, Instant)>,
+    ticked_at: Instant,
+    assembly: Assembly,
+    cells: Cells,
+    schedule: Schedule,
+    reads: Reads,
+    changes: Changes,
+    /// The derived frames that have come in this turn, or that wait for the layout that routed them.
+    derived_frames: Vec<DerivedFrame>,
+    /// The loads that have come in this turn. They may be for cells of a layout that came with them.
+    loads: Vec<(Caller, Load)>,
+    /// The deferred rows whose frames had not been received when they were last looked at.
+    deferred: Vec<(Caller, ViewId, Vec<DeferredRows>)>,
+    /// The cells that start no task for now, and until when. No read is answered during a task, so
+    /// a cell that is never idle would otherwise answer none.
+    resting: BTreeMap<CellId, Instant>,
+    background: Background,
+}
+
+impl Worker {
+    fn received(&self) -> Version {
+        self.assembly.received(self.member)
+    }
+
+    fn is_ready(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::Read => self.reads.has_due(&self.cells),
+            Kind::CriticalChanges => self.changes.has_due(true, &self.cells),
+            Kind::Changes => self.changes.has_due(false, &self.cells),
+            _ => self.cells.has_work(kind),
+        }
+    }
+
+    fn tell(&self, node: &str, notice: Notice) {
+        self.endpoint
+            .host()
+            .send(node, self.endpoint.encode_notice(notice));
+    }
+
+    fn handle(&mut self, incoming: Incoming) {
+        let invited_since = self.invited_since.take();
+        match incoming {
+            Incoming::Notice(_, Notice::Invitation(_)) => {
+                let now = Instant::now();
+                self.invited_since = Some((invited_since.map_or(now, |(first, _)| first), now));
+            }
+            Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
+            Incoming::Notice(_, Notice::Derived(frame)) => self.derived_frames.push(frame),
+            Incoming::Notice(router, Notice::Probe) => self.tell(&router, Notice::Probe),
+            Incoming::Notice(
+                router,
+                Notice::Sent {
+                    request_id,
+                    partitions,
+                },
+            ) => {
+                if let Some(worker) = self.member
+                    && self.assembly.has_lost(request_id, &partitions)
+                {
+                    let after = self.received();
+                    self.tell(&router, Notice::Resend { worker, after });
+                }
+            }
+            Incoming::Notice(_, Notice::Layout(layout)) if layout.epoch > self.patched.epoch() => {
+                self.patched = Patched::new(&layout);
+            }
+            Incoming::Notice(_, Notice::Patch(patch)) => {
+                if let Err(error) = self.patched.apply(&patch) {
+                    tracing::warn!("dropped a change of layout: {error}");
+                }
+            }
+            Incoming::Call(
+                caller,
+                Call::Read {
+                    version,
+                    reader,
+                    requests,
+                },
+            ) => {
+                self.reads.add(caller, version, reader, requests);
+            }
+            Incoming::Call(caller, Call::Changes(call)) => self.changes.add(caller, call),
+            Incoming::Call(caller, Call::Load(load)) => self.loads.push((caller, load)),
+            Incoming::Call(caller, Call::Deferred(view, rows)) => {
+                self.deferred.push((caller, view, rows))
+            }
+            Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+    }
+
+    /// Adopts the newest layout that has arrived, or discards it if it is inconsistent.
+    fn adopt_newest_layout(&mut self) {
+        let epoch = self.patched.epoch();
+        if epoch == self.layout.epoch {
+            return;
+        }
+        let is_next = |layout: &Layout| {
+            layout.epoch == epoch && epoch > self.layout.epoch && layout.is_sound(&self.layout)
+        };
+        match self.patched.decode().ok().filter(is_next) {
+            Some(layout) => self.adopt(Arc::new(layout)),
+            None => self.patched = Patched::new(&self.layout),
+        }
+    }
+
+    fn adopt(&mut self, layout: Arc<Layout>) {
+        let member = layout.member(self.endpoint.node());
+        self.member = member.map(|(id, _)| id);
+        if self.member.is_none() {
+            self.endpoint.hurry_report();
+        }
+        if let Some((id, member)) = member {
+            self.assembly.join(id, member.joined);
+        }
+        self.cells.adopt(&layout, self.member);
+        self.changes.adopt(&layout);
+        self.background.stop_cancelled_saves(&self.layout, &layout);
+        self.background.adopt(&layout, &self.cells);
+        self.background.start_restores(&layout, self.member);
+        for (deployment, _) in layout.builds() {
+            (self.background).start_exports(&layout, &mut self.cells, deployment.view.id);
+        }
+        self.layout = layout;
+    }
+
+    /// Queues the complete versions, the deferred rows and the loads that have come, for their cells.
+    fn hand_out_input(&mut self) -> anyhow::Result<()> {
+        while let Some((version, input)) = self.assembly.take(&self.layout, self.member) {
+            if input.checkpoint_attempt.is_some() {
+                self.background.begin_attempt(version);
+            }
+            (self.cells).receive(version, input, self.endpoint.host().now())?;
+        }
+        let received = self.received();
+        let is_due = |(_, _, all): &mut (_, _, Vec<DeferredRows>)| {
+            all.iter().all(|it| it.version <= received)
+        };
+        for (caller, view, all) in self.deferred.extract_if(.., is_due) {
+            for rows in all {
+                self.cells.receive_deferred(view, rows)?;
+            }
+            self.endpoint.reply(&caller, Reply::Loaded);
+        }
+        let is_routable = |frame: &mut DerivedFrame| frame.epoch <= self.layout.epoch;
+        for frame in self.derived_frames.extract_if(.., is_routable) {
+            if Some(frame.worker) == self.member {
+                self.cells.receive_derived(frame);
+            }
+        }
+        self.derived_frames.truncate(MAX_EARLY_FRAMES);
+        for (caller, load) in std::mem::take(&mut self.loads) {
+            match self.cells.has(load.cell) {
+                true => self.cells.receive_load(caller, load),
+                false => self.answer_load(&caller, Loading::Refused),
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs slices in the [`Schedule`]'s order, until it is time to look at the messages again.
+    fn take_turn(&mut self) -> anyhow::Result<()> {
+        let (started, mut live) = (self.endpoint.host().now(), Duration::ZERO);
+        let mut now = started;
+        self.end_rests(now);
+        for _ in 0..MAX_TASKS_IN_A_TURN {
+            let ready = Kind::ALL.map(|kind| self.is_ready(kind));
+            let Some(kind) = self.schedule.next(|kind| ready[kind as usize]) else {
+                break;
+            };
+            self.endpoint.report().busy = true;
+            match kind {
+                Kind::Read => self.reads.advance(&mut self.cells, &self.endpoint),
+                Kind::CriticalChanges | Kind::Changes => {
+                    let is_urgent = kind == Kind::CriticalChanges;
+                    (self.changes).advance(is_urgent, &self.layout, &mut self.cells, &self.endpoint)
+                }
+                _ => self.run_cell(kind)?,
+            }
+            let before = std::mem::replace(&mut now, self.endpoint.host().now());
+            self.schedule.charge(kind, now - before);
+            self.end_rests(now);
+            // Replies leave only between turns, so history does not prolong one for long.
+            let length = match kind {
+                Kind::CriticalVersion
+                | Kind::CriticalChanges
+                | Kind::Version
+                | Kind::Changes
+                | Kind::Read => {
+                    live += now - before;
+                    timing::WORKER_TURN
+                }
+                _ => timing::MIN_BACKGROUND_SLICE,
+            };
+            if now >= started + length {
+                break;
+            }
+        }
+        if !live.is_zero() {
+            self.background.pace.note_live_work(live);
+        }
+        self.report_progress();
+        Ok(())
+    }
+
+    /// Runs one slice of some cell's work, and acts on its outcome.
+    fn run_cell(&mut self, kind: Kind) -> anyhow::Result<()> {
+        let is_resting = |cell| self.resting.contains_key(&cell);
+        let Some(slice) = self.cells.run(kind, self.endpoint.host(), is_resting)? else {
+            return Ok(());
+        };
+        if slice.was_resumed && slice.done.is_some() {
+            let until = self.endpoint.host().now() + timing::WORKER_TURN;
+            self.resting.insert(slice.cell, until);
+        }
+        match slice.done {
+            Some(Done::Version { cut, .. }) => self.after_version(slice.cell, &cut),
+            Some(Done::Load {
+                caller,
+                loading,
+                bytes,
+            }) => {
+                if caller.address != self.endpoint.node().address {
+                    self.cells.note_history(slice.cell, bytes);
+                }
+                self.answer_load(&caller, loading);
+            }
+            None => {}
+        }
+        self.cells.wake(slice.cell);
+        Ok(())
+    }
+
+    /// Takes the snapshots that are due at the version that `cell` has just applied.
+    fn after_version(&mut self, cell: CellId, cut: &CutInfo) {
+        if let Some((view, _)) = self.cells.applied_by(cell) {
+            (self.background).start_exports(&self.layout, &mut self.cells, view);
+        }
+        if let Some(attempt) = &cut.checkpoint_attempt {
+            (self.background).start_save(&self.layout, &mut self.cells, cell, attempt);
+        }
+    }
+
+    fn answer_load(&self, caller: &Caller, loading: Loading) {
+        let reply = match loading {
+            Loading::Unfinished => return,
+            Loading::Finished => Reply::Loaded,
+            Loading::Impossible => Reply::PartlyLoaded,
+            Loading::Refused => Reply::Refused("the cell is not here".into()),
+        };
+        self.endpoint.reply(caller, reply);
+    }
+
+    /// Wakes the cells that have rested for long enough, or that no read is waiting for.
+    fn end_rests(&mut self, now: Instant) {
+        self.resting.retain(|cell, until| {
+            let goes_on = now < *until
+                && (self.reads.has_due_for(*cell, &self.cells)
+                    || self.changes.has_due_for(*cell, &self.cells));
+            if !goes_on {
+                self.cells.wake(*cell);
+            }
+            goes_on
+        });
+    }
+
+    fn report_progress(&self) {
+        let busy = self.assembly.is_receiving(Instant::now());
+        let (received, applied) = (
+            self.received(),
+            self.cells.applied(self.endpoint.host().now()),
+        );
+        let mut report = self.endpoint.report();
+        (report.member, report.epoch, report.busy) = (self.member, self.layout.epoch, busy);
+        (report.version, report.applied) = (received, applied.min(received));
+    }
+
+    fn ask_for_overdue_slices(&self) {
+        let overdue = self.cells.overdue_slices(self.endpoint.host().now());
+        let requests = overdue.into_iter().filter_map(|(view, version, slice)| {
+            let router = self.layout.assignment.get(slice as usize)?.as_ref()?;
+            Some((&router.address, self.member?, view, version))
+        });
+        for (router, worker, view, version) in BTreeSet::from_iter(requests) {
+            let request = Notice::ResendDerived {
+                worker,
+                view,
+                version,
+            };
+            self.tell(router, request);
+        }
+    }
+
+    /// The views whose input must be refused to keep this worker near its memory limit, and why.
+    fn backpressure(&self, views: &[ViewWork]) -> BTreeMap<ViewId, String> {
+        let held: u64 = views.iter().map(|view| view.state_bytes).sum();
+        let Some(limit) = self.memory_limit.filter(|limit| held >= *limit) else {
+            return BTreeMap::new();
+        };
+        let kept = views.iter().filter_map(|work| {
+            let view = self.layout.views.get(&work.view)?;
+            (!self.layout.may_suspend(view)).then_some((&view.view, work.state_bytes))
+        });
+        let node = &self.endpoint.node().name;
+        let explain = |view: &Arc<View>| {
+            let kind = view.table().map_or("view", |_| "table");
+            let why = format!("is large, and {node} has reached its memory limit of {limit} bytes");
+            (view.id, format!("{kind} \"{}\" {why}", view.name))
+        };
+        limits::large(kept.collect(), limit).map(explain).collect()
+    }
+
+    fn tick(&mut self) {
+        let now = Instant::now();
+        self.cells.forget_idle_readers(now);
+        // A caller's inquiries cannot have been read during one long task.
+        let since_tick = now - std::mem::replace(&mut self.ticked_at, now);
+        (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
+        self.reads.drop_unwanted();
+        (self.deferred).retain(|(caller, ..)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
+        self.changes.drop_unwanted();
+        self.ask_for_overdue_slices();
+        if self.member.is_some() {
+            let (request_id, overdue) = self.assembly.overdue(&self.layout, now);
+            let routers = overdue
+                .iter()
+                .filter_map(|partition| self.layout.assignment[*partition as usize].as_ref());
+            for router in BTreeSet::from_iter(routers.map(|router| &router.address)) {
+                self.tell(router, Notice::AskSent { request_id });
+            }
+        }
+        let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
+        let is_short_of_memory = self.endpoint.host().is_short_of_memory();
+        let held: u64 = views.iter().map(|view| view.state_bytes).sum();
+        let limit = if is_short_of_memory {
+            Some(0)
+        } else {
+            self.memory_limit
+        };
+        let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
+        let mut report = self.endpoint.report();
+        report.too_old = too_old;
+        report.backpressure = self.backpressure(&views);
+        (report.views, report.views_epoch) = (views, self.layout.epoch);
+        report.view_seconds = self.background.pace.charges(&self.layout);
+        report.given_up = self.background.pace.footprints().given_up();
+        report.given_up.extend(self.changes.given_up());
+        report.is_short_of_memory = is_short_of_memory;
+        report.ticks += 1;
+    }
+}

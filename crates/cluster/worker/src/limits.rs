@@ -1,0 +1,124 @@
+//! Decides what gives way when a worker runs short of memory: first the oldest pinned versions, and
+//! then a view.
+//!
+//! The worker drops that view's cells at once, since memory can grow faster than a decision can be
+//! logged. It reports what it has done, and the coordinator then detaches or suspends the view.
+
+use std::collections::BTreeMap;
+
+use skewproof_control::{Version, ViewId};
+use skewproof_net::Setback;
+
+/// The most that the versions waiting for all views together may take, or a quarter of the worker's
+/// memory limit if that is less.
+const MAX_BACKLOG_BYTES: u64 = 256 << 20;
+/// The least that this bound can be.
+const MIN_BACKLOG_BYTES: u64 = 4 << 20;
+/// Views are suspended only if those that can be hold at least one part in this many of the limit.
+/// Otherwise hundreds of small ones would go, and it would not help.
+const WORTH_SUSPENDING_DIVISOR: u64 = 10;
+/// The smallest views are spared refusals while together they hold at most one part in this many of the limit.
+const SPARED_DIVISOR: u64 = 4;
+/// Old versions may take this much, and twice what the newest takes. That is enough for any one of them.
+const HELD_BASE_BYTES: u64 = 64 << 20;
+
+/// What one view holds on this worker.
+pub struct Footprint {
+    pub view: ViewId,
+    pub state_bytes: u64,
+    /// The size of its waiting versions, if it has been left behind. Credit bounds those of others.
+    pub backlog_bytes: u64,
+    pub may_suspend: bool,
+}
+
+/// The view whose cells must be dropped now, if any.
+pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setback)> {
+    let bound = limit.map_or(u64::MAX, |limit| limit / 4);
+    let backlog: u64 = views.iter().map(|it| it.backlog_bytes).sum();
+    if backlog > bound.clamp(MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES) {
+        let longest = views.iter().max_by_key(|it| it.backlog_bytes)?;
+        return Some((longest.view, Setback::Backlog(longest.backlog_bytes)));
+    }
+    let limit = limit.filter(|limit| state_bytes(views) >= *limit)?;
+    let candidates = views.iter().filter(|it| it.may_suspend);
+    let sizes = Vec::from_iter(candidates.map(|it| (it.view, it.state_bytes)));
+    let view = skewproof_control::first_to_suspend(&sizes, limit / WORTH_SUSPENDING_DIVISOR)?;
+    Some((view, Setback::Memory(limit)))
+}
+
+/// Those of these views, each with its size, whose input is refused when a worker is at `limit`.
+pub fn large<V>(mut views: Vec<(V, u64)>, limit: u64) -> impl Iterator<Item = V> {
+    views.sort_by_key(|(_, bytes)| *bytes);
+    let mut total = 0;
+    views.into_iter().filter_map(move |(view, bytes)| {
+        total += bytes;
+        (total > limit / SPARED_DIVISOR).then_some(view)
+    })
+}
+
+/// The newest version that must no longer be pinned, or 0. `held` is the memory that only old versions
+/// need, out of `all_bytes`. They never take the last fifth of the limit, so that they are let go
+/// before any input is refused.
+pub fn too_old(held: &BTreeMap<Version, u64>, all_bytes: u64, limit: Option<u64>) -> Version {
+    let live = all_bytes.saturating_sub(held.values().sum());
+    let room = limit.map_or(u64::MAX, |limit| (limit - limit / 5).saturating_sub(live));
+    let (budget, mut used) = (room.min(HELD_BASE_BYTES + 2 * live), 0);
+    let over = held.iter().rev().find(|(_, bytes)| {
+        used += **bytes;
+        used > budget
+    });
+    over.map_or(0, |(version, _)| *version)
+}
+
+/// Whether the cells may take more history. Refusing input stops only live versions, so a build of
+/// a view that cannot be suspended has to wait here instead.
+pub fn has_room_for_history(views: &[Footprint], limit: Option<u64>) -> bool {
+    limit.is_none_or(|limit| state_bytes(views) / 2 < limit)
+}
+
+fn state_bytes(views: &[Footprint]) -> u64 {
+    views.iter().map(|it| it.state_bytes).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The view that goes, of those with these sizes, under a limit of 100. The first is critical.
+    fn victim(sizes: &[u64]) -> Option<ViewId> {
+        let footprint = |(view, bytes): (ViewId, &u64)| Footprint {
+            view,
+            state_bytes: *bytes,
+            backlog_bytes: 0,
+            may_suspend: view > 0,
+        };
+        let views = Vec::from_iter((0..).zip(sizes).map(footprint));
+        setback(&views, Some(100)).map(|(view, _)| view)
+    }
+
+    #[test]
+    fn the_oldest_pins_go_until_the_rest_fit() {
+        const GIB: u64 = 1 << 30;
+        let held = BTreeMap::from([(10, GIB), (20, GIB), (30, GIB)]);
+        assert_eq!(too_old(&held, 5 * GIB, None), 0);
+        assert_eq!(too_old(&held, 4 * GIB, None), 10);
+        assert_eq!(too_old(&held, 5 * GIB, Some(4 * GIB)), 20);
+        assert_eq!(too_old(&held, 5 * GIB, Some(0)), 30);
+    }
+
+    #[test]
+    fn small_views_are_spared_refusals_unless_together_they_are_large() {
+        let refused =
+            |sizes: &[u64]| large((0..).zip(sizes.to_vec()).collect(), 100).collect::<Vec<u8>>();
+        assert_eq!(refused(&[90, 1, 20]), [0]);
+        assert_eq!(refused(&[60, 15, 10, 20]), [3, 0]);
+    }
+
+    #[test]
+    fn the_newest_of_the_large_views_goes_and_small_ones_are_spared() {
+        assert_eq!(victim(&[10, 50, 30]), None);
+        assert_eq!(victim(&[10, 60, 30, 1]), Some(2));
+        assert_eq!(victim(&[10, 89, 1, 1]), Some(1));
+        assert_eq!(victim(&[99, 1, 1, 1]), None);
+    }
+}

@@ -1,0 +1,198 @@
+//! The reads that a worker has been sent and has yet to answer.
+//!
+//! A read waits until its view has applied its version. It is then answered in slices, between which
+//! the worker does other work, and drops the read if its caller no longer waits.
+//!
+//! Most reads need one slice, and somebody is waiting for each. So *long* reads, which have already
+//! had several, get only a quarter of the time while others are due. Within each of the two classes,
+//! readers take turns, and so do the one-off reads of one reader. A subscription's requests are
+//! answered one at a time and in the order in which they came, which its protocol relies on.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use skewproof_control::{CellId, Version, timing};
+use skewproof_net::{Caller, Endpoint, Reply};
+use skewproof_serve::{Answering, Request, Responder, Response};
+
+use crate::cells::Cells;
+
+const MAX_WAITING_READS: usize = 4096;
+/// A long one-off read can come to hold many megabytes, so only the oldest few go on at a time.
+const MAX_RUNNING_LONG_READS: usize = 8;
+/// Short reads get this many times the time of long ones, while both kinds are due.
+const SHORT_READS_WEIGHT: u32 = 3;
+
+#[derive(Default)]
+pub struct Reads {
+    /// Oldest first.
+    waiting: VecDeque<Read>,
+    /// The reader that last had a slice, for short reads and for long ones.
+    last_readers: [u64; 2],
+    /// How much more time short reads may have before a long one gets a slice.
+    short_credit: Duration,
+    slices: u64,
+}
+
+struct Read {
+    caller: Caller,
+    version: Version,
+    reader: u64,
+    is_standing: bool,
+    begun: Option<Box<CellRead>>,
+    requests: std::vec::IntoIter<(CellId, Request)>,
+    responses: Vec<Response>,
+    spent: Duration,
+    /// The number of its last slice, among those of all reads.
+    last_slice: u64,
+}
+
+/// A request to one cell that has been begun.
+pub struct CellRead {
+    pub cell: CellId,
+    /// `None` for a one-off read.
+    pub reader: Option<u64>,
+    pub version: Version,
+    pub responder: Responder,
+    pub answering: Answering,
+}
+
+/// The outcome of one slice of a [`CellRead`].
+pub enum ReadSlice {
+    Unfinished(Box<CellRead>),
+    Answered(Response),
+    /// The cell is not here, or does not answer for that version.
+    Refused,
+}
+
+impl Reads {
+    /// Adds a read. If there are too many, the oldest is dropped, and its caller finds it lost.
+    pub fn add(
+        &mut self,
+        caller: Caller,
+        version: Version,
+        reader: u64,
+        requests: Vec<(CellId, Request)>,
+    ) {
+        if self.waiting.len() == MAX_WAITING_READS {
+            self.waiting.pop_front();
+        }
+        self.waiting.push_back(Read {
+            caller,
+            version,
+            reader,
+            is_standing: requests.iter().any(|(_, request)| request.is_standing()),
+            begun: None,
+            requests: requests.into_iter(),
+            responses: Vec::new(),
+            spent: Duration::ZERO,
+            last_slice: 0,
+        });
+    }
+
+    /// The reads that can have a slice now, with their places.
+    fn due<'a>(&'a self, cells: &'a Cells) -> impl Iterator<Item = (usize, &'a Read)> {
+        let (mut subscribers, mut long_reads) = (BTreeSet::new(), 0);
+        let is_free = move |(_, read): &(usize, &Read)| match read.is_standing {
+            true => subscribers.insert(read.reader),
+            false => {
+                long_reads += usize::from(read.is_long());
+                !read.is_long() || long_reads <= MAX_RUNNING_LONG_READS
+            }
+        };
+        // A read that is not due yet holds nothing back, since it may be one that was given up.
+        let reads = self.waiting.iter().enumerate();
+        (reads.filter(|(_, read)| read.begun.is_some() || read.is_due(cells)))
+            .filter(is_free)
+            .filter(|(_, read)| read.is_due(cells))
+    }
+
+    pub fn has_due(&self, cells: &Cells) -> bool {
+        self.due(cells).next().is_some()
+    }
+
+    /// Whether a read that involves `cell` is due.
+    pub fn has_due_for(&self, cell: CellId, cells: &Cells) -> bool {
+        (self.due(cells)).any(|(_, read)| read.cells().any(|its| its == cell))
+    }
+
+    pub fn drop_unwanted(&mut self) {
+        self.waiting.retain(Read::is_wanted);
+    }
+
+    /// Gives a slice to the read whose turn it is, and replies if that ends the read.
+    pub fn advance(&mut self, cells: &mut Cells, endpoint: &Endpoint) {
+        let turn = |(_, read): &(usize, &Read)| {
+            let last_reader = self.last_readers[usize::from(read.is_long())];
+            let must_wait = read.is_long() != self.short_credit.is_zero();
+            let distance = read.reader.wrapping_sub(last_reader.wrapping_add(1));
+            // A short read is finished before the next is begun.
+            (
+                must_wait,
+                distance,
+                read.last_slice * u64::from(read.is_long()),
+            )
+        };
+        let Some((place, _)) = self.due(cells).min_by_key(turn) else {
+            return;
+        };
+        let read = &mut self.waiting[place];
+        let (was_long, started) = (read.is_long(), endpoint.host().now());
+        self.last_readers[usize::from(was_long)] = read.reader;
+        if !read.is_wanted() {
+            self.waiting.remove(place);
+            return;
+        }
+        let reply = read.advance(cells, endpoint);
+        let time = endpoint.host().now() - started;
+        self.slices += 1;
+        (read.spent, read.last_slice) = (read.spent + time, self.slices);
+        self.short_credit = match was_long {
+            true => time * SHORT_READS_WEIGHT,
+            false => self.short_credit.saturating_sub(time),
+        };
+        if let Some(reply) = reply {
+            endpoint.reply(&read.caller, reply);
+            self.waiting.remove(place);
+        }
+    }
+}
+
+impl Read {
+    /// The cells that it has yet to hear from, in order.
+    fn cells(&self) -> impl Iterator<Item = CellId> {
+        let later = self.requests.as_slice().iter().map(|(cell, _)| *cell);
+        self.begun.iter().map(|begun| begun.cell).chain(later)
+    }
+
+    fn is_due(&self, cells: &Cells) -> bool {
+        (self.cells().next()).is_none_or(|cell| cells.can_answer(cell, self.version))
+    }
+
+    fn is_long(&self) -> bool {
+        self.spent >= timing::LONG_READ
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.caller.is_waiting(timing::READ_ABANDONED_AFTER)
+    }
+
+    /// Runs one slice. Returns the reply once there is nothing more to do.
+    fn advance(&mut self, cells: &mut Cells, endpoint: &Endpoint) -> Option<Reply> {
+        let begun = self.begun.take().or_else(|| {
+            let (cell, request) = self.requests.next()?;
+            Some(cells.begin_read(cell, self.reader, self.version, request))
+        });
+        match begun.map(|begun| cells.resume_read(begun, endpoint.host())) {
+            Some(ReadSlice::Unfinished(begun)) => self.begun = Some(begun),
+            Some(ReadSlice::Answered(response)) => self.responses.push(response),
+            Some(ReadSlice::Refused) => {
+                let why = format!("a cell no longer holds version {}", self.version);
+                return Some(Reply::Refused(why));
+            }
+            None => {}
+        }
+        let is_done = self.cells().next().is_none();
+        is_done.then(|| Reply::Read(std::mem::take(&mut self.responses)))
+    }
+}

@@ -1,0 +1,102 @@
+//! Replaces a cell's derived rows with a snapshot of the views above, after an interruption.
+//!
+//! The cell keeps the rows of its logged streams, and their join. A [`Netting`] adds up the snapshot,
+//! and subtracts the derived rows that the cell held at the snapshot's version. Nearly all rows
+//! cancel. What remains is inserted at the first version that the new grid answers for.
+//!
+//! # Why this is exact
+//!
+//! Let the build be born at version B. Whatever derived rows the cell holds once it has applied B,
+//! right or wrong, are exactly what is subtracted. Every later version comes with all its derived
+//! changes. So when the rest has been inserted, the cell holds the snapshot at B and the changes
+//! since. Weights add in any order, and no read sees the cell before then.
+//!
+//! If the build is given up, the netting is dropped. The next resync subtracts whatever the cell
+//! holds by then.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use skewproof_control::{Grid, GridId, Version};
+use skewproof_join::{Cell, Netting, Page, Program};
+use skewproof_net::Load;
+use skewproof_transfer::Loading;
+
+/// How many stored pages are subtracted with each version or load, which takes a few milliseconds.
+const PAGES_AT_ONCE: usize = 8;
+
+pub struct Resync {
+    pub grid: GridId,
+    born: Version,
+    /// The first version that has the new rows; `Version::MAX` while the build runs.
+    pub from: Version,
+    program: Arc<Program>,
+    netting: Netting,
+    /// The pages of the cell's derived rows at `born` that have yet to be subtracted. It is `None`
+    /// until the cell has reached that version.
+    stored: Option<Vec<Page>>,
+    /// The number of each source's next load.
+    next_loads: BTreeMap<usize, u64>,
+}
+
+impl Resync {
+    pub fn new(program: Arc<Program>, grid: &Grid) -> Self {
+        Self {
+            grid: grid.id,
+            born: grid.born,
+            from: grid.from,
+            netting: Netting::new(program.clone()),
+            program,
+            stored: None,
+            next_loads: BTreeMap::new(),
+        }
+    }
+
+    /// Takes a part of the snapshot, unless it is a repeat. Also returns how many bytes that was.
+    pub fn load(&mut self, load: &Load) -> anyhow::Result<(Loading, usize)> {
+        let next = self.next_loads.entry(load.source).or_default();
+        if let Some(answer) = Loading::out_of_turn(load, *next) {
+            return Ok((answer, 0));
+        }
+        *next += 1;
+        for (alias, rows) in &load.pieces {
+            let inputs = self.program.decode(*alias, rows).context("a view's rows")?;
+            self.netting.add(&inputs);
+        }
+        self.subtract(PAGES_AT_ONCE);
+        let bytes = load.pieces.iter().map(|(_, rows)| rows.len()).sum();
+        Ok((Loading::Finished, bytes))
+    }
+
+    /// The memory that the netting takes.
+    pub fn bytes(&self) -> usize {
+        self.netting.bytes()
+    }
+
+    /// Must be called before `cell` starts on each version.
+    pub fn before_version(&mut self, cell: &mut Cell, version: Version) {
+        if version > self.born && self.stored.is_none() {
+            let (view, mut pages) = (self.program.view(), cell.snapshot());
+            pages.retain(|page| view.aliases[page.alias()].stream.is_signed);
+            self.stored = Some(pages);
+        }
+        self.subtract(PAGES_AT_ONCE);
+    }
+
+    fn subtract(&mut self, pages: usize) {
+        let stored = self.stored.iter_mut();
+        for page in stored.flat_map(|stored| stored.drain(stored.len().saturating_sub(pages)..)) {
+            self.netting.subtract(&page.inputs());
+        }
+    }
+
+    /// Inserts the difference into `cell`.
+    pub fn finish(mut self, cell: &mut Cell) {
+        assert!(self.stored.is_some(), "a grid takes over after it is born");
+        self.subtract(usize::MAX);
+        for inputs in self.netting.rest() {
+            cell.insert(&inputs);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Finds the entries of a cell whose contribution may differ between two versions.
+//!
+//! An entry is the product of a root row and one row of each side factor, so it changes only if one
+//! of those does, or if a heavy key above the root row does. A side row or a heavy key can have
+//! thousands of entries under it. Those are passed over if the dependent reads only keys and
+//! extremes, no such value has changed, and the entries exist at both versions or at neither.
+//!
+//! **Invariant:** every entry whose [reduced](Derivation::reduce) partial differs is a candidate.
+
+use skewproof_join::{Effect, FactorRow, HeavyKey, Measure, Reading};
+use skewproof_query::Argument;
+
+use crate::Derivation;
+
+/// An entry that has to be looked at.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Candidate {
+    pub id: u32,
+    /// Whether it can be passed over if its root row shows no relevant change. Of two candidates
+    /// with one id, the one that cannot comes first.
+    pub only_by_root: bool,
+}
+
+/// Decides which changes of a factor's rows are relevant to a dependent.
+pub(crate) struct Relevance {
+    /// The extremes that are needed, or `None` if counts matter, and with them every change.
+    extremes: Option<Vec<Measure>>,
+}
+
+impl Relevance {
+    pub fn new(derivation: &Derivation, reading: Reading<'_>) -> Self {
+        let aggregates = derivation.source.aggregates.iter().enumerate();
+        // A count of distinct values depends only on which entries exist.
+        let extremes = aggregates
+            .filter(|(at, it)| {
+                derivation.needed[*at] && !matches!(it.argument, Argument::Distinct(_))
+            })
+            .map(|(at, _)| reading.aggregate_measure(at).filter(Measure::is_exact));
+        Self {
+            extremes: Option::from_iter(extremes).filter(|_| !derivation.needs_count),
+        }
+    }
+
+    /// Whether the change from `old` to `new`, in a row of `factor`, can change a contribution.
+    pub fn matters(
+        &self,
+        factor: usize,
+        old: Option<FactorRow<'_>>,
+        new: Option<FactorRow<'_>>,
+    ) -> bool {
+        let is_held = |row: &FactorRow<'_>| row.count() > 0 || row.has_failed();
+        match (old.filter(is_held), new.filter(is_held), &self.extremes) {
+            (None, None, _) => false,
+            (Some(old), Some(new), Some(extremes)) if !old.has_failed() && !new.has_failed() => {
+                let mut own = extremes.iter().filter(|measure| measure.factor == factor);
+                own.any(|measure| old.value(measure) != new.value(measure))
+            }
+            _ => true,
+        }
+    }
+
+    fn heavy_key_matters(&self, key: HeavyKey<'_>, old: Reading<'_>) -> bool {
+        let Some(earlier) = key.earlier(old) else {
+            return true;
+        };
+        let is_sound = |key: HeavyKey<'_>| key.has_records() && !key.has_failed();
+        let stays = |measure| matches!(key.effect_since(earlier, measure), Effect::WithinDrift);
+        let is_harmless = is_sound(key)
+            && is_sound(earlier)
+            && (self.extremes.as_ref()).is_some_and(|extremes| extremes.iter().all(stays));
+        key.has_changed_since(earlier) && !is_harmless
+    }
+
+    /// The candidates between two versions, in no order and with repeats.
+    pub fn candidates(&self, old: Reading<'_>, new: Reading<'_>) -> Vec<Candidate> {
+        let by_root = |id| Candidate {
+            id,
+            only_by_root: true,
+        };
+        let mut candidates = Vec::from_iter(new.changed_ids(old).into_iter().map(by_root));
+        for key in new.heavy_keys() {
+            if self.heavy_key_matters(key, old) {
+                candidates.extend(key.ids().map(by_root));
+            }
+        }
+        for side in 1..new.factors() {
+            let matters = |row: &FactorRow<'_>| {
+                self.matters(side, old.factor_row(side, row.number), Some(*row))
+            };
+            let rows = Vec::from_iter(new.changed_rows(side, old).filter(matters));
+            new.ids_under(side, &rows, |_, id| {
+                let only_by_root = false;
+                candidates.push(Candidate { id, only_by_root });
+            });
+        }
+        candidates
+    }
+}

@@ -1,0 +1,144 @@
+//! Collects a source's signed rows and errors, and projects them to the dependent's inputs.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema};
+use skewproof_aggregate::Failure;
+use skewproof_join::{Inputs, Projector};
+use skewproof_query::{Row, SqlError, Value, to_array};
+
+use crate::Derivation;
+use crate::derivation::{Contribution, inputs_from};
+
+/// Some records of a derived stream, in only the columns that are read.
+pub struct Changes<'a> {
+    derivation: &'a Derivation,
+    /// One for each of the derivation's columns.
+    columns: Vec<Vec<Value>>,
+    weights: Vec<i64>,
+    failures: Vec<(Failure, i64)>,
+    text_bytes: usize,
+}
+
+impl<'a> Changes<'a> {
+    pub(crate) fn new(derivation: &'a Derivation) -> Self {
+        Self {
+            derivation,
+            columns: vec![Vec::new(); derivation.columns.len()],
+            weights: Vec::new(),
+            failures: Vec::new(),
+            text_bytes: 0,
+        }
+    }
+
+    /// The size of the texts among the values.
+    pub(crate) fn text_bytes(&self) -> usize {
+        self.text_bytes
+    }
+
+    /// Retracts `old` and adds `new`, as far as they differ.
+    pub(crate) fn replace(&mut self, old: Contribution, new: Contribution) {
+        self.replace_failure(old.failure, new.failure);
+        for at in 0..old.rows.len().max(new.rows.len()) {
+            self.replace_row(old.rows.get(at), new.rows.get(at));
+        }
+    }
+
+    fn replace_row(&mut self, old: Option<&(Row, i64)>, new: Option<&(Row, i64)>) {
+        let columns = &self.derivation.columns;
+        match (old, new) {
+            (Some((old, before)), Some((new, after)))
+                if columns.iter().all(|&at| is_identical(&old[at], &new[at])) =>
+            {
+                self.push(new, after - before);
+            }
+            (old, new) => {
+                (old.iter()).for_each(|(row, copies)| self.push(row, -copies));
+                (new.iter()).for_each(|(row, copies)| self.push(row, *copies));
+            }
+        }
+    }
+
+    pub(crate) fn replace_failure(&mut self, old: Option<Failure>, new: Option<Failure>) {
+        if old != new {
+            self.failures.extend(old.map(|failure| (failure, -1)));
+            self.failures.extend(new.map(|failure| (failure, 1)));
+        }
+    }
+
+    fn push(&mut self, row: &Row, weight: i64) {
+        if weight == 0 {
+            return;
+        }
+        for (values, &column) in self.columns.iter_mut().zip(&self.derivation.columns) {
+            self.text_bytes += text_bytes(&row[column]);
+            values.push(row[column].clone());
+        }
+        self.weights.push(weight);
+    }
+
+    /// The inputs of each of the dependent's aliases of the source, leaving out empty ones. It fails
+    /// only if a value does not have the type of its column.
+    pub fn project(self) -> Result<Vec<Inputs>, SqlError> {
+        let Derivation {
+            source, dependent, ..
+        } = self.derivation;
+        let mut inputs = Vec::new();
+        if !self.weights.is_empty() {
+            let batch = self.batch()?;
+            for input in inputs_from(source, dependent) {
+                let mut projector =
+                    Projector::of_input(dependent, input, batch.num_rows(), usize::MAX);
+                projector.push_signed(&batch, &self.weights, drop);
+                inputs.push(projector.finish());
+            }
+        }
+        // An error counts once, however many aliases the source has.
+        if !self.failures.is_empty()
+            && let Some(first) = inputs_from(source, dependent).next()
+        {
+            let failures = self.failures.into_iter();
+            let failures = failures.map(|(failure, weight)| (failure.within(&source.name), weight));
+            inputs.push(dependent.failed_inputs(first.alias, failures));
+        }
+        inputs.retain(|inputs| !inputs.is_empty());
+        Ok(inputs)
+    }
+
+    fn batch(&self) -> Result<RecordBatch, SqlError> {
+        let (columns, rows) = (&self.derivation.source.columns, self.weights.len());
+        let unread: ArrayRef = Arc::new(NullArray::new(rows));
+        let mut arrays = vec![unread; columns.len()];
+        for (values, &column) in self.columns.iter().zip(&self.derivation.columns) {
+            arrays[column] = to_array(columns[column].ty, values)?;
+        }
+        let field = |array: &ArrayRef| Field::new("", array.data_type().clone(), true);
+        let schema = Arc::new(Schema::new(Vec::from_iter(arrays.iter().map(field))));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        RecordBatch::try_new_with_options(schema, arrays, &options).map_err(SqlError::internal)
+    }
+}
+
+pub(crate) fn text_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        _ => 0,
+    }
+}
+
+/// Whether no expression can tell two values apart. Equal values may still print differently, as
+/// 1.0 and 1.00 do. A wrong `false` only costs a retraction that is cancelled later.
+fn is_identical(left: &Value, right: &Value) -> bool {
+    match (left, right) {
+        (Value::Double(left), Value::Double(right)) => left.to_bits() == right.to_bits(),
+        (Value::Decimal { scale, .. }, Value::Decimal { scale: other, .. }) => {
+            scale == other && left == right
+        }
+        (
+            Value::Decimal { .. } | Value::LongDecimal(_) | Value::Interval(_) | Value::Array(_),
+            _,
+        ) => false,
+        _ => left == right,
+    }
+}

@@ -1,0 +1,99 @@
+//! A piece of a cell's snapshot: the unit of checkpoints and of migration.
+
+use std::sync::Arc;
+
+use crate::Inputs;
+use crate::columns::Columns;
+use crate::expiry::PanePage;
+use crate::failed::FailedRow;
+use crate::plan::Relation;
+use crate::storage::{Batch, Block};
+use crate::word::Boxes;
+
+/// At most 4,096 stored rows of one alias, and possibly none. Inserting every page of a snapshot
+/// in an empty cell reproduces the cell.
+#[derive(Clone)]
+pub struct Page {
+    pub(crate) relation: Arc<Relation>,
+    pub(crate) alias: usize,
+    pub(crate) number: u32,
+    pub(crate) changed_at: u64,
+    pub(crate) content: Content,
+}
+
+#[derive(Clone)]
+pub(crate) enum Content {
+    Rows(Arc<Block>, Arc<Boxes>),
+    Panes(PanePage, Arc<Boxes>),
+    Failed(Arc<[FailedRow]>),
+}
+
+impl Page {
+    /// The alias that its rows belong to.
+    pub fn alias(&self) -> usize {
+        self.alias
+    }
+
+    /// Its number among the alias's pages in this cell. A row stays in its page until it
+    /// leaves, which changes the page. Rows start at
+    /// page 1, and the counts of failed records go down from the greatest number.
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// No later version changed it. `u64::MAX` if it changed after the last seal.
+    pub fn changed_at(&self) -> u64 {
+        self.changed_at
+    }
+
+    /// Makes it hold no more of the cell's memory than its own rows. Until then, a page of an alias
+    /// with a range shares that alias's whole table, and the cell must copy every part that it writes.
+    pub fn detach(&mut self) {
+        if let Content::Panes(panes, _) = &mut self.content {
+            panes.detach(self.relation.keys.len());
+        }
+    }
+
+    /// A copy of its rows.
+    pub fn inputs(&self) -> Inputs {
+        let mut inputs = Inputs::new(&self.relation, self.alias, 0);
+        let boxes = match &self.content {
+            Content::Rows(stored, boxes) => {
+                write(&self.relation, stored.batch(), &mut inputs.columns);
+                boxes
+            }
+            Content::Panes(panes, boxes) => {
+                panes.write(self.relation.keys.len(), &mut inputs.columns);
+                boxes
+            }
+            Content::Failed(rows) => {
+                inputs.failed = rows.to_vec();
+                return inputs;
+            }
+        };
+        for (column, _) in self.relation.value_columns().filter(|_| boxes.len() > 0) {
+            for word in &mut inputs.columns.words[column] {
+                if let Some(value) = boxes.get(*word) {
+                    *word = inputs.boxes.push(value.clone());
+                }
+            }
+        }
+        inputs
+    }
+}
+
+/// Fills empty `columns` with a relation's part of some stored rows.
+fn write(relation: &Relation, stored: Batch<'_>, columns: &mut Columns) {
+    let place = relation.place;
+    // A row may be vacant, or exist only for another alias that shares the table.
+    let width = relation.layout.width();
+    let is_own = |row: &usize| !stored.row(*row).after(place).first(width).is_zero();
+    let rows = Vec::from_iter((0..stored.len()).filter(is_own).map(|row| stored.row(row)));
+    let places = (0..relation.keys.len()).chain(place.words..);
+    for (column, at) in columns.words.iter_mut().zip(places) {
+        column.extend(rows.iter().map(|row| row.words[at]));
+    }
+    for (column, at) in columns.sums.iter_mut().zip(place.sums..) {
+        column.extend(rows.iter().map(|row| row.sums[at].clone()));
+    }
+}

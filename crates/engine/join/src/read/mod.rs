@@ -1,0 +1,265 @@
+//! A cell at one version.
+//!
+//! An *entry* is a row of the root factor that has a matching row in every side factor, where none of
+//! them is [empty](FactorRow::is_empty). The product of those rows is computed only when a reader asks
+//! for it. A read sees each factor as it was when the version was sealed, whatever has been inserted
+//! since, by means of the undo records in `storage::factor`.
+
+mod entry;
+mod heavy;
+mod measure;
+mod rows;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use skewproof_query::{Type, Value, View};
+
+pub use entry::Entry;
+pub use heavy::{Effect, HeavyKey};
+pub use measure::{Measure, as_double};
+pub use rows::{FactorRow, RootRows};
+
+use crate::plan::Relation;
+use crate::storage::{Block, Factor, LOOKAHEAD, NO_ROW, Row, STRIDE, VersionMark};
+use crate::word::{Word, fits};
+use crate::{Cell, FailedRecords};
+
+/// A cell's share of the view at one version: an [`Entry`] for each value of [`View::keys`].
+///
+/// `fixed` narrows a read to the entries with these values for these keys, through an index where
+/// there is one. NULL matches NULL, and a value of another type matches nothing. Entries come in
+/// no useful order, each once, until `visit` breaks.
+#[derive(Clone, Copy)]
+pub struct Reading<'a> {
+    pub(crate) cell: &'a Cell,
+    /// An index into each factor's marks.
+    pub(crate) mark: usize,
+}
+
+/// The words that some columns of the root factor must hold.
+type Fixed = [(usize, Word)];
+
+impl<'a> Reading<'a> {
+    /// The version that is read.
+    pub fn version(&self) -> u64 {
+        self.mark(0).version
+    }
+
+    /// The view that is read.
+    pub fn view(&self) -> &'a Arc<View> {
+        &self.cell.program.view
+    }
+
+    /// The failed records that this cell has been told of, if there are any.
+    pub fn failed_records(&self) -> Option<&'a FailedRecords> {
+        self.cell.failed.at(self.version())
+    }
+
+    /// Visits every entry.
+    pub fn scan(&self, fixed: &[(usize, Value)], visit: impl FnMut(Entry<'_>) -> ControlFlow<()>) {
+        if let Some(fixed) = self.resolve(fixed) {
+            self.visit(self.matching(&self.slice(&fixed), &fixed), visit);
+        }
+    }
+
+    /// For each of these values of the view's first keys, `false` if it surely has no entry.
+    /// It looks for them all at once, so that their cache misses overlap.
+    pub fn may_have(&self, keys: &[&[Value]]) -> Vec<bool> {
+        let program = &self.cell.program;
+        let source = |column: &usize| program.key_columns.iter().position(|held| held == column);
+        let sources = Option::<Vec<_>>::from_iter(program.factors[0].columns.iter().map(source));
+        let is_given = |source: &usize| keys.iter().all(|key| *source < key.len());
+        let Some(sources) = sources.filter(|sources| sources.iter().all(is_given)) else {
+            return vec![true; keys.len()];
+        };
+        let (mut words, mut found) = (Vec::new(), vec![NO_ROW; keys.len()]);
+        for (keys, found) in keys.chunks(STRIDE).zip(found.chunks_mut(STRIDE)) {
+            words.clear();
+            for key in keys {
+                // Any word will do for a value that the cell has never seen.
+                let word = |&at: &usize| self.word(at, &key[at]).map_or(0, |(_, word)| word);
+                words.extend(sources.iter().map(word));
+            }
+            self.factor(0).table.find_all(&words, found);
+        }
+        found.into_iter().map(|row| row != NO_ROW).collect()
+    }
+
+    /// Every [`Entry::id`] is under this.
+    #[inline]
+    pub fn ids(&self) -> u32 {
+        self.mark(0).rows
+    }
+
+    /// Whether fixing these keys lets a read use an index.
+    pub fn is_indexed(&self, keys: &[usize]) -> bool {
+        let program = &self.cell.program;
+        let is_fixed = |column: &usize| {
+            keys.iter()
+                .any(|&key| program.key_columns.get(key) == Some(column))
+        };
+        let root = &program.factors[0];
+        let lookups = root
+            .shape
+            .lookups
+            .iter()
+            .filter(|columns| !columns.is_empty());
+        lookups
+            .chain([&root.columns])
+            .any(|columns| columns.iter().all(is_fixed))
+    }
+
+    #[inline]
+    fn factor(&self, factor: usize) -> &'a Factor {
+        &self.cell.factors[factor]
+    }
+
+    #[inline]
+    fn mark(&self, factor: usize) -> &'a VersionMark {
+        &self.factor(factor).marks()[self.mark]
+    }
+
+    #[inline]
+    fn relation(&self, factor: usize) -> &'a Relation {
+        let program = &self.cell.program;
+        &program.relations[program.factors[factor].relation]
+    }
+
+    #[inline]
+    fn row(&self, factor: usize, number: u32) -> Option<Row<'a>> {
+        self.factor(factor).row_at(number, self.mark(factor))
+    }
+
+    /// Whether a row of a factor has lost everything that it held.
+    #[inline]
+    fn is_empty(&self, factor: usize, row: Row<'_>) -> bool {
+        let relation = self.relation(factor);
+        relation.is_empty(&row.words[relation.place.words..])
+    }
+
+    /// `None` if no row could match.
+    fn resolve(&self, fixed: &[(usize, Value)]) -> Option<Vec<(usize, Word)>> {
+        (fixed.iter().map(|(key, value)| self.word(*key, value))).collect()
+    }
+
+    /// The value of one of the view's keys in a row of the root factor.
+    #[inline]
+    fn key_value(&self, words: &[Word], key: usize) -> Value {
+        let column = self.cell.program.key_columns[key];
+        (self.cell.dictionary.boxes()).value(words[column], self.relation(0).types[column])
+    }
+
+    /// A key's column in the root factor, and the word that stands for `value` there.
+    fn word(&self, key: usize, value: &Value) -> Option<(usize, Word)> {
+        let column = *self.cell.program.key_columns.get(key)?;
+        let value = as_type(value, self.relation(0).types[column])?;
+        Some((column, self.cell.dictionary.find(&value)?))
+    }
+
+    /// Rows of the root factor that include all that match.
+    fn slice(&self, fixed: &Fixed) -> Vec<u32> {
+        self.slice_within(fixed, usize::MAX)
+            .unwrap_or_else(|| (0..self.mark(0).rows).collect())
+    }
+
+    /// The same, if an index finds no more than `limit`.
+    fn slice_within(&self, fixed: &Fixed, limit: usize) -> Option<Vec<u32>> {
+        let (root, table) = (&self.cell.program.factors[0], &self.factor(0).table);
+        let word = |column: &usize| Some(fixed.iter().find(|(known, _)| known == column)?.1);
+        let key = |columns: &[usize]| columns.iter().map(word).collect::<Option<Vec<_>>>();
+        if let Some(key) = key(&root.columns) {
+            return Some(table.find(&key).into_iter().collect());
+        }
+        let lookups = root.shape.lookups.iter().enumerate();
+        let usable = lookups.filter_map(|(number, lookup)| Some((number, key(lookup)?)));
+        let (lookup, key) = usable
+            .filter(|(_, key)| !key.is_empty())
+            .max_by_key(|(_, key)| key.len())?;
+        let rows: Vec<_> = table
+            .walk(lookup, &key)
+            .take(limit.saturating_add(1))
+            .collect();
+        (rows.len() <= limit).then_some(rows)
+    }
+
+    /// Those of the root factor's rows that exist at this version and match.
+    fn matching(self, rows: &[u32], fixed: &Fixed) -> impl Iterator<Item = (u32, Row<'a>)> {
+        let (root, mark) = (self.factor(0), self.mark(0));
+        let prefetch = move |&number: &u32| {
+            if number < mark.rows {
+                root.table.rows.prefetch(number);
+            }
+        };
+        rows.iter().take(LOOKAHEAD).for_each(prefetch);
+        rows.iter().enumerate().filter_map(move |(index, &number)| {
+            rows.get(index + LOOKAHEAD).map(prefetch);
+            let row = (root.row_at(number, mark)).filter(|row| !self.is_empty(0, *row))?;
+            fixed
+                .iter()
+                .all(|&(column, word)| row.words[column] == word)
+                .then_some((number, row))
+        })
+    }
+
+    /// Visits the entries that some rows of the root factor make.
+    fn visit(
+        &self,
+        rows: impl Iterator<Item = (u32, Row<'a>)>,
+        mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
+    ) {
+        let (mut parts, mut key) = (Vec::new(), Vec::new());
+        let mut completed = Block::new(self.factor(0).width());
+        'rows: for (number, row) in rows {
+            parts.clear();
+            parts.push((number, row));
+            for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
+                key.clear();
+                key.extend(plan.columns.iter().map(|&column| row.words[column]));
+                let number = self.factor(side).table.find(&key);
+                match number.and_then(|number| Some((number, self.row(side, number)?))) {
+                    Some(part) if !self.is_empty(side, part.1) => parts.push(part),
+                    _ => continue 'rows,
+                }
+            }
+            let with_pending;
+            let parts = if self.is_under_heavy_key(number) {
+                completed.reset(0);
+                self.complete(number, row, &mut completed);
+                with_pending = [&[(number, completed.row(0))], &parts[1..]].concat();
+                &with_pending
+            } else {
+                &parts
+            };
+            let entry = Entry {
+                reading: *self,
+                parts,
+            };
+            if visit(entry).is_break() {
+                return;
+            }
+        }
+    }
+}
+
+/// The equal value that a column of type `ty` would hold, if there is one.
+fn as_type(value: &Value, ty: Type) -> Option<Value> {
+    match (value, ty) {
+        (
+            &Value::Decimal {
+                digits,
+                scale: from,
+            },
+            Type::Decimal { scale, .. },
+        ) => {
+            let power = 10_i128.checked_pow(from.abs_diff(scale).into())?;
+            let digits = if from < scale {
+                digits.checked_mul(power)?
+            } else {
+                digits / power
+            };
+            Some(Value::Decimal { digits, scale }).filter(|rescaled| rescaled == value)
+        }
+        _ => fits(value, ty).then(|| value.clone()),
+    }
+}

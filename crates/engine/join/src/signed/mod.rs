@@ -1,0 +1,183 @@
+//! Keeps the relations that can *shrink*: those of aliases that can lose rows, and every relation
+//! above one of them. The rest of a tree only grows, and needs none of this.
+//!
+//! A minimum cannot be subtracted, and neither can a count that has saturated. So a change to a
+//! shrinking relation is never a difference. It is a row, with its payload before and after.
+//!
+//! A row of a node's relation is a sum of *terms*. Each is the product of one row of every operand,
+//! none of them empty. When an operand's row changes, the delta join finds the terms that the row is
+//! in, and works out each as it was and as it is. `totals` then replaces one with the other: it
+//! subtracts and adds counts and sums, and keeps the terms' extremes in a multiset. The rows that this
+//! changes are in turn the change to the next node. A row therefore keeps only one value from each of
+//! its terms, and an operand that only grows keeps no more than it would in any other view.
+//!
+//! # Why the order of weights does not matter
+//!
+//! A signed alias's row stores the plain sum of the weights that it has been given, which may be
+//! negative until the rest arrive. Its payload is a function of that sum alone, and is empty unless
+//! the weight is positive (`weights`). So nothing above an alias ever sees a negative count.
+//!
+//! **Invariant:** after [`Cell::propagate`], each row of a node's relation is the sum of the terms
+//! that its operands' current payloads give. A term is a function of those payloads, and only one
+//! operand changes at a time. So the term that is worked out from a row's old payload is exactly the
+//! one that was last put in the sum, and replacing it restores the invariant. Every payload thus
+//! depends only on the sums of the weights.
+//!
+//! `removal` frees the rows that hold nothing, and `collector` the boxed values that no row holds.
+//! `leaders` takes the place of the last node's join in a ranked view.
+
+mod candidates;
+mod changes;
+mod collector;
+mod leaders;
+mod removal;
+mod target;
+mod totals;
+pub(crate) mod weights;
+
+pub(crate) use collector::{Collector, Used};
+pub(crate) use leaders::{Leaders, keeps_only_leaders};
+pub(crate) use target::Target;
+pub(crate) use totals::{Step, Totals};
+
+use self::changes::{Changes, Stride};
+use crate::Cell;
+use crate::delta::{Buffers, DeltaJoin, Output, Replacement, StarJoin};
+use crate::payload::with_form;
+use crate::plan::{Home, Ledger, Relation};
+use crate::storage::{Batch, STRIDE, Width};
+use crate::word::Boxes;
+
+/// What a cell keeps beside the rows of a relation that can shrink, or that feeds one.
+pub(crate) struct Upkeep {
+    changes: Changes,
+    totals: Totals,
+}
+
+impl Upkeep {
+    pub fn new(relation: &Relation) -> Self {
+        Self {
+            changes: Changes::new(relation.layout.width()),
+            totals: Totals::default(),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.changes.bytes() + self.totals.bytes()
+    }
+}
+
+impl Cell {
+    /// The stored rows of a relation that [feeds a shrinking one](crate::Program::feeds_shrinking).
+    /// Whoever edits them must then call [`Cell::propagate`], before any other relation is changed.
+    pub(crate) fn target(&mut self, relation: usize) -> (Target<'_>, &Boxes) {
+        let (tables, upkeep) = ((0, &mut self.tables[..]), &mut self.upkeep[relation]);
+        let target = Target::new(&self.program, relation, tables, &mut self.factors, upkeep);
+        (target, self.dictionary.boxes())
+    }
+
+    /// Adds at most a stride of rows to such a relation: weights if it is a signed alias's, and
+    /// otherwise payloads.
+    pub(crate) fn add_to(&mut self, number: usize, rows: Batch<'_>) {
+        let found = &mut [0; STRIDE];
+        let found = self.target(number).0.table_mut().locate(rows, found);
+        self.add_at(number, found, rows);
+    }
+
+    /// The same, given the stored row that has each one's key.
+    pub(crate) fn add_at(&mut self, number: usize, found: &[u32], rows: Batch<'_>) {
+        let (tables, upkeep) = ((0, &mut self.tables[..]), &mut self.upkeep[number]);
+        let mut target = Target::new(&self.program, number, tables, &mut self.factors, upkeep);
+        let (relation, boxes) = (&*self.program.relations[number], self.dictionary.boxes());
+        let (layout, key) = (&relation.layout, Width::of_words(relation.keys.len()));
+        skewproof_slice::spend(rows.len());
+        with_form!(layout.form_under(boxes), |form| match relation.ledger {
+            Ledger::Weights { .. } => target.edit(
+                found,
+                #[inline(always)]
+                |index, stored| {
+                    weights::add(layout, form, stored, rows.row(index), key);
+                }
+            ),
+            _ => target.edit(
+                found,
+                #[inline(always)]
+                |index, stored| {
+                    layout.add(form, stored, rows.row(index).after(key), boxes);
+                }
+            ),
+        });
+    }
+
+    /// Carries the edits to a relation all the way up the tree.
+    pub(crate) fn propagate(&mut self, mut relation: usize) {
+        while let Home::Operand { node, source } = self.program.relations[relation].home
+            && self.upkeep[relation].changes.len() > 0
+        {
+            match self.program.view.ranking() {
+                Some(ranking) if node + 1 == self.program.nodes.len() => {
+                    self.rank_changes(ranking, relation, node);
+                }
+                _ => self.join_changes(relation, node, source),
+            }
+            relation = self.program.nodes[node].output;
+        }
+    }
+
+    /// Replaces, in a node's relation, every term that an edited row of one operand is in.
+    fn join_changes(&mut self, relation: usize, node: usize, source: usize) {
+        let (program, intersections) = (&*self.program, &mut self.intersections[node]);
+        let node = &program.nodes[node];
+        let Ok([own, above]) = self.upkeep.get_disjoint_mut([relation, node.output]) else {
+            unreachable!("no relation is its own operand");
+        };
+        // A node's tables all come before those of the nodes above it.
+        let end = node.sources.iter().map(|source| source.table + 1).max();
+        let (tables, later) = self.tables.split_at_mut(end.unwrap_or(0));
+        let table = node.sources[source].table;
+        let buffers = &mut Buffers::new(program.relations[node.output].delta_shape().width);
+        let mut stride = Stride::new(program, relation, &node.sources[source]);
+        for first in (0..own.changes.len()).step_by(STRIDE) {
+            let is_heavy = |row| self.heavy.slot_of((relation, row)).is_some();
+            let is_heavy = (self.heavy.relation() == Some(relation)).then_some(is_heavy);
+            stride.fill(&mut own.changes, first, &mut tables[table], is_heavy);
+            let ([before, change], steps) = (stride.payloads(), stride.steps());
+            let later = (tables.len(), &mut *later);
+            let output = &mut Output::Replace(Replacement {
+                target: Target::new(program, node.output, later, &mut self.factors, above),
+                before,
+                steps,
+            });
+            match &node.star {
+                Some(star) => StarJoin {
+                    program,
+                    node,
+                    star,
+                    tables,
+                    heavy: &mut self.heavy,
+                    boxes: self.dictionary.boxes(),
+                    relation,
+                    change,
+                    buffers,
+                    output,
+                }
+                .run(source, stride.rows()),
+                None => DeltaJoin {
+                    program,
+                    node,
+                    tables,
+                    dictionary: &mut self.dictionary,
+                    intersections,
+                    least_failures: &mut self.least_failures,
+                    relation,
+                    change,
+                    buffers,
+                    output,
+                }
+                .run(source, stride.rows()),
+            }
+        }
+        own.changes.clear();
+        tables[table].update_lookups();
+    }
+}

@@ -1,0 +1,316 @@
+//! Rows stored in pages, with copy-on-write snapshots.
+//!
+//! A snapshot shares a page until the page is next written. Finding a row reads one small entry for
+//! its page, so the entries of even a large table stay in the first-level cache. The entry of a
+//! shared page is empty, and a writer first takes the page back, copying it if a snapshot still
+//! holds it. A page whose memory has been given back is shared in the same way with a page of zeros.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError, Weak};
+
+use skewproof_aggregate::ExactSum;
+
+use super::{Batch, Block, NO_ROW, Row, RowMut, Width, prefetch};
+use crate::payload::Form;
+use crate::word::Word;
+
+pub(crate) const PAGE_ROWS: usize = 4096;
+
+/// The version of a change that no seal has followed yet.
+pub(crate) const UNSEALED: u64 = u64::MAX;
+
+/// Each vector has an entry for every page.
+#[derive(Default)]
+pub(crate) struct Rows {
+    width: Width,
+    len: u32,
+    words: Vec<Vec<Word>>,
+    sums: Vec<Vec<ExactSum>>,
+    /// A shared page, with a version after which it has not changed.
+    shared: Vec<Option<(Arc<Block>, u64)>>,
+    shared_pages: usize,
+    /// What the pages that have been given back share.
+    zeros: Option<Arc<Block>>,
+    /// The last version that changed any page.
+    changed_at: u64,
+}
+
+/// Some rows, ready to be written. A loop keeps all of this in registers.
+pub(crate) struct Writer<'a> {
+    width: Width,
+    words: &'a mut [Vec<Word>],
+    sums: &'a mut [Vec<ExactSum>],
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    pub fn get(&mut self, row: u32) -> RowMut<'_> {
+        let (page, position) = split(row);
+        RowMut {
+            words: &mut self.words[page][span(position, self.width.words)],
+            sums: match self.width.sums {
+                0 => &mut [],
+                sums => &mut self.sums[page][span(position, sums)],
+            },
+        }
+    }
+
+    /// Lets the compiler drop the code for sums from a loop over payloads that have no counters.
+    #[inline(always)]
+    pub fn for_form(mut self, form: Form) -> Self {
+        if form.counters == 0 {
+            self.width.sums = 0;
+        }
+        self
+    }
+}
+
+/// A row's page, and its position there.
+#[inline(always)]
+fn split(row: u32) -> (usize, usize) {
+    (row as usize / PAGE_ROWS, row as usize % PAGE_ROWS)
+}
+
+#[inline(always)]
+fn span(position: usize, width: usize) -> Range<usize> {
+    // A narrow width shows the compiler that this cannot overflow.
+    let width = width as u32 as usize;
+    position * width..position * width + width
+}
+
+impl Rows {
+    pub fn new(width: Width) -> Self {
+        Self {
+            width,
+            changed_at: UNSEALED,
+            ..Self::default()
+        }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    /// Appends some keys, each with zeros after it.
+    #[inline(always)]
+    pub fn push_keys<'k>(&mut self, mut keys: impl ExactSizeIterator<Item = &'k [Word]>) {
+        let Width { words, sums } = self.width;
+        while keys.len() > 0 {
+            let first = split(self.len).1;
+            let end = PAGE_ROWS.min(first + keys.len());
+            let page = self.grow(end - first);
+            self.words[page].resize(end * words, 0);
+            self.sums[page].resize_with(end * sums, ExactSum::default);
+            for (position, key) in (first..end).zip(&mut keys) {
+                self.words[page][position * words..][..key.len()].copy_from_slice(key);
+            }
+        }
+    }
+
+    /// Counts more rows, and returns the page that must take them. It must have room.
+    #[inline(always)]
+    fn grow(&mut self, rows: usize) -> usize {
+        let (page, position) = split(self.len);
+        if position == 0 {
+            let mut block = Block::new(self.width);
+            // Only the first page grows by steps, so that a small table stays small.
+            block.reserve(if page == 0 { 0 } else { PAGE_ROWS });
+            self.add_page(block);
+        } else if self.words[page].is_empty() {
+            self.take_back(page);
+        }
+        self.changed_at = UNSEALED;
+        self.len += rows as u32;
+        page
+    }
+
+    #[cold]
+    fn add_page(&mut self, block: Block) {
+        self.words.push(block.words);
+        self.sums.push(block.sums);
+        self.shared.push(None);
+    }
+
+    #[cold]
+    fn take_back(&mut self, page: usize) {
+        let is_given_back = self.is_given_back(page);
+        if let Some((block, _)) = self.shared[page].take() {
+            let block = if is_given_back {
+                let mut block = Block::new(self.width);
+                block.resize(PAGE_ROWS.min(self.len as usize - page * PAGE_ROWS));
+                block
+            } else {
+                Arc::unwrap_or_clone(block)
+            };
+            self.shared_pages -= 1;
+            (self.words[page], self.sums[page]) = (block.words, block.sums);
+        }
+    }
+
+    #[inline(always)]
+    fn page_words(&self, page: usize) -> &[Word] {
+        match &self.words[page][..] {
+            [] => self.shared_words(page),
+            words => words,
+        }
+    }
+
+    #[cold]
+    fn shared_words(&self, page: usize) -> &[Word] {
+        self.page(page).words
+    }
+
+    fn page(&self, page: usize) -> Batch<'_> {
+        let own = || Batch {
+            width: self.width,
+            words: &self.words[page],
+            sums: &self.sums[page],
+        };
+        (self.shared[page].as_ref()).map_or_else(own, |(block, _)| block.batch())
+    }
+
+    #[inline(always)]
+    pub fn get(&self, row: u32) -> Row<'_> {
+        if self.width.sums > 0 {
+            let (page, position) = split(row);
+            return self.page(page).row(position);
+        }
+        Row {
+            words: self.words(row),
+            sums: &[],
+        }
+    }
+
+    #[inline(always)]
+    pub fn words(&self, row: u32) -> &[Word] {
+        let (page, position) = split(row);
+        &self.page_words(page)[span(position, self.width.words)]
+    }
+
+    /// Takes these rows' pages back from any snapshot. No other row may be written.
+    #[inline(always)]
+    pub fn write(&mut self, rows: impl IntoIterator<Item = u32>) -> Writer<'_> {
+        if self.shared_pages > 0 {
+            for (page, _) in rows.into_iter().map(split) {
+                if self.words[page].is_empty() {
+                    self.take_back(page);
+                }
+            }
+        }
+        self.changed_at = UNSEALED;
+        Writer {
+            width: self.width,
+            words: &mut self.words,
+            sums: &mut self.sums,
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_mut(&mut self, row: u32) -> RowMut<'_> {
+        let (page, position) = split(row);
+        let Writer { width, words, sums } = self.write([row]);
+        RowMut {
+            words: &mut words[page][span(position, width.words)],
+            sums: &mut sums[page][span(position, width.sums)],
+        }
+    }
+
+    /// Prefetches a row. For [`NO_ROW`] it prefetches the first row, which costs less than a
+    /// branch.
+    #[inline(always)]
+    pub fn prefetch(&self, row: u32) {
+        let (page, position) = split(std::hint::select_unpredictable(row == NO_ROW, 0, row));
+        if page >= self.words.len() {
+            return;
+        }
+        let Width { words, sums } = self.width;
+        let first = (self.page_words(page).as_ptr()).wrapping_add(position * words);
+        prefetch(first);
+        if !matches!(words, 1 | 2 | 4 | 8) {
+            prefetch(first.wrapping_add(words - 1));
+        }
+        if sums > 0 {
+            prefetch((self.page(page).sums.as_ptr()).wrapping_add(position * sums));
+        }
+    }
+
+    /// Frees a page's memory. Its rows remain, and hold only zeros.
+    pub fn give_back(&mut self, page: usize) {
+        let zeros = self.zeros.get_or_insert_with(|| page_of_zeros(self.width));
+        let before = self.shared[page].replace((Arc::clone(zeros), UNSEALED));
+        self.shared_pages += usize::from(before.is_none());
+        (self.words[page], self.sums[page]) = Default::default();
+        self.changed_at = UNSEALED;
+    }
+
+    pub fn is_given_back(&self, page: usize) -> bool {
+        let both = self.shared[page].as_ref().zip(self.zeros.as_ref());
+        both.is_some_and(|((block, _), zeros)| Arc::ptr_eq(block, zeros))
+    }
+
+    /// Drops the pages that have no row below `len`.
+    pub fn truncate(&mut self, len: u32) {
+        let pages = (len as usize).div_ceil(PAGE_ROWS);
+        if pages < self.words.len() {
+            self.shared_pages -= self.shared.drain(pages..).flatten().count();
+            self.words.truncate(pages);
+            self.sums.truncate(pages);
+            self.len = (pages * PAGE_ROWS) as u32;
+        }
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = Batch<'_>> {
+        (0..self.words.len()).map(|page| self.page(page))
+    }
+
+    /// Records that the changes made since the last seal belong to `version`.
+    pub fn seal(&mut self, version: u64) {
+        if self.changed_at == UNSEALED {
+            self.changed_at = version;
+            for (_, changed_at) in self.shared.iter_mut().flatten() {
+                *changed_at = version.min(*changed_at);
+            }
+        }
+    }
+
+    /// Each page as it is now, with a version after which it has not changed. A page that has not
+    /// been written since the last call has the same version as then.
+    pub fn share(&mut self) -> impl Iterator<Item = (Arc<Block>, u64)> {
+        (0..self.words.len()).map(|page| {
+            let shared = self.shared[page].get_or_insert_with(|| {
+                self.shared_pages += 1;
+                let block = Block {
+                    width: self.width,
+                    words: std::mem::take(&mut self.words[page]),
+                    sums: std::mem::take(&mut self.sums[page]),
+                };
+                (Arc::new(block), self.changed_at)
+            });
+            shared.clone()
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        let words: usize = self.words.iter().map(Vec::capacity).sum();
+        let sums: usize = self.sums.iter().map(Vec::capacity).sum();
+        let held = (0..self.shared.len()).filter(|&page| !self.is_given_back(page));
+        let blocks = held.filter_map(|page| self.shared[page].as_ref());
+        let shared: usize = blocks.map(|(block, _)| block.bytes()).sum();
+        words * size_of::<Word>() + sums * size_of::<ExactSum>() + shared
+    }
+}
+
+/// A process has one for each width, however many tables use it.
+fn page_of_zeros(width: Width) -> Arc<Block> {
+    static PAGES: Mutex<Vec<Weak<Block>>> = Mutex::new(Vec::new());
+    let mut pages = PAGES.lock().unwrap_or_else(PoisonError::into_inner);
+    pages.retain(|page| page.strong_count() > 0);
+    let known = (pages.iter().filter_map(Weak::upgrade)).find(|page| page.width == width);
+    known.unwrap_or_else(|| {
+        let mut page = Block::new(width);
+        page.resize(PAGE_ROWS);
+        let page = Arc::new(page);
+        pages.push(Arc::downgrade(&page));
+        page
+    })
+}

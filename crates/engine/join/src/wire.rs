@@ -1,0 +1,155 @@
+//! The bytes of some [`Inputs`]. Frames and checkpoints both hold them.
+//!
+//! ```text
+//! rows     postcard u32
+//! failed   postcard Vec<FailedRow>
+//! columns  one for each word of a row, if there are rows: variables, counts, extremes
+//!            1..=8, then that many little-endian bytes a row: a count, or a plain word in zigzag
+//!            VALUES, then a postcard Value a row: for a column with a NULL or a boxed value
+//! sums     a postcard ExactSum for each sum of each row
+//! ```
+//!
+//! The view and the alias say which columns there are. In a signed alias's rows the extremes come
+//! before the counts, which are weights and are written in zigzag.
+
+use std::borrow::Cow;
+
+use serde::Serialize;
+use skewproof_query::Type;
+
+use crate::Inputs;
+use crate::columns::Columns;
+use crate::plan::Relation;
+use crate::word::{SIGN, Word, are_plain};
+
+pub(crate) const VALUES: u8 = 9;
+
+impl Inputs {
+    /// Appends the rows with these numbers to `out`, for [`crate::Program::decode`].
+    pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
+        self.encode_each(&mut [(rows, out)]);
+    }
+
+    /// The same for several choices of rows. That is faster, since each column is fetched only
+    /// once.
+    pub fn encode_each(&self, choices: &mut [(&[u32], impl AsMut<Vec<u8>>)]) {
+        let Columns { words, sums } = &self.columns;
+        let mut parts = Vec::with_capacity(choices.len());
+        for (rows, out) in choices {
+            let (mut stored, out) = (Cow::Borrowed(*rows), out.as_mut());
+            let mut failed = Vec::new();
+            if !self.failed.is_empty() {
+                let position = |row: &u32| (*row as usize).checked_sub(self.columns.len());
+                failed.extend(rows.iter().filter_map(position).map(|at| &self.failed[at]));
+                (stored.to_mut()).retain(|&row| !self.is_failure(row as usize));
+            }
+            out.reserve(stored.len() * words.len() * size_of::<Word>() + 32);
+            put(out, &(stored.len() as u32));
+            put(out, &failed);
+            if !stored.is_empty() {
+                parts.push((stored, out));
+            }
+        }
+        let mut chosen = Vec::new();
+        for (column, ty) in words
+            .iter()
+            .map(Vec::as_slice)
+            .zip(column_types(&self.relation))
+        {
+            for (rows, out) in &mut parts {
+                chosen.clear();
+                chosen.extend(rows.iter().map(|&row| column[row as usize]));
+                match ty {
+                    None if self.relation.layout.is_signed => {
+                        put_column(out, &chosen, |weight| zigzag(weight ^ SIGN))
+                    }
+                    None => put_column(out, &chosen, |count| count),
+                    Some(_) if are_plain(chosen.iter().copied()) => {
+                        put_column(out, &chosen, zigzag)
+                    }
+                    Some(ty) => {
+                        out.push(VALUES);
+                        (chosen.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
+                    }
+                }
+            }
+        }
+        for (rows, out) in parts.into_iter().filter(|_| !sums.is_empty()) {
+            for &row in rows.iter() {
+                sums.iter().for_each(|sums| put(out, &sums[row as usize]));
+            }
+        }
+    }
+}
+
+/// The type of each word of a row, or `None` for a count.
+pub(crate) fn column_types(relation: &Relation) -> impl Iterator<Item = Option<Type>> {
+    let counts = std::iter::repeat_n(None, relation.layout.extremes_at());
+    let keys = relation.types.iter().copied().map(Some);
+    let extremes = relation.layout.extremes.iter();
+    (keys.chain(counts)).chain(extremes.map(|extreme| Some(extreme.ty)))
+}
+
+/// Writes each word's number in as many bytes as the greatest needs.
+#[inline(always)]
+fn put_column(out: &mut Vec<u8>, words: &[Word], number: impl Fn(Word) -> u64) {
+    let size = |words: &[Word]| {
+        let bits = words.iter().fold(1, |bits, &word| bits | number(word));
+        bits.ilog2() as usize / 8 + 1
+    };
+    // The first few often show that all eight are needed.
+    let size = match size(&words[..words.len().min(4)]) {
+        8 => 8,
+        _ => size(words),
+    };
+    out.push(size as u8);
+    let bytes = words.iter().map(|&word| number(word).to_le_bytes());
+    match size {
+        1 => put_numbers::<1>(out, bytes),
+        2 => put_numbers::<2>(out, bytes),
+        3 => put_numbers::<3>(out, bytes),
+        4 => put_numbers::<4>(out, bytes),
+        5 => put_numbers::<5>(out, bytes),
+        6 => put_numbers::<6>(out, bytes),
+        7 => put_numbers::<7>(out, bytes),
+        _ => put_numbers::<8>(out, bytes),
+    }
+}
+
+#[inline(always)]
+fn put_numbers<const SIZE: usize>(
+    out: &mut Vec<u8>,
+    numbers: impl ExactSizeIterator<Item = [u8; 8]>,
+) {
+    let start = out.len();
+    out.resize(start + numbers.len() * SIZE, 0);
+    for (place, number) in out[start..]
+        .as_chunks_mut::<SIZE>()
+        .0
+        .iter_mut()
+        .zip(numbers)
+    {
+        place.copy_from_slice(&number[..SIZE]);
+    }
+}
+
+/// Makes the words of integers near zero small.
+#[inline]
+fn zigzag(word: Word) -> u64 {
+    let int = (word ^ SIGN).cast_signed();
+    (int << 1 ^ int >> 63).cast_unsigned()
+}
+
+/// The integer that was written, in two's complement.
+#[inline]
+pub(crate) fn unzigzag(number: u64) -> u64 {
+    number >> 1 ^ (number & 1).wrapping_neg()
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    let written = postcard::to_io(value, out);
+    debug_assert!(
+        written.is_ok(),
+        "these types always serialise, and a vector always has room"
+    );
+}

@@ -1,0 +1,195 @@
+//! Shows the rows of one pass to the watches that they concern.
+
+use skewproof_join::{Entry, HeavyKey, RootRows};
+use skewproof_query::{Row, Value};
+
+use crate::cell::directory::Directory;
+use crate::cell::followed::Followed;
+use crate::cell::local::{GroupHandle, HashedRows, Local};
+use crate::cell::watch::Watch;
+use crate::protocol::WatchId;
+use crate::protocol::key_hash::{hash_columns, hash_fingerprints, hash_key};
+use crate::ranking::{Observer, Ranking, Reminders, Scales};
+
+/// The observer of a pass, for the watches in some directories.
+pub(crate) struct Pass<'a> {
+    local: Local<'a>,
+    audience: Audience<'a>,
+    followed: &'a mut Followed,
+    /// How many entries have been seen.
+    pub seen: usize,
+    /// How many items have been added to reports.
+    pub reported: usize,
+    key: Row,
+    // Columns that are used again for each stride.
+    fingerprints: Vec<Vec<u64>>,
+    group_hashes: Vec<u64>,
+    family_hashes: Vec<u64>,
+    scores: Vec<f64>,
+    passed: Vec<usize>,
+}
+
+struct Audience<'a> {
+    directories: &'a mut [Directory],
+    /// Gains each watch that may have something to report.
+    dirty: &'a mut Vec<WatchId>,
+    /// Only saves an allocation.
+    positions: Vec<usize>,
+}
+
+impl Audience<'_> {
+    /// Visits each watch that may want the group whose keys have these fingerprints. It visits a
+    /// watch once, even if the group is in several of its slices.
+    #[inline]
+    fn visit(&mut self, fingerprint: impl Fn(usize) -> u64, mut visit: impl FnMut(&mut Watch)) {
+        for directory in &mut *self.directories {
+            self.positions.clear();
+            for family in &directory.families {
+                let hash = hash_fingerprints(family.keys.iter().map(|&key| fingerprint(key)));
+                self.positions.extend_from_slice(family.find(hash));
+            }
+            self.positions.sort_unstable();
+            self.positions.dedup();
+            for &position in &self.positions {
+                if let Some(watch) = &mut directory.watches[position] {
+                    let was_dirty = watch.is_dirty;
+                    visit(watch);
+                    (self.dirty).extend((watch.is_dirty && !was_dirty).then_some(watch.id));
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Pass<'a> {
+    pub fn new(
+        local: Local<'a>,
+        directories: &'a mut [Directory],
+        followed: &'a mut Followed,
+        dirty: &'a mut Vec<WatchId>,
+    ) -> Self {
+        Self {
+            local,
+            audience: Audience {
+                directories,
+                dirty,
+                positions: Vec::new(),
+            },
+            followed,
+            seen: 0,
+            reported: 0,
+            key: vec![Value::Null; local.view.group_keys],
+            fingerprints: vec![Vec::new(); local.view.group_keys],
+            group_hashes: Vec::new(),
+            family_hashes: Vec::new(),
+            scores: Vec::new(),
+            passed: Vec::new(),
+        }
+    }
+
+    fn read_key(&mut self, entry: Entry<'_>) {
+        for (key, value) in self.key.iter_mut().enumerate() {
+            *value = entry.key_value(key);
+        }
+    }
+}
+
+impl Observer for Pass<'_> {
+    fn prefilter(&mut self, roots: &RootRows<'_>, scales: &Scales, wanted: &mut [bool]) {
+        for (key, column) in self.fingerprints.iter_mut().enumerate() {
+            roots.fingerprints(key, column);
+        }
+        hash_columns(&self.fingerprints, wanted.len(), &mut self.group_hashes);
+        self.followed
+            .prefilter(&self.group_hashes, &mut self.passed, wanted);
+        let rows = HashedRows {
+            roots,
+            scales,
+            fingerprints: &self.fingerprints,
+            hashes: &self.group_hashes,
+        };
+        for Directory {
+            families, watches, ..
+        } in &mut *self.audience.directories
+        {
+            for family in families {
+                if family.keys.is_empty() {
+                    for &at in family.find(hash_fingerprints([])) {
+                        if let Some(watch) = &mut watches[at] {
+                            watch.prefilter(&self.local, &rows, &mut self.scores, wanted);
+                        }
+                    }
+                    continue;
+                }
+                let columns = family.keys.iter().map(|&key| &self.fingerprints[key]);
+                hash_columns(columns, wanted.len(), &mut self.family_hashes);
+                family.bloom.pass(&self.family_hashes, &mut self.passed);
+                for &position in &self.passed {
+                    for &at in family.find(self.family_hashes[position]) {
+                        if let Some(watch) = &mut watches[at] {
+                            wanted[position] |= watch.wants(&self.local, &rows, position);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn observe(&mut self, entry: Entry<'_>) -> Reminders {
+        self.seen += 1;
+        self.read_key(entry);
+        let seed = &self.local.view.seed;
+        let fingerprint = |key: usize| self.key[key].fingerprint(seed);
+        let handle = GroupHandle {
+            id: entry.id(),
+            hash: hash_key(&self.key, seed),
+            fingerprint: &fingerprint,
+        };
+        let mut reminders = Reminders::NONE;
+        self.audience.visit(fingerprint, |watch| {
+            let reported = watch.reported();
+            let wanted = watch.observe(&self.local, entry, &self.key, &handle, self.followed);
+            reminders = reminders.and(wanted);
+            self.reported += watch.reported() - reported;
+        });
+        reminders
+    }
+
+    fn observe_vanished(&mut self, old: Entry<'_>) {
+        self.read_key(old);
+        let seed = &self.local.view.seed;
+        let hash = hash_key(&self.key, seed);
+        let fingerprint = |key: usize| self.key[key].fingerprint(seed);
+        self.audience.visit(fingerprint, |watch| {
+            let is_followed = self.followed.may_have_for(watch.id, hash);
+            watch.observe_vanished(&self.local, old.id(), &self.key, is_followed);
+        });
+    }
+
+    fn forget_id(&mut self, roots: &RootRows<'_>, position: usize) {
+        let fingerprint = |key: usize| self.fingerprints[key][position];
+        (self.audience).visit(fingerprint, |watch| watch.forget_id(roots.ids[position]));
+    }
+
+    fn may_want(&self, key: HeavyKey<'_>, ranking: Ranking, score: f64) -> bool {
+        let mut watches = self.audience.directories.iter().flat_map(Directory::iter);
+        watches.any(|watch| watch.may_want(key, ranking, score))
+    }
+}
+
+/// Asks to be reminded of every entry that it is shown.
+pub(crate) struct RemindAll;
+
+impl Observer for RemindAll {
+    fn prefilter(&mut self, _: &RootRows<'_>, _: &Scales, wanted: &mut [bool]) {
+        wanted.fill(true);
+    }
+
+    fn observe(&mut self, _: Entry<'_>) -> Reminders {
+        Reminders::ALL
+    }
+
+    fn may_want(&self, _: HeavyKey<'_>, _: Ranking, _: f64) -> bool {
+        true
+    }
+}

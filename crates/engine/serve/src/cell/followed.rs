@@ -1,0 +1,95 @@
+//! The groups whose every change a cell must report. One table serves all of a gateway's watches,
+//! so that a pass looks up each row once.
+//!
+//! A whole group is held with its key. A spanning group is held by the hash of its key alone, so
+//! another group may be mistaken for it. That group's parts are then sent although nobody asked for
+//! them, which is harmless: the gateway treats such a part as a nomination.
+
+use std::collections::BTreeSet;
+
+use hashbrown::HashTable;
+use skewproof_hash::Seed;
+
+use crate::Key;
+use crate::cell::bloom::BloomFilter;
+use crate::protocol::WatchId;
+use crate::protocol::key_hash::hash_key;
+
+struct Group {
+    hash: u64,
+    watch: WatchId,
+    whole: Option<Key>,
+}
+
+impl Group {
+    fn is(&self, watch: WatchId, hash: u64, whole: Option<&Key>) -> bool {
+        (self.hash, self.watch, self.whole.as_ref()) == (hash, watch, whole)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Followed {
+    groups: HashTable<Group>,
+    bloom: BloomFilter,
+}
+
+impl Followed {
+    /// Sets `wanted` for each group that some watch may follow. `passed` only saves an allocation.
+    pub fn prefilter(&self, hashes: &[u64], passed: &mut Vec<usize>, wanted: &mut [bool]) {
+        self.bloom.pass(hashes, passed);
+        for &position in &*passed {
+            let hash = hashes[position];
+            wanted[position] |= (self.groups.find(hash, |held| held.hash == hash)).is_some();
+        }
+    }
+
+    pub fn may_have_for(&self, watch: WatchId, hash: u64) -> bool {
+        let is_it = |held: &Group| (held.hash, held.watch) == (hash, watch);
+        self.groups.find(hash, is_it).is_some()
+    }
+
+    pub fn has_whole(&self, watch: WatchId, key: &Key, seed: &Seed) -> bool {
+        let hash = hash_key(key, seed);
+        let is_it = |held: &Group| held.is(watch, hash, Some(key));
+        self.groups.find(hash, is_it).is_some()
+    }
+
+    pub fn add_whole(&mut self, watch: WatchId, key: &Key, seed: &Seed) {
+        if !self.has_whole(watch, key, seed) {
+            self.add(watch, hash_key(key, seed), Some(key.clone()));
+        }
+    }
+
+    /// Returns whether it was there.
+    pub fn remove_whole(&mut self, watch: WatchId, key: &Key, seed: &Seed) -> bool {
+        self.remove(watch, hash_key(key, seed), Some(key))
+    }
+
+    /// Groups that share a hash each get an entry.
+    pub fn add_spanning(&mut self, watch: WatchId, hash: u64) {
+        self.add(watch, hash, None);
+    }
+
+    pub fn remove_spanning(&mut self, watch: WatchId, hash: u64) {
+        self.remove(watch, hash, None);
+    }
+
+    /// Drops all the groups of these watches.
+    pub fn close(&mut self, watches: &BTreeSet<WatchId>) {
+        if !watches.is_empty() {
+            self.groups.retain(|held| !watches.contains(&held.watch));
+        }
+    }
+
+    fn add(&mut self, watch: WatchId, hash: u64, whole: Option<Key>) {
+        let group = Group { hash, watch, whole };
+        self.groups.insert_unique(hash, group, |held| held.hash);
+        self.bloom
+            .add(hash, self.groups.iter().map(|held| held.hash));
+    }
+
+    fn remove(&mut self, watch: WatchId, hash: u64, whole: Option<&Key>) -> bool {
+        let found = (self.groups).find_entry(hash, |held| held.is(watch, hash, whole));
+        found.map(|entry| entry.remove()).is_ok()
+    }
+}

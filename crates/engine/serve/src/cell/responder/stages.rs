@@ -1,0 +1,280 @@
+//! The work for one request, after its commands have been applied. It has a fixed order:
+//!
+//! 1. The watches from earlier requests are shown what has changed since the last one.
+//! 2. New watches are shown their entries through an index, if that takes few rows.
+//! 3. The others are shown one page of a scan, which they all share.
+//! 4. The watches that found anything make their reports.
+//! 5. The parts of newly followed groups are gathered.
+//!
+//! A subscription's scan goes on in later requests, whatever their versions. Once it has ended, each
+//! entry has been shown since its last change, by the scan or in the first stage.
+
+use std::collections::BTreeMap;
+
+use super::{OPEN, QUEUED, Responder, SCANNING, find_watch};
+use crate::cell::directory::Directory;
+use crate::cell::dispatch::{Pass, RemindAll};
+use crate::cell::gathering::{Gathering, NO_ID};
+use crate::cell::local::Local;
+use crate::cell::watch::Watch;
+use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
+use crate::ranking::{ChangeFilter, Offers};
+use crate::{Key, Set};
+use skewproof_aggregate::Group;
+
+/// An entry that is seen costs about as much as this many rows that are passed over.
+const ROWS_PER_ENTRY_SEEN: usize = 16;
+
+pub(super) struct Task {
+    pub stage: Stage,
+    page: ScanPage,
+    is_standing: bool,
+    /// The watches that this request opens, and that are in no directory yet.
+    pub new: BTreeMap<WatchId, Watch>,
+    pub is_filter_outdated: bool,
+    /// The newly followed groups that this cell may have parts of.
+    pub wanted: BTreeMap<WatchId, Set<Key>>,
+    /// The watches that may have something to report.
+    dirty: Vec<WatchId>,
+    rows_by_index: usize,
+    answer: Answer,
+}
+
+/// What the next step of a task does.
+#[derive(Default)]
+pub(super) enum Stage {
+    FindChanges {
+        since: u64,
+    },
+    ShowChanges {
+        since: u64,
+        offers: Offers,
+    },
+    #[default]
+    NextNewWatch,
+    ShowSlices([Directory; 1], Offers),
+    Scan {
+        work: usize,
+        reported: usize,
+    },
+    NextReport,
+    /// Looks up the groups that a watch has left until its report.
+    GatherTouched(WatchId, Gathering),
+    JudgeTouched(WatchId, Vec<(Key, (u32, Group))>),
+    NextParts,
+    GatherParts(WatchId, Gathering),
+    ReportParts(WatchId, Vec<(Key, (u32, Group))>, Box<WatchReport>),
+}
+
+impl Task {
+    pub fn new(page: ScanPage, is_standing: bool, answer: Answer) -> Self {
+        Self {
+            stage: Stage::NextNewWatch,
+            page,
+            is_standing,
+            new: BTreeMap::new(),
+            is_filter_outdated: false,
+            wanted: BTreeMap::new(),
+            dirty: Vec::new(),
+            rows_by_index: 0,
+            answer,
+        }
+    }
+}
+
+impl Responder {
+    /// Takes one step, and returns the answer if that was the last.
+    pub(super) fn run_stage(
+        &mut self,
+        local: Local<'_>,
+        task: &mut Task,
+        rows: &mut usize,
+    ) -> Result<Option<Answer>, Refusal> {
+        // Without that version, nothing says which of the reported groups have vanished.
+        let earlier = |since| local.reading.earlier(since).ok_or(Refusal::OutOfSync);
+        let (reading, most) = (local.reading, self.rows_per_step.max(1));
+        task.stage = match std::mem::take(&mut task.stage) {
+            Stage::FindChanges { .. } if self.watches.iter().all(Directory::is_empty) => {
+                self.filter = ChangeFilter::default();
+                Stage::NextNewWatch
+            }
+            Stage::FindChanges { since } => {
+                let pass = Pass::new(
+                    local,
+                    &mut self.watches,
+                    &mut self.followed,
+                    &mut task.dirty,
+                );
+                let offers = self.filter.changes(earlier(since)?, reading, &pass);
+                Stage::ShowChanges { since, offers }
+            }
+            Stage::ShowChanges { offers, .. } if offers.is_empty() => Stage::NextNewWatch,
+            Stage::ShowChanges { since, mut offers } => {
+                let pass = &mut Pass::new(
+                    local,
+                    &mut self.watches,
+                    &mut self.followed,
+                    &mut task.dirty,
+                );
+                (self.filter).offer(&mut offers, most, Some(earlier(since)?), reading, pass);
+                Stage::ShowChanges { since, offers }
+            }
+            Stage::NextNewWatch => self.start_new_watch(local, task, rows),
+            Stage::ShowSlices([alone], offers) if offers.is_empty() => {
+                (alone.into_watches()).for_each(|it| self.watches[OPEN].add(it, &local.view.seed));
+                Stage::NextNewWatch
+            }
+            Stage::ShowSlices(mut alone, mut offers) => {
+                let pass = &mut Pass::new(local, &mut alone, &mut self.followed, &mut task.dirty);
+                self.filter.offer(&mut offers, most, None, reading, pass);
+                Stage::ShowSlices(alone, offers)
+            }
+            Stage::Scan { work, reported } => self.scan(local, task, work, reported, rows),
+            Stage::NextReport => self.start_report(local, task),
+            Stage::GatherTouched(id, mut gathering) => match gathering.step(local) {
+                Some(_) => Stage::GatherTouched(id, gathering),
+                None => Stage::JudgeTouched(id, gathering.into_groups()),
+            },
+            Stage::JudgeTouched(id, groups) => self.judge_touched(local, task, id, groups),
+            Stage::NextParts => match task.wanted.pop_first() {
+                Some((id, keys)) => Stage::GatherParts(id, Gathering::new(local, keys)),
+                None => return Ok(Some(std::mem::take(&mut task.answer))),
+            },
+            Stage::GatherParts(id, mut gathering) => match gathering.step(local) {
+                Some(_) => Stage::GatherParts(id, gathering),
+                None => Stage::ReportParts(id, gathering.into_groups(), Box::default()),
+            },
+            Stage::ReportParts(id, groups, report) if groups.is_empty() => {
+                (task.answer.reports).extend((report.len() > 0).then_some((id, *report)));
+                Stage::NextParts
+            }
+            Stage::ReportParts(id, mut groups, mut report) => {
+                let some = groups.split_off(groups.len().saturating_sub(most));
+                self.report_parts(local, id, some, &mut report);
+                Stage::ReportParts(id, groups, report)
+            }
+        };
+        Ok(None)
+    }
+
+    fn start_new_watch(&mut self, local: Local<'_>, task: &mut Task, rows: &mut usize) -> Stage {
+        if std::mem::take(&mut task.is_filter_outdated) {
+            self.update_filter(local, &task.new);
+        }
+        let Some((id, mut watch)) = task.new.pop_first() else {
+            return Stage::Scan {
+                work: 0,
+                reported: 0,
+            };
+        };
+        // A one-off read that is partway through a scan must go on with it.
+        let most = (self.limits.rows_by_index).saturating_sub(task.rows_by_index);
+        let found = (task.page.below.is_none()).then(|| local.look_up(watch.keys(), most));
+        let Some((ids, visited)) = found.flatten() else {
+            if task.is_standing {
+                watch.note_scanning(true, &mut task.dirty);
+            }
+            self.watches[QUEUED].add(watch, &local.view.seed);
+            return Stage::NextNewWatch;
+        };
+        (task.rows_by_index, *rows) = (task.rows_by_index + visited, visited);
+        debug_assert!(find_watch(&mut self.watches, id).is_none());
+        let mut alone = Directory::default();
+        alone.add(watch, &local.view.seed);
+        Stage::ShowSlices([alone], Offers::of(ids))
+    }
+
+    /// Shows some more entries to the watches that are being scanned for, newest first.
+    fn scan(
+        &mut self,
+        local: Local<'_>,
+        task: &mut Task,
+        mut work: usize,
+        mut reported: usize,
+        rows: &mut usize,
+    ) -> Stage {
+        if self.watches[SCANNING].is_empty() {
+            if self.watches[QUEUED].is_empty() {
+                return Stage::NextReport;
+            }
+            self.watches.swap(SCANNING, QUEUED);
+            self.scan_below = (local.reading.ids()).min(task.page.below.unwrap_or(u32::MAX));
+        }
+        let is_spent = work >= self.limits.rows_scanned || reported >= task.page.items as usize;
+        // With COUNT(DISTINCT), each page would gather the same large groups again.
+        if self.scan_below > 0 && work > 0 && is_spent && !local.has_distinct() {
+            task.answer.rest = Some(self.scan_below);
+            return Stage::NextReport;
+        }
+        let most = (self.rows_per_step.min(self.limits.rows_scanned)).max(1);
+        let ids = self.scan_below.saturating_sub(most as u32)..self.scan_below;
+        (self.scan_below, *rows) = (ids.start, ids.len());
+        let scanning = &mut self.watches[SCANNING..=SCANNING];
+        let pass = &mut Pass::new(local, scanning, &mut self.followed, &mut task.dirty);
+        self.filter.observe_ids(local.reading, ids, pass);
+        work += *rows + pass.seen * ROWS_PER_ENTRY_SEEN;
+        reported += pass.reported;
+        if self.scan_below == 0 {
+            for mut watch in std::mem::take(&mut self.watches[SCANNING]).into_watches() {
+                watch.note_scanning(false, &mut task.dirty);
+                self.watches[OPEN].add(watch, &local.view.seed);
+            }
+        }
+        Stage::Scan { work, reported }
+    }
+
+    fn start_report(&mut self, local: Local<'_>, task: &mut Task) -> Stage {
+        while let Some(id) = task.dirty.pop() {
+            let Some(watch) = find_watch(&mut self.watches, id) else {
+                continue;
+            };
+            let touched = watch.take_touched();
+            if !touched.is_empty() {
+                return Stage::GatherTouched(id, Gathering::new(local, touched));
+            }
+            let report = watch.report(local, &mut self.followed);
+            task.answer.reports.extend(report.map(|it| (id, it)));
+        }
+        Stage::NextParts
+    }
+
+    fn judge_touched(
+        &mut self,
+        local: Local<'_>,
+        task: &mut Task,
+        id: WatchId,
+        mut groups: Vec<(Key, (u32, Group))>,
+    ) -> Stage {
+        let some = groups.split_off(groups.len().saturating_sub(self.rows_per_step.max(1)));
+        if let Some(watch) = find_watch(&mut self.watches, id) {
+            for (key, (entry, group)) in some {
+                watch.judge_gathered(local, key, entry, group, &mut self.followed);
+            }
+        }
+        if !groups.is_empty() {
+            return Stage::JudgeTouched(id, groups);
+        }
+        task.dirty.push(id);
+        Stage::NextReport
+    }
+
+    /// Adds this cell's parts of some newly followed groups to a watch's report.
+    fn report_parts(
+        &mut self,
+        local: Local<'_>,
+        watch: WatchId,
+        groups: Vec<(Key, (u32, Group))>,
+        report: &mut WatchReport,
+    ) {
+        for (key, (id, part)) in groups.into_iter().filter(|(_, (id, _))| *id != NO_ID) {
+            // In a view with COUNT(DISTINCT), watches ask to be reminded of every entry anyway.
+            if !local.has_distinct() {
+                (self.filter).observe_ids(local.reading, id..id + 1, &mut RemindAll);
+            }
+            if let Some(watch) = find_watch(&mut self.watches, watch) {
+                watch.lower_ceiling(local, id, &key, &part, &mut report.ceilings);
+            }
+            report.parts.push(&key, part);
+        }
+    }
+}

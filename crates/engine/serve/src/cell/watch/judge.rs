@@ -1,0 +1,187 @@
+//! Puts a changed group into a watch's report: as a row, a part, a nominee or a ceiling.
+
+use skewproof_aggregate::Group;
+use skewproof_query::Value;
+
+use super::Watch;
+use crate::Key;
+use crate::cell::followed::Followed;
+use crate::cell::local::{GroupHandle, Local};
+use crate::protocol::search::{Found, Parts};
+use crate::ranking::rank::{Place, Rank, is_within};
+use crate::ranking::tally::{Announcements, TalliedPart};
+use crate::ranking::{Reminders, Scores};
+
+/// A group that is within the threshold, and will be reported unless enough better ones are found.
+pub(super) struct Candidate {
+    pub key: Key,
+    pub rank: Rank,
+    /// The row, less its rank, if the group is whole.
+    pub row: Option<Found>,
+}
+
+impl Watch {
+    /// Tallies a part that is not followed by its score alone, which saves working out the part.
+    /// If that was possible, returns the changes that could take it past its ceiling.
+    pub(super) fn judge_by_score(
+        &mut self,
+        local: &Local<'_>,
+        key: &[Value],
+        handle: &GroupHandle<'_>,
+        scores: Scores,
+    ) -> Option<Reminders> {
+        if self.ceilings.is_none() || scores.now <= 0.0 || scores.now == f64::INFINITY {
+            return None;
+        }
+        let span = Some(self.span(local, handle)).filter(|span| *span > 1)?;
+        let (part, reported) = (self.tallied(handle.id, key, scores.now), self.reported());
+        let covered = (self.ceilings.as_mut()?).raise(part, span, &mut self.report.ceilings);
+        self.is_dirty |= self.reported() > reported;
+        let scorer = self.scorer(local);
+        Some(scorer.map_or(Reminders::ALL, |it| it.reminders(scores, covered)))
+    }
+
+    fn tallied<'a>(&self, id: u32, key: &'a [Value], score: f64) -> TalliedPart<'a> {
+        TalliedPart {
+            id,
+            key,
+            score,
+            threshold: self.least_score,
+        }
+    }
+
+    /// Brings the ceiling of a followed part down to it, so that the group can stop being a suspect.
+    pub fn lower_ceiling(
+        &mut self,
+        local: Local<'_>,
+        id: u32,
+        key: &[Value],
+        part: &Group,
+        out: &mut Announcements,
+    ) {
+        if self.ceilings.as_ref().is_some_and(|all| all.of(id) > 0.0) {
+            let rank = self.search.rank_part(local.view, key, part);
+            self.lower_to_rank(id, key, &rank, out);
+        }
+    }
+
+    fn lower_to_rank(&mut self, id: u32, key: &[Value], rank: &Rank, out: &mut Announcements) {
+        let score = self.search.tallied_score(rank);
+        match (
+            score.map(|score| self.tallied(id, key, score)),
+            &mut self.ceilings,
+        ) {
+            (Some(part), Some(ceilings)) => ceilings.lower(part, out),
+            (None, Some(ceilings)) => ceilings.withdraw(id, out),
+            (_, None) => {}
+        }
+    }
+
+    /// `group` is this cell's share of the group, which is empty if that has vanished.
+    pub(super) fn judge(
+        &mut self,
+        local: Local<'_>,
+        key: Key,
+        handle: &GroupHandle<'_>,
+        group: Group,
+        followed: &mut Followed,
+    ) {
+        match self.span(&local, handle) {
+            1 => self.judge_whole(local, key, &group, followed),
+            _ if self.search.parts == Parts::Streamed => self.report.parts.push(&key, group),
+            span => {
+                let rank =
+                    (!group.is_empty()).then(|| self.search.rank_part(local.view, &key, &group));
+                let is_followed = followed.may_have_for(self.id, handle.hash);
+                if is_followed {
+                    self.report.parts.push(&key, group);
+                }
+                if let Some(rank) = rank {
+                    self.judge_part(key, handle.id, rank, span, is_followed);
+                }
+            }
+        }
+    }
+
+    fn judge_whole(&mut self, local: Local<'_>, key: Key, group: &Group, followed: &mut Followed) {
+        let outcome = self.search.finish(local.view, &key, group);
+        let is_gone = || group.partial.count == 0 || self.search.skips(local.view, &key, group);
+        match outcome {
+            Ok(None) if !self.follows_rows() && is_gone() => {
+                self.report.rows.push((key, outcome));
+            }
+            Ok(None) if !followed.remove_whole(self.id, &key, &local.view.seed) => {}
+            Ok(Some(mut row))
+                if self.search.is_limited
+                    && !followed.has_whole(self.id, &key, &local.view.seed) =>
+            {
+                let rank = std::mem::take(&mut row.rank);
+                self.put_forward(Candidate {
+                    key,
+                    rank,
+                    row: Some(row),
+                });
+            }
+            _ => {
+                if self.search.is_volatile && matches!(outcome, Ok(Some(_))) {
+                    followed.add_whole(self.id, &key, &local.view.seed);
+                }
+                self.report.rows.push((key, outcome));
+            }
+        }
+    }
+
+    fn judge_part(&mut self, key: Key, id: u32, rank: Rank, span: usize, is_followed: bool) {
+        if is_followed {
+            let mut out = std::mem::take(&mut self.report.ceilings);
+            self.lower_to_rank(id, &key, &rank, &mut out);
+            self.report.ceilings = out;
+        }
+        let part = (self.search.tallied_score(&rank)).map(|score| self.tallied(id, &key, score));
+        if let Some((ceilings, part)) = self.ceilings.as_mut().zip(part) {
+            ceilings.raise(part, span, &mut self.report.ceilings);
+        } else if !is_followed {
+            self.put_forward(Candidate {
+                key,
+                rank,
+                row: None,
+            });
+        }
+    }
+
+    fn put_forward(&mut self, candidate: Candidate) {
+        if !is_within(&candidate.rank, self.threshold.as_ref()) {
+            return;
+        }
+        // A rank that ends in an unknown place cannot become the threshold, because the group's
+        // true rank could then fall outside it. So such a candidate is not counted against the
+        // depth.
+        if !self.search.is_limited || candidate.rank.last() == Some(&Place::Best) {
+            self.report.nominees.push((candidate.key, candidate.rank));
+            return;
+        }
+        self.candidates.push(candidate);
+        if self.candidates.len() / 2 > self.depth {
+            self.keep_best_candidates();
+        }
+    }
+
+    pub(super) fn keep_best_candidates(&mut self) {
+        if self.candidates.len() <= self.depth {
+            return;
+        }
+        // A scan and the changes may both have shown a group.
+        (self.candidates).sort_unstable_by(|a, b| (&a.rank, &a.key).cmp(&(&b.rank, &b.key)));
+        self.candidates.dedup_by(|a, b| a.key == b.key);
+        if self.candidates.len() > self.depth {
+            let threshold = self.candidates[self.depth - 1].rank.clone();
+            self.candidates.truncate(self.depth);
+            self.truncate_at(threshold);
+        }
+    }
+
+    fn truncate_at(&mut self, threshold: Rank) {
+        self.report.threshold = Some(threshold.clone());
+        self.tighten(threshold);
+    }
+}

@@ -1,0 +1,304 @@
+//! One search inside one cell. It decides, group by group, what the gateway must be told.
+//!
+//! # Invariant
+//!
+//! After each report, unless the watch is still waiting for a scan, the gateway has:
+//!
+//! - been told of every whole group that is within this watch's threshold;
+//! - been told of every part that is within the threshold or, for a tally, has a ceiling for every
+//!   part above the floor;
+//! - the current value of every followed group, which is empty if the group has vanished.
+//!
+//! A new watch establishes this by looking at every entry, and keeps it by looking at every change
+//! that could matter (see `ranking::pass`). An entry that was passed over need not be looked at
+//! again until it changes, because the threshold only ever tightens. If a report would have more
+//! candidates than the gateway asked for, the watch keeps the best, tightens its own threshold to
+//! the last of them, and says so in the report.
+
+mod judge;
+mod prefilter;
+
+use std::sync::Arc;
+
+use skewproof_aggregate::Group;
+use skewproof_join::{Entry, HeavyKey};
+use skewproof_query::Value;
+
+use self::judge::Candidate;
+use crate::cell::followed::Followed;
+use crate::cell::local::{GroupHandle, Local};
+use crate::protocol::key_hash::hash_key;
+use crate::protocol::key_set::KeySet;
+use crate::protocol::search::{Found, Parts, Search};
+use crate::protocol::{WatchId, WatchReport};
+use crate::ranking::rank::{self, Rank, is_within};
+use crate::ranking::tally::Ceilings;
+use crate::ranking::{Ranking, Reminders, Scorer, Scores};
+use crate::{Key, Set};
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub id: WatchId,
+    search: Arc<Search>,
+    pub ranking: Option<Ranking>,
+    /// The ranking as prepared for one version.
+    scorer: Option<(u64, Scorer)>,
+    depth: usize,
+    threshold: Option<Rank>,
+    /// No entry that scores under this can be within the threshold by itself.
+    least_score: f64,
+    /// No entry that scores under this matters, unless it is followed.
+    least_news: f64,
+    /// A tally needs a threshold, so until there is one, parts nominate their groups instead.
+    ceilings: Option<Ceilings>,
+    /// The most cells that a group may span.
+    cells: usize,
+    /// Whether it belongs to a subscription, and has yet to be shown some entries by a scan.
+    is_scanning: bool,
+
+    // The report being made.
+    /// Whether there may be anything in it.
+    pub is_dirty: bool,
+    report: WatchReport,
+    candidates: Vec<Candidate>,
+    /// Groups to look up when the pass is over: those that may have vanished, and those that
+    /// changed in a view where each has many entries.
+    touched: Set<Key>,
+}
+
+impl Watch {
+    pub fn new(
+        id: WatchId,
+        search: Arc<Search>,
+        depth: usize,
+        threshold: Option<Rank>,
+        cells: usize,
+    ) -> Self {
+        let mut watch = Self {
+            id,
+            ranking: search.ranking(),
+            depth: depth.max(1),
+            ceilings: match search.parts {
+                Parts::Tallied { precision } if threshold.is_some() => {
+                    Some(Ceilings::new(precision))
+                }
+                _ => None,
+            },
+            search,
+            least_score: f64::NEG_INFINITY,
+            least_news: f64::NEG_INFINITY,
+            cells,
+            ..Self::default()
+        };
+        if let Some(threshold) = threshold {
+            watch.tighten(threshold);
+        }
+        watch
+    }
+
+    pub fn keys(&self) -> &KeySet {
+        &self.search.keys
+    }
+
+    pub fn is_cheap(&self) -> bool {
+        self.search.is_cheap
+    }
+
+    /// Notes that it has begun to wait for a scan, or that the scan has ended. The gateway hears of
+    /// neither if both happen within one request.
+    pub fn note_scanning(&mut self, is_scanning: bool, dirty: &mut Vec<WatchId>) {
+        if std::mem::replace(&mut self.is_scanning, is_scanning) != is_scanning {
+            self.report.is_scanning = self.report.is_scanning.xor(Some(is_scanning));
+            dirty.extend((!self.is_dirty).then_some(self.id));
+            self.is_dirty = true;
+        }
+    }
+
+    pub fn tighten(&mut self, threshold: Rank) {
+        if is_within(&threshold, self.threshold.as_ref()) {
+            self.threshold = Some(threshold);
+            if let Some(ranking) = &self.ranking {
+                self.least_score = rank::least_score(ranking, self.threshold.as_ref());
+            }
+            self.least_news = match (self.search.parts, &self.ceilings) {
+                (Parts::Streamed, _) => f64::NEG_INFINITY,
+                (_, Some(ceilings)) => ceilings
+                    .floor(self.least_score, self.cells)
+                    .min(self.least_score),
+                _ => self.least_score,
+            };
+        }
+    }
+
+    /// The scorer, if an entry's score says anything about whether its group matters.
+    #[inline]
+    fn scorer(&mut self, local: &Local<'_>) -> Option<&Scorer> {
+        if !matches!(self.scorer, Some((prepared, _)) if prepared == local.version) {
+            let ranking = self.ranking.filter(|_| !local.has_distinct())?;
+            self.scorer = Some((local.version, Scorer::new(local.reading, ranking)));
+        }
+        self.scorer.as_ref().map(|(_, scorer)| scorer)
+    }
+
+    /// Whether every change to the cell may matter.
+    pub fn wants_everything(&self, local: Local<'_>) -> bool {
+        let is_unranked = self.ranking.is_none() || local.has_distinct();
+        is_unranked && self.keys().has_every_group() && self.search.key_filter.is_empty()
+    }
+
+    /// How many items the report has so far, other than those that the depth bounds.
+    pub fn reported(&self) -> usize {
+        self.report.len()
+    }
+
+    /// Looks at an entry that may have changed, and that may or may not match the fixed keys.
+    /// Returns the changes, however small, after which it must be shown the entry again.
+    pub fn observe(
+        &mut self,
+        local: &Local<'_>,
+        entry: Entry<'_>,
+        key: &[Value],
+        handle: &GroupHandle<'_>,
+        followed: &mut Followed,
+    ) -> Reminders {
+        let is_followed = followed.may_have_for(self.id, handle.hash);
+        let scorer = self.scorer(local);
+        let scores = scorer.map_or(Scores::UNBOUNDED, |scorer| scorer.scores(entry));
+        let (score, drifted, ceiling) = (scores.now, scores.drifted, scores.ceiling);
+        let is_outranked =
+            || self.is_outranked(local, handle, entry.row(0), |index| key[index].clone());
+        if !((is_followed || (self.is_news(local, handle, ceiling) && !is_outranked()))
+            && self.concerns(key))
+        {
+            return Reminders::NONE;
+        }
+        if !is_followed && let Some(reminders) = self.judge_by_score(local, key, handle, scores) {
+            return reminders;
+        }
+        let is_close = drifted == ceiling || self.is_news(local, handle, drifted);
+        if local.has_distinct() {
+            self.is_dirty = true;
+            self.touched.get_or_insert_with(key, |key| Key::from(key));
+        } else if is_followed || score == ceiling || self.is_news(local, handle, score) {
+            self.is_dirty = true;
+            let group = Group::new(&[], entry.partial());
+            self.judge(*local, Key::from(key), handle, group, followed);
+        }
+        if self.wants_everything(*local) {
+            return Reminders::NONE;
+        }
+        match is_followed || is_close {
+            true => Reminders::ALL,
+            false => Reminders::SIDES,
+        }
+    }
+
+    /// Notes that the entry with this id and these group keys is gone.
+    pub fn observe_vanished(
+        &mut self,
+        local: &Local<'_>,
+        id: u32,
+        key: &[Value],
+        is_followed: bool,
+    ) {
+        let may_be_held =
+            is_followed || !self.follows_rows() || self.search.parts == Parts::Streamed;
+        if (may_be_held || local.has_distinct()) && self.concerns(key) {
+            self.forget_id(id);
+            self.is_dirty = true;
+            self.touched.get_or_insert_with(key, |key| Key::from(key));
+        }
+    }
+
+    /// Drops what it has noted under an id. The gateway hears of that with the next report, since a
+    /// ceiling that is left only loosens a bound.
+    pub fn forget_id(&mut self, id: u32) {
+        if let Some(ceilings) = &mut self.ceilings {
+            ceilings.withdraw(id, &mut self.report.ceilings);
+        }
+    }
+
+    fn concerns(&self, key: &[Value]) -> bool {
+        self.keys().contains(key) && self.search.admits(key)
+    }
+
+    /// Whether it remembers which whole rows it has sent. If not, it has sent them all.
+    fn follows_rows(&self) -> bool {
+        self.search.is_limited || self.search.is_volatile
+    }
+
+    /// Whether an entry under a heavy key could be news if it had this score.
+    pub fn may_want(&self, key: HeavyKey<'_>, ranking: Ranking, score: f64) -> bool {
+        let may_match = |(index, value): (usize, &Value)| {
+            key.key_value(index).is_none_or(|held| held == *value)
+        };
+        self.ranking == Some(ranking)
+            && score >= self.least_news
+            && self.keys().slices().any(|mut fixed| fixed.all(may_match))
+    }
+
+    /// Whether a group that the gateway does not follow might have to be reported, given that its
+    /// score is at most `score`.
+    fn is_news(&self, local: &Local<'_>, handle: &GroupHandle<'_>, score: f64) -> bool {
+        match (self.search.parts, &self.ceilings) {
+            _ if score < self.least_news => false,
+            _ if score >= self.least_score => true,
+            (Parts::Streamed, _) => self.span(local, handle) > 1,
+            (_, Some(ceilings)) if score > ceilings.of(handle.id) => {
+                let span = self.span(local, handle);
+                span > 1 && score > ceilings.floor(self.least_score, span)
+            }
+            _ => false,
+        }
+    }
+
+    fn span(&self, local: &Local<'_>, handle: &GroupHandle<'_>) -> usize {
+        match self.search.parts {
+            Parts::Absent => 1,
+            _ if self.search.sends_only_parts() => usize::MAX,
+            _ => local.span(handle.fingerprint),
+        }
+    }
+
+    /// The groups that must be gathered and [judged](Self::judge_gathered) before it reports.
+    pub fn take_touched(&mut self) -> Set<Key> {
+        std::mem::take(&mut self.touched)
+    }
+
+    pub fn judge_gathered(
+        &mut self,
+        local: Local<'_>,
+        key: Key,
+        id: u32,
+        group: Group,
+        followed: &mut Followed,
+    ) {
+        let handle = GroupHandle {
+            id,
+            hash: hash_key(&key, &local.view.seed),
+            fingerprint: &|index| key[index].fingerprint(&local.view.seed),
+        };
+        self.judge(local, key.clone(), &handle, group, followed);
+    }
+
+    /// Finishes this request's work, and returns the report unless it is empty.
+    pub fn report(&mut self, local: Local<'_>, followed: &mut Followed) -> Option<WatchReport> {
+        debug_assert!(self.touched.is_empty(), "some groups have not been judged");
+        self.is_dirty = false;
+        self.keep_best_candidates();
+        for Candidate { key, rank, row } in self.candidates.drain(..) {
+            if let Some(row) = row {
+                followed.add_whole(self.id, &key, &local.view.seed);
+                self.report
+                    .rows
+                    .push((key, Ok(Some(Found { rank, ..row }))));
+            } else {
+                self.report.nominees.push((key, rank));
+            }
+        }
+        (self.report.len() > 0
+            || self.report.threshold.is_some()
+            || self.report.is_scanning.is_some())
+        .then(|| std::mem::take(&mut self.report))
+    }
+}

@@ -1,0 +1,186 @@
+//! Works out how much of a selection the cells can decide by themselves.
+
+use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, View};
+
+use crate::gateway::limit::has_limit_or_offset;
+use crate::gateway::slices::Slices;
+use crate::protocol::key_set::{Fixed, KeySet};
+use crate::protocol::search::{Lead, Parts, Search};
+use crate::ranking::rank::{Direction, Place, Rank};
+use crate::ranking::tally::COARSEST;
+
+/// The search for a plan under which groups span cells, and the threshold that its filter implies.
+pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
+    let view = &*selection.view;
+    let order = selection
+        .order
+        .iter()
+        .map(|key| (key.expr.clone(), direction(key)));
+    let is_ordered = !selection.order.is_empty() || has_limit_or_offset(selection);
+    let is_star = selection
+        .outputs
+        .iter()
+        .map(Expr::as_column)
+        .eq((0..view.columns.len()).map(Some));
+    let mut search = Search {
+        order: is_ordered.then(|| order.collect()),
+        outputs: (!is_star).then(|| selection.outputs.clone()),
+        ..Search::default()
+    };
+    let on_aggregates = split_filter(selection, &mut search);
+    search.is_volatile = !on_aggregates.is_empty();
+    let order = selection.order.iter().map(|key| &key.expr);
+    let mut exprs = (search.filter.iter().chain(order)).chain(&selection.outputs);
+    search.is_cheap = exprs.all(Expr::is_cheap) && finishes_cheaply(view);
+    let lists_groups = search.keys.lists_groups(view);
+    let wants_all = selection.limit.is_none() && !search.is_volatile;
+    search.is_slice = lists_groups || (wants_all && !search.keys.has_every_group());
+    if lists_groups {
+        return (search, None);
+    }
+    let mut threshold = None;
+    if selection.limit.is_some() {
+        search.is_limited = true;
+        search.lead = lead_of_order(selection);
+    } else if let Some((lead, place)) = on_aggregates.iter().find_map(|c| as_threshold(view, c)) {
+        search.lead = vec![lead];
+        threshold = Some(vec![place, Place::Worst]);
+    }
+    search.parts = match search.lead.first() {
+        None | Some(Lead::Unknown) => Parts::Streamed,
+        Some(&Lead::Aggregate(index, direction)) if adds_up(view, index, direction) => {
+            Parts::Tallied {
+                precision: COARSEST,
+            }
+        }
+        Some(_) => Parts::Nominated,
+    };
+    (search, threshold)
+}
+
+fn direction(key: &SortKey) -> Direction {
+    Direction {
+        descending: key.descending,
+        nulls_first: key.nulls_first,
+    }
+}
+
+/// Rewrites an expression over the view's columns as one over its group keys and aggregates.
+pub(super) fn unfold(view: &View, expr: &Expr) -> Expr {
+    expr.substitute(&mut |column, _| view.outputs[column].clone())
+}
+
+pub(super) fn needs_only_keys(view: &View, expr: &Expr) -> bool {
+    expr.columns()
+        .iter()
+        .all(|&column| column < view.group_keys)
+}
+
+/// Fills in the search's filters, and returns the conditions that read aggregates, HAVING's too.
+fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
+    let view = &*selection.view;
+    let mut conditions = view
+        .having
+        .as_ref()
+        .map_or(&[][..], Expr::conjuncts)
+        .to_vec();
+    let mut slices = Slices::everything();
+    for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
+        let unfolded = unfold(view, conjunct);
+        if !slices.narrow(view, &unfolded) {
+            search.filter.push(conjunct.clone());
+            conditions.push(unfolded);
+        }
+    }
+    search.keys = KeySet::new(slices.all);
+    let (on_keys, on_aggregates) = conditions
+        .into_iter()
+        .partition(|c| needs_only_keys(view, c));
+    search.key_filter = on_keys;
+    on_aggregates
+}
+
+/// The keys that a selection's filter sets equal to constants. In a shared view, they say whose
+/// reader it is for.
+pub(super) fn fixed_keys(selection: &Selection) -> Fixed {
+    let conjuncts = selection.filter.iter().flat_map(Expr::conjuncts);
+    let equalities = conjuncts.filter_map(|conjunct| {
+        let unfolded = unfold(&selection.view, conjunct);
+        (unfolded.as_equality()).map(|(key, value)| (key, value.clone()))
+    });
+    equalities.collect()
+}
+
+/// Whether the view's own expressions take little time on any group.
+pub(super) fn finishes_cheaply(view: &View) -> bool {
+    view.having.iter().chain(&view.outputs).all(Expr::is_cheap)
+}
+
+/// Whether parts together can rank earlier than each does alone.
+fn adds_up(view: &View, index: usize, direction: Direction) -> bool {
+    match view.aggregates[index].function {
+        Function::Sum => true,
+        Function::Count => direction.descending,
+        Function::Avg | Function::Min | Function::Max | Function::Latest => false,
+        // It lies between the least and the greatest of the parts' percentiles, as a mean does.
+        Function::Percentile(_) => false,
+    }
+}
+
+/// The leading ORDER BY terms that a single part can bound. Only one aggregate can be among them,
+/// because a second might have its best value in a different part.
+fn lead_of_order(selection: &Selection) -> Vec<Lead> {
+    let view = &*selection.view;
+    let mut leads = Vec::new();
+    let mut has_aggregate = false;
+    for key in &selection.order {
+        let (term, direction) = (unfold(view, &key.expr), direction(key));
+        match term
+            .as_column()
+            .and_then(|column| column.checked_sub(view.group_keys))
+        {
+            None if needs_only_keys(view, &term) => leads.push(Lead::Key(term, direction)),
+            Some(index)
+                if !has_aggregate && (leads.is_empty() || !adds_up(view, index, direction)) =>
+            {
+                has_aggregate = true;
+                leads.push(Lead::Aggregate(index, direction));
+            }
+            _ => {
+                leads.push(Lead::Unknown);
+                return leads;
+            }
+        }
+    }
+    let keys = view.keys[..view.group_keys].iter().enumerate();
+    leads
+        .extend(keys.map(|(index, key)| Lead::Key(Expr::Column(index, key.ty()), Direction::TIES)));
+    leads
+}
+
+/// Reads a comparison of an aggregate with a constant as "ranks no later than the constant".
+fn as_threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
+    let Expr::Call(Operator::Compare(comparison), arguments, _) = condition else {
+        return None;
+    };
+    let (column, constant, is_flipped) = match &arguments[..] {
+        [Expr::Column(column, _), Expr::Literal(constant, _)] => (column, constant, false),
+        [Expr::Literal(constant, _), Expr::Column(column, _)] => (column, constant, true),
+        _ => return None,
+    };
+    let index = column.checked_sub(view.group_keys)?;
+    let descending = match comparison {
+        Comparison::Greater | Comparison::GreaterOrEqual => !is_flipped,
+        Comparison::Less | Comparison::LessOrEqual => is_flipped,
+        Comparison::Equal => view.aggregates[index].function != Function::Min,
+        Comparison::NotEqual => return None,
+    };
+    let direction = Direction {
+        descending,
+        nulls_first: false,
+    };
+    Some((
+        Lead::Aggregate(index, direction),
+        direction.place(constant.clone()),
+    ))
+}

@@ -1,0 +1,182 @@
+//! The groups that a gateway holds for one search: merges parts, and keeps the rows they make.
+
+use skewproof_aggregate::{Count, Group};
+use skewproof_hypercube::CellIndex;
+use skewproof_query::{Shape, SqlError, Value, View};
+
+use crate::gateway::changes::{Changes, net};
+use crate::protocol::search::{Found, Outcome, Parts, Search};
+use crate::ranking::rank::{Rank, is_within};
+use crate::{Key, Map};
+
+/// Where a held group lies.
+#[derive(Debug)]
+pub(crate) enum GroupLocation {
+    Whole(CellIndex),
+    /// The latest part from each cell that has one, by cell.
+    Parts(Vec<(CellIndex, Group)>),
+}
+
+#[derive(Debug)]
+pub(crate) struct HeldGroup {
+    pub location: GroupLocation,
+    pub row: Option<Found>,
+    is_stale: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Held {
+    pub groups: Map<Key, HeldGroup>,
+    /// Groups with parts that their row does not reflect yet.
+    stale: Vec<Key>,
+    /// The least error of any group.
+    failure: Option<SqlError>,
+    /// How the rows have changed since they were last published, if a subscription needs to know.
+    pub changes: Option<Changes>,
+}
+
+impl Held {
+    pub fn contains(&self, key: &Key) -> bool {
+        self.groups.contains_key(key)
+    }
+
+    /// Forgets every group, but not how the rows have changed.
+    pub fn clear(&mut self) {
+        for group in std::mem::take(&mut self.groups).into_values() {
+            self.count(group.row, -1);
+        }
+        *self = Self {
+            changes: self.changes.take().map(net),
+            ..Self::default()
+        };
+    }
+
+    pub fn set_whole(&mut self, cell: CellIndex, key: Key, outcome: Outcome) {
+        let group = HeldGroup {
+            location: GroupLocation::Whole(cell),
+            row: self.accept(outcome),
+            is_stale: false,
+        };
+        let old = match group.row {
+            Some(_) => self.groups.insert(key, group),
+            None => self.groups.remove(&key),
+        };
+        self.count(old.and_then(|old| old.row), -1);
+    }
+
+    pub fn forget(&mut self, key: &Key) {
+        let old = self.groups.remove(key);
+        self.count(old.and_then(|old| old.row), -1);
+    }
+
+    /// Starts to hold a spanning group, or notes that its parts are about to change.
+    pub fn touch(&mut self, key: Key) -> &mut GroupLocation {
+        let new = || HeldGroup {
+            location: GroupLocation::Parts(Vec::with_capacity(1)),
+            row: None,
+            is_stale: false,
+        };
+        let group = self.groups.entry(key.clone()).or_insert_with(new);
+        if !std::mem::replace(&mut group.is_stale, true) {
+            self.stale.push(key);
+        }
+        &mut group.location
+    }
+
+    /// Swaps `part` for the one that this cell sent before, if any. An empty part only removes that
+    /// one. Returns whether the group is held.
+    pub fn swap_part(&mut self, cell: CellIndex, key: &[Value], part: &mut Group) -> bool {
+        let Some((key, group)) = self.groups.get_key_value_mut(key) else {
+            return false;
+        };
+        if let GroupLocation::Parts(parts) = &mut group.location {
+            match parts.binary_search_by_key(&cell, |(cell, _)| *cell) {
+                Ok(index) if part.is_empty() => drop(parts.remove(index)),
+                Err(_) if part.is_empty() => {}
+                Ok(index) => std::mem::swap(&mut parts[index].1, part),
+                Err(index) => parts.insert(index, (cell, part.clone())),
+            }
+            if !std::mem::replace(&mut group.is_stale, true) {
+                self.stale.push(key.clone());
+            }
+        }
+        true
+    }
+
+    /// Brings every row up to date. Call it only when all the parts asked for have come.
+    pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
+        let mut groups = std::mem::take(&mut self.groups);
+        for key in std::mem::take(&mut self.stale) {
+            let Some(HeldGroup {
+                location: GroupLocation::Parts(parts),
+                row,
+                is_stale,
+            }) = groups.get_mut(&key)
+            else {
+                continue;
+            };
+            let outcome = if let [(_, only)] = &parts[..] {
+                search.finish(view, &key, only)
+            } else {
+                let mut merged = Group::empty(view);
+                parts.iter().for_each(|(_, part)| merged.merge(part));
+                search.finish(view, &key, &merged)
+            };
+            *is_stale = false;
+            let old = std::mem::replace(row, self.accept(outcome));
+            self.count(old, -1);
+            // Nothing follows a streamed group, so nothing else would ever drop it.
+            if parts.is_empty() && search.parts == Parts::Streamed && view.shape != Shape::Total {
+                groups.remove(&key);
+            }
+        }
+        self.groups = groups;
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn accept(&mut self, outcome: Outcome) -> Option<Found> {
+        let row = outcome.unwrap_or_else(|error| {
+            self.fail(error);
+            None
+        });
+        if self.changes.is_some() {
+            self.count(row.clone(), 1);
+        }
+        row
+    }
+
+    fn count(&mut self, row: Option<Found>, sign: i64) {
+        if let (Some(changes), Some(row)) = (&mut self.changes, row) {
+            match narrow(row.copies) {
+                Ok(copies) => changes.push((row.values, copies * sign)),
+                Err(error) => self.fail(error),
+            }
+        }
+    }
+
+    fn fail(&mut self, error: SqlError) {
+        self.failure = self.failure.take().into_iter().chain([error]).min();
+    }
+
+    /// The rows as they were before `changes`.
+    pub fn published_rows(&self) -> Changes {
+        let rows = self.groups.values().filter_map(|group| group.row.as_ref());
+        let rows = rows.filter_map(|row| Some((row.values.clone(), narrow(row.copies).ok()?)));
+        let undone = (self.changes.iter().flatten()).map(|(row, copies)| (row.clone(), -copies));
+        net(rows.chain(undone).collect())
+    }
+
+    /// The rows that are within the threshold, in order.
+    pub fn ranked(&self, threshold: Option<&Rank>) -> Vec<&Found> {
+        debug_assert!(self.stale.is_empty(), "some parts have not been merged");
+        let rows = self.groups.values().filter_map(|group| group.row.as_ref());
+        let mut rows: Vec<_> = rows.filter(|row| is_within(&row.rank, threshold)).collect();
+        rows.sort_unstable_by(|a, b| a.rank.cmp(&b.rank));
+        rows
+    }
+}
+
+/// A bag's count as a subscriber gets it.
+pub(crate) fn narrow(copies: Count) -> Result<i64, SqlError> {
+    i64::try_from(copies).map_err(|_| SqlError::out_of_range("bigint"))
+}

@@ -1,0 +1,233 @@
+//! A gateway's side of the protocol: gathers commands by cell, and sends them in rounds.
+
+mod rounds;
+#[cfg(test)]
+mod tests;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use skewproof_hash::Seed;
+use skewproof_hypercube::{CellIndex, Plan};
+use skewproof_query::{Alias, Expr, OnError, Scope, SqlError, Value, View};
+
+use self::rounds::Ahead;
+pub(crate) use self::rounds::{Receiver, RoundError};
+use crate::protocol::key_hash::hash_key;
+use crate::protocol::{Following, WatchCommand, WatchId};
+use crate::{Cells, Map};
+
+#[derive(Debug, Default)]
+struct Link {
+    /// The identity of the cell at the other end.
+    peer: u64,
+    commands: Vec<(WatchId, WatchCommand)>,
+    following: Vec<Arc<Following>>,
+    /// A digest of all that `following` has ever held.
+    following_digest: u64,
+    /// Whether the commands cannot wait for the next version.
+    is_urgent: bool,
+    /// Where the cell's scan has got to, if it is unfinished.
+    rest: Option<u32>,
+    /// How many entries the cell had at its last answer.
+    entries: u32,
+    watches: usize,
+    digest: Option<u64>,
+    has_plan: bool,
+    /// Whether the plan that the cell has is no longer in force.
+    has_old_plan: bool,
+    /// Why a response of the cell went missing, if one did. What the cell remembers is then unknown,
+    /// so it is asked nothing more, and counts as replaced at the next version.
+    broken: Option<String>,
+}
+
+impl Link {
+    fn leads_to(&self, peer: u64) -> bool {
+        self.peer == peer && self.broken.is_none()
+    }
+
+    fn may_scan(&self) -> bool {
+        let opens = |(_, command): &(_, WatchCommand)| matches!(command, WatchCommand::Open { .. });
+        self.rest.is_some() || self.commands.iter().any(opens)
+    }
+
+    fn to(peer: u64) -> Self {
+        Self {
+            peer,
+            ..Self::default()
+        }
+    }
+}
+
+/// How the cells have changed since the last version, when most of them have not.
+pub(crate) struct Replacement {
+    pub old_plan: Arc<Plan>,
+    /// For each place, whether a new cell has it.
+    pub replaced: Vec<bool>,
+}
+
+/// The links to all the cells of one plan. After a round that is cancelled, or that fails in any way
+/// but [`RoundError::Interrupted`], they are useless.
+pub(crate) struct Links {
+    seed: Seed,
+    plan: Arc<Plan>,
+    links: Vec<Link>,
+    /// What has yet to be given to the links, by the cells that it is for. Most groups span the
+    /// same cells, which then share one list.
+    following: Map<Vec<CellIndex>, Following>,
+    ahead: Option<Ahead>,
+    /// The latest version that any cell has been asked about. A cell cannot go back from it.
+    asked_through: u64,
+    /// Whether cells remember watches between rounds.
+    is_standing: bool,
+    /// Whether every cell must be asked, because any might know of an error that fails the view.
+    asks_all: bool,
+    /// The cell that has the view's failed records, if they would fail it. It must always be asked.
+    failed_records: Option<CellIndex>,
+    pub on_error: OnError,
+    /// By the latest answer of each cell that has any.
+    scoped_failures: Map<CellIndex, Vec<(Scope, SqlError)>>,
+}
+
+impl Links {
+    pub fn new(view: &View, cells: &impl Cells, on_error: OnError, is_standing: bool) -> Self {
+        Self {
+            seed: view.seed,
+            plan: Arc::new(cells.plan().clone()),
+            links: (0..cells.plan().cells())
+                .map(|cell| Link::to(cells.identity(cell)))
+                .collect(),
+            following: Map::default(),
+            ahead: None,
+            asked_through: 0,
+            is_standing,
+            asks_all: any_cell_can_fail(view, on_error),
+            failed_records: cell_of_failed_records(view, cells.plan(), on_error),
+            on_error,
+            scoped_failures: Map::default(),
+        }
+    }
+
+    /// Fails if a failed record concerns a reader who fixes these keys.
+    pub fn check_scope(&self, fixed: &[(usize, Value)]) -> Result<(), SqlError> {
+        let failures = self.scoped_failures.values().flatten();
+        let errors = failures.filter_map(|(scope, error)| scope.concerns(fixed).then_some(error));
+        errors.min().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// The mean number of entries in a cell, by their last answers.
+    pub fn mean_entries(&self) -> usize {
+        let entries = self.links.iter().map(|link| link.entries as usize);
+        entries.sum::<usize>() / self.links.len()
+    }
+
+    /// Whether these are the very cells and plan that the links lead to.
+    pub fn lead_to(&self, cells: &impl Cells) -> bool {
+        let mut links = self.links.iter().enumerate();
+        *self.plan == *cells.plan() && links.all(|(cell, link)| link.leads_to(cells.identity(cell)))
+    }
+
+    /// Whether some links are broken, and all the others can be asked about these cells' version.
+    pub fn lack_some_of(&self, cells: &impl Cells) -> bool {
+        let mut links = self.links.iter().enumerate();
+        (*self.plan == *cells.plan() && self.on_error == cells.on_error())
+            && cells.version() >= self.asked_through
+            && self.links.iter().any(|link| link.broken.is_some())
+            && links.all(|(cell, link)| link.broken.is_some() || link.peer == cells.identity(cell))
+    }
+
+    /// Keeps the links to the cells that carry on, and starts afresh with the rest. `None` if most
+    /// have been replaced, when it is as cheap to open every search again.
+    pub fn pass_to(&mut self, view: &View, cells: &impl Cells) -> Option<Replacement> {
+        if !self.plan.has_shape_of(cells.plan()) || cells.version() < self.asked_through {
+            return None;
+        }
+        let is_new = |(cell, link): (usize, &Link)| !link.leads_to(cells.identity(cell));
+        let replaced: Vec<bool> = self.links.iter().enumerate().map(is_new).collect();
+        if 4 * replaced.iter().filter(|is| **is).count() > 3 * replaced.len() {
+            return None;
+        }
+        self.share_following();
+        for (cell, link) in self.links.iter_mut().enumerate() {
+            if replaced[cell] {
+                *link = Link::to(cells.identity(cell));
+            }
+            link.has_old_plan = link.has_plan;
+        }
+        self.failed_records = cell_of_failed_records(view, cells.plan(), self.on_error);
+        let old_plan = std::mem::replace(&mut self.plan, Arc::new(cells.plan().clone()));
+        Some(Replacement { old_plan, replaced })
+    }
+
+    /// Queues a command. Each `Open` must be matched by a `Close`, also before opening again.
+    pub fn send(&mut self, cells: &[CellIndex], watch: WatchId, command: &WatchCommand) {
+        let is_urgent = matches!(command, WatchCommand::Open { .. });
+        if !is_urgent && !self.is_standing {
+            return;
+        }
+        if let (Some(ahead), WatchCommand::Open { .. }) = (&mut self.ahead, command) {
+            ahead.outdated.insert(watch);
+        }
+        for &cell in cells {
+            let link = &mut self.links[cell];
+            match command {
+                WatchCommand::Open { .. } => link.watches += 1,
+                WatchCommand::Close => link.watches -= 1,
+                _ => {}
+            }
+            link.is_urgent |= is_urgent;
+            link.commands.push((watch, command.clone()));
+        }
+    }
+
+    /// Asks for a spanning group's parts, now and whenever they change.
+    pub fn follow(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+        let following = self.following.entry(cells).or_default();
+        following.begun.push(watch);
+        following.keys.extend_from_slice(key);
+    }
+
+    /// Ends that. The cells hear of it with their next request.
+    pub fn unfollow(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+        if self.is_standing {
+            let following = self.following.entry(cells).or_default();
+            following.ended.push((watch, hash_key(key, &self.seed)));
+        }
+    }
+
+    fn share_following(&mut self) {
+        for (cells, following) in self.following.drain() {
+            let digest = self.seed.mixer().hash_one(&following);
+            let following = Arc::new(following);
+            for cell in cells {
+                let link = &mut self.links[cell];
+                link.is_urgent |= !following.begun.is_empty();
+                link.following.push(following.clone());
+                link.following_digest = self.seed.mixer().hash_one((link.following_digest, digest));
+            }
+        }
+    }
+}
+
+/// Whether any cell might know of an error that fails the whole view. Only the expressions that
+/// cells evaluate count, since a record that fails by itself goes to [one cell](cell_of_failed_records).
+pub(crate) fn any_cell_can_fail(view: &View, on_error: OnError) -> bool {
+    on_error == OnError::Fail && view.conditions.iter().chain(&view.keys).any(Expr::can_fail)
+}
+
+/// The cell that has every record that failed before the join, and every error of the views that
+/// this one reads, if there can be any that would fail it.
+pub(crate) fn cell_of_failed_records(
+    view: &View,
+    plan: &Plan,
+    on_error: OnError,
+) -> Option<CellIndex> {
+    let mut deciding = view.aliases.iter().flat_map(Alias::deciding_expressions);
+    let can_fail =
+        on_error == OnError::Fail && (view.reads_views() || deciding.any(Expr::can_fail));
+    can_fail.then(|| skewproof_join::cell_of_failures(view, plan))
+}

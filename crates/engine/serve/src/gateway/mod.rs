@@ -1,0 +1,37 @@
+//! The side of a read that runs in a gateway.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `select`, `errors` | one-off reads of a view's rows, and of its errors |
+//! | `aggregate` | a one-off aggregate over a view's rows, which the cells compute |
+//! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
+//! | `lane` | which subscriptions are too costly to share their rounds with the rest |
+//! | `subscription`, `changes` | the delivery of changes to each reader |
+//! | `compile`, `slices` | from a selection to the search that cells run |
+//! | `tracker` | one selection: decides whether its answer is known, and what to ask next |
+//! | `held`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
+//! | `links`, `cells` | rounds of requests, and what they need from the cluster |
+
+mod aggregate;
+mod cells;
+mod changes;
+mod compile;
+mod errors;
+mod held;
+mod lane;
+mod limit;
+mod links;
+mod select;
+mod shared_selection;
+mod slices;
+mod standing;
+mod subscription;
+mod tracker;
+
+pub use aggregate::aggregate;
+pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
+pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
+pub use lane::{Lane, Leaver, Presence};
+pub use select::{is_light, is_scan, select};
+pub use standing::Standing;
+pub use subscription::{Publisher, SharedUpdate, Subscriber, Subscription, Update};

@@ -1,0 +1,199 @@
+//! One selection that has subscribers: its tracker, and the publishing of what that finds.
+//!
+//! Changing a tally's precision takes a scan of the view, which can last a second. So the selection
+//! starts a *successor* with the new precision, and goes on publishing until that has settled. Its
+//! subscribers then move to the successor, and notice nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use skewproof_hypercube::CellIndex;
+use skewproof_query::{Selection, SqlError};
+
+use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::lane::Cost;
+use crate::gateway::limit::has_limit_or_offset;
+use crate::gateway::links::Links;
+use crate::gateway::subscription::{Subscriber, Subscribers};
+use crate::gateway::tracker::{Progress, Tracker};
+use crate::protocol::{WatchId, WatchReport};
+
+/// Versions for which a top-N outlives its last reader. Opening one scans the view, and
+/// dashboards that lose their connections all come back at once.
+const LINGER_VERSIONS: u64 = 100;
+
+/// A selection whose reports mention more groups than this is processed after the others.
+const MAX_PROMPT_NEWS: usize = 256;
+
+#[derive(Debug)]
+pub(super) struct SharedSelection {
+    pub tracker: Tracker,
+    pub subscribers: Subscribers,
+    /// The rows last published, if the selection has a LIMIT or an OFFSET.
+    published: Bag,
+    published_version: u64,
+    pub is_open: bool,
+    /// The version from which it may be closed if it has no readers.
+    kept_until: u64,
+    /// Whether the tracker has anything to work on.
+    pub has_news: bool,
+    /// Reports that wait for its next step, if it can be put off.
+    deferred: Vec<(CellIndex, WatchReport)>,
+    pub cost: Cost,
+    /// Whether its successor has settled. Only the two of them have a copy of this.
+    successor: Option<Arc<AtomicBool>>,
+    /// The same, if it is a successor itself.
+    predecessor: Option<Arc<AtomicBool>>,
+}
+
+impl SharedSelection {
+    pub fn new(id: WatchId, selection: Selection) -> Self {
+        let mut tracker = Tracker::new(id, selection);
+        if tracker.selection.view.rows_can_leave() {
+            tracker.keep_spares();
+        }
+        Self::of_tracker(tracker)
+    }
+
+    fn of_tracker(tracker: Tracker) -> Self {
+        Self {
+            tracker,
+            subscribers: Subscribers::default(),
+            published: Bag::default(),
+            published_version: 0,
+            is_open: false,
+            kept_until: 0,
+            has_news: false,
+            deferred: Vec::new(),
+            cost: Cost::default(),
+            successor: None,
+            predecessor: None,
+        }
+    }
+
+    pub fn is_unused(&self, version: u64) -> bool {
+        self.subscribers.is_empty() && version >= self.kept_until && !is_shared(&self.predecessor)
+    }
+
+    pub fn needs_successor(&self) -> bool {
+        self.tracker.wants_successor() && !is_shared(&self.successor)
+    }
+
+    pub fn start_successor(&mut self, id: WatchId) -> Self {
+        self.successor = Some(Arc::default());
+        Self {
+            predecessor: self.successor.clone(),
+            cost: self.cost.of_successor(),
+            ..Self::of_tracker(self.tracker.successor(id))
+        }
+    }
+
+    /// Notes that it is about to be opened again in another lane, so that its predecessor goes on.
+    pub fn unsettle(&self) {
+        (self.predecessor.iter()).for_each(|has_settled| has_settled.store(false, Relaxed));
+    }
+
+    /// Whether its subscribers should move to its successor now.
+    pub fn is_succeeded(&self) -> bool {
+        is_shared(&self.successor) && self.successor.iter().any(|it| it.load(Relaxed))
+    }
+
+    /// Opens it if need be, unless it is unused. One that has come from a lane that was further
+    /// ahead waits until `version` has caught up, since its readers cannot go back.
+    pub fn prepare(&mut self, version: u64, links: &mut Links) {
+        if self.tracker.selection.limit.is_some() && !self.subscribers.is_empty() {
+            self.kept_until = version.saturating_add(LINGER_VERSIONS);
+        }
+        if !self.is_open && !self.is_unused(version) && version >= self.published_version {
+            self.deferred.clear();
+            self.tracker.open(links);
+            (self.is_open, self.has_news) = (true, true);
+        }
+    }
+
+    pub fn close(&mut self, links: &mut Links) {
+        if std::mem::take(&mut self.is_open) {
+            self.tracker.close(links);
+        }
+    }
+
+    /// Removes the subscribers that must move, judged by what they asked for.
+    pub fn release(&mut self, must_move: impl Fn(&Selection) -> bool) -> Vec<Subscriber> {
+        let published = || match has_limit_or_offset(&self.tracker.selection) {
+            true => self.published.rows(),
+            false => self.tracker.held.published_rows(),
+        };
+        self.subscribers.release(must_move, published)
+    }
+
+    /// Whether it needed more rounds than its last version had.
+    pub fn is_behind(&self) -> bool {
+        self.is_open && self.has_news && !self.tracker.is_scanning()
+    }
+
+    /// Whether it has readers who get nothing until a scan has ended.
+    pub fn awaits_scan(&self) -> bool {
+        self.is_open && self.tracker.is_scanning() && !self.subscribers.is_empty()
+    }
+
+    pub fn receive(&mut self, cell: CellIndex, report: WatchReport) {
+        self.has_news = true;
+        let is_scanning = report.is_scanning.is_some() || self.tracker.is_scanning();
+        if self.tracker.has_settled && !is_scanning {
+            self.cost.charge(report.len());
+        }
+        match self.tracker.needs_no_completion() && !is_scanning {
+            true => self.deferred.push((cell, report)),
+            false => {
+                self.receive_deferred();
+                self.tracker.receive(cell, report);
+            }
+        }
+    }
+
+    pub fn receive_deferred(&mut self) {
+        for (cell, report) in self.deferred.drain(..) {
+            self.tracker.receive(cell, report);
+        }
+    }
+
+    /// Whether it has much to do, all of which it can do without asking the cells again.
+    pub fn can_be_put_off(&self) -> bool {
+        let news = self.deferred.iter().map(|(_, report)| report.len());
+        news.sum::<usize>() > MAX_PROMPT_NEWS
+    }
+
+    /// Publishes `version` if the tracker settles.
+    pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
+        self.tracker.check_scope(links)?;
+        let mut changes = Changes::new();
+        if self.has_news {
+            self.receive_deferred();
+            let progress = self.tracker.step(version, links)?;
+            self.cost.review(version, &self.tracker);
+            if progress != Progress::Settled {
+                return Ok(progress);
+            }
+            self.has_news = false;
+            changes = match has_limit_or_offset(&self.tracker.selection) {
+                true => self.published.replace(&self.tracker.rows()?),
+                // Every held row is in the result, so their changes are its changes.
+                false => (self.tracker.held.changes.replace(changes)).unwrap_or_default(),
+            };
+        }
+        let mut rows = None;
+        if self.subscribers.awaits_rows(version) {
+            let all = self.tracker.rows()?.into_iter();
+            rows = Some(all.map(|(row, copies)| (row.clone(), copies)).collect());
+        }
+        self.subscribers.publish(version, changes, rows);
+        self.published_version = version;
+        (self.predecessor.iter()).for_each(|has_settled| has_settled.store(true, Relaxed));
+        Ok(Progress::Settled)
+    }
+}
+
+/// Whether the other selection of a pair still exists.
+fn is_shared(flag: &Option<Arc<AtomicBool>>) -> bool {
+    flag.as_ref().is_some_and(|it| Arc::strong_count(it) > 1)
+}

@@ -1,0 +1,275 @@
+//! A selection compiled into what cells and the gateway both need to judge a group.
+//!
+//! A *whole* group lies in one cell, which finishes, filters and ranks it. A *spanning* group has
+//! a *part* in each of several cells, and no one cell knows its row. [`Parts`] says which of those
+//! parts the gateway must hear about.
+
+use serde::{Deserialize, Serialize};
+use skewproof_aggregate::{Count, Group};
+use skewproof_hypercube::{CellIndex, Plan};
+use skewproof_query::{Expr, Function, Metered, OnError, Row, SqlError, Value, View};
+
+use super::error_rows;
+use super::key_set::KeySet;
+use crate::ranking::rank::{self, Direction, Place, Rank};
+use crate::ranking::{Ranked, Ranking};
+
+/// A row that passed the filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub values: Row,
+    pub copies: Count,
+    /// Empty if the order of rows does not matter.
+    pub rank: Rank,
+}
+
+/// What a complete group gives the reader.
+pub(crate) type Outcome = Result<Option<Found>, SqlError>;
+
+/// How cells tell the gateway about their parts of spanning groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Parts {
+    /// Under this plan, no group of the search spans cells.
+    Absent,
+    /// Every part is sent, and so is every change to it.
+    #[default]
+    Streamed,
+    /// Some part of a group always ranks no later than the group does, as with a maximum or a key.
+    /// So a cell only *nominates* a group when its part is within the threshold, and the gateway
+    /// then asks for all the parts.
+    Nominated,
+    /// Parts add up, so a group can be within the threshold although none of them does. See
+    /// `tally`.
+    Tallied {
+        /// The higher it is, the tighter the bounds and the more reports they take.
+        precision: u8,
+    },
+}
+
+/// How one place of a group's rank is bounded from a single part. A search has one for each leading
+/// ORDER BY term.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Lead {
+    /// An expression over the group keys, which has the same value in every part.
+    Key(Expr, Direction),
+    /// The part's own value of this aggregate.
+    Aggregate(usize, Direction),
+    /// A part says nothing about this place or later ones.
+    Unknown,
+}
+
+/// A compiled selection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Search {
+    /// The groups that the filter's equalities on keys leave.
+    pub keys: KeySet,
+    /// Other conditions that need only the group keys, written over them.
+    pub key_filter: Vec<Expr>,
+    /// The filter's conjuncts that `keys` does not cover. Like `order` and `outputs`, they are
+    /// over the view's columns.
+    pub filter: Vec<Expr>,
+    /// Whether a row that passes now may fail to later.
+    pub is_volatile: bool,
+    /// `None` if the order of rows does not matter.
+    pub order: Option<Vec<(Expr, Direction)>>,
+    /// `None` for all of the view's columns.
+    pub outputs: Option<Vec<Expr>>,
+    /// Whether there is a LIMIT. If so, the threshold is the rank of a row, and it tightens as
+    /// better rows are found. If not, a threshold stands for a condition on an aggregate, is fixed,
+    /// and applies only to parts.
+    pub is_limited: bool,
+    /// Whether it wants some listed groups, or every group of some slices.
+    pub is_slice: bool,
+    pub lead: Vec<Lead>,
+    pub parts: Parts,
+    pub on_error: OnError,
+    /// Whether all its expressions, and the view's own, take little time on any row.
+    pub is_cheap: bool,
+    /// Whether a group's row is replaced by its errors. See `error_rows`.
+    pub lists_errors: bool,
+}
+
+impl Search {
+    /// Whether a group with these keys can pass the filter. Errors wait for [`Search::finish`].
+    pub fn admits(&self, key: &[Value]) -> bool {
+        let key = Metered::new(key);
+        self.key_filter
+            .iter()
+            .all(|condition| key.eval(condition).map_or(true, |v| v.is_true()))
+    }
+
+    /// Whether a row of the view passes the filter.
+    pub fn passes(&self, row: &Metered<'_>) -> Result<bool, SqlError> {
+        for condition in &self.filter {
+            if !row.eval(condition)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether cells send whole groups as if they were parts, in which case they need not be sent
+    /// the plan. That suits a slice, all of which is wanted anyway. An aggregate without GROUP BY
+    /// requires it, because its row exists even when no cell has any part of it.
+    pub fn sends_only_parts(&self) -> bool {
+        self.parts == Parts::Streamed && self.is_slice
+    }
+
+    /// Applies HAVING, the filter, ORDER BY and the outputs to a complete group.
+    pub fn finish(&self, view: &View, key: &[Value], group: &Group) -> Outcome {
+        if self.lists_errors {
+            return Ok(error_rows::encode(view, key, group).map(|values| Found {
+                values,
+                copies: 1,
+                rank: Rank::new(),
+            }));
+        }
+        let Some((row, copies)) = group.finish(view, key, self.on_error)? else {
+            return Ok(None);
+        };
+        let metered = Metered::new(&row);
+        if !self.passes(&metered)? {
+            return Ok(None);
+        }
+        let mut rank = Rank::new();
+        if let Some(order) = &self.order {
+            rank.reserve_exact(order.len() + key.len());
+            for (term, direction) in order {
+                rank.push(direction.place(metered.eval_kept(term)?));
+            }
+            rank.extend(key.iter().map(|value| Direction::TIES.place(value.clone())));
+        }
+        let values = match &self.outputs {
+            Some(outputs) => outputs
+                .iter()
+                .map(|output| metered.eval_kept(output))
+                .collect::<Result<_, _>>()?,
+            None => row,
+        };
+        Ok(Some(Found {
+            values,
+            copies,
+            rank,
+        }))
+    }
+
+    /// Whether a complete group has no row because it fails and is skipped. It may have had one.
+    pub fn skips(&self, view: &View, key: &[Value], group: &Group) -> bool {
+        self.on_error == OnError::Skip
+            && !self.lists_errors
+            && group.own_failure(view, key).is_some()
+    }
+
+    /// The rank that one part gives its group. Unless positive parts add up, the earliest of a
+    /// group's parts ranks no later than the group.
+    pub fn rank_part(&self, view: &View, key: &[Value], part: &Group) -> Rank {
+        if self.lists_errors {
+            return error_rows::rank_part(view, part);
+        }
+        let metered = Metered::new(key);
+        let mut rank = Rank::with_capacity(self.lead.len());
+        for lead in &self.lead {
+            let place = match lead {
+                _ if part.partial.failure.is_some() && self.on_error == OnError::Fail => None,
+                Lead::Key(term, direction) => metered
+                    .eval_kept(term)
+                    .ok()
+                    .map(|value| direction.place(value)),
+                Lead::Aggregate(index, direction) => place_part(view, part, *index, *direction),
+                Lead::Unknown => None,
+            };
+            let Some(place) = place else {
+                rank.push(Place::Best);
+                break;
+            };
+            rank.push(place);
+        }
+        rank
+    }
+
+    /// What a part of this rank adds to its group's tally, if it is tallied and does not nominate.
+    pub fn tallied_score(&self, rank: &Rank) -> Option<f64> {
+        let ranking = self
+            .ranking()
+            .filter(|_| matches!(self.parts, Parts::Tallied { .. }))?;
+        let is_number = matches!(
+            rank.first(),
+            Some(Place::Ascending(_) | Place::Descending(_))
+        );
+        Some(rank::score(&ranking, rank)).filter(|&score| is_number && score > 0.0)
+    }
+
+    /// The first place of a rank, as a score that cells can compute cheaply.
+    pub fn ranking(&self) -> Option<Ranking> {
+        let (by, direction) = match self.lead.first()? {
+            Lead::Key(term, direction) => (Ranked::Key(term.as_column()?), direction),
+            Lead::Aggregate(index, direction) => (Ranked::Aggregate(*index), direction),
+            Lead::Unknown => return None,
+        };
+        Some(Ranking {
+            by,
+            descending: direction.descending,
+            nulls_first: direction.nulls_first,
+        })
+    }
+
+    /// Whether it names only keys, columns and aggregates that `view` has.
+    pub fn suits(&self, view: &View) -> bool {
+        let within = |width| move |expr: &Expr| expr.columns().iter().all(|&column| column < width);
+        let order = self.order.iter().flatten().map(|(term, _)| term);
+        let mut over_columns = self
+            .filter
+            .iter()
+            .chain(order)
+            .chain(self.outputs.iter().flatten());
+        over_columns.all(within(view.columns.len()))
+            && self.key_filter.iter().all(within(view.group_keys))
+            && self.keys.suits(view)
+            && self.lead.iter().all(|lead| match lead {
+                Lead::Key(term, _) => within(view.group_keys)(term),
+                Lead::Aggregate(index, _) => *index < view.aggregates.len(),
+                Lead::Unknown => true,
+            })
+    }
+}
+
+fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> Option<Place> {
+    let value = match (
+        view.aggregates[index].function,
+        part.aggregate(view, index).ok()?,
+    ) {
+        // Infinities of both signs make NaN, which sorts beyond either.
+        (Function::Sum | Function::Avg, Value::Double(value)) if !value.is_finite() => return None,
+        // A mean is rounded twice, so a group's mean can be very slightly beyond those of all its
+        // parts.
+        (Function::Avg, Value::Double(mean)) => {
+            let hair = mean.abs() * 1e-14 + f64::MIN_POSITIVE;
+            Value::Double(if direction.descending {
+                mean + hair
+            } else {
+                mean - hair
+            })
+        }
+        (_, value) => value,
+    };
+    Some(direction.place(value))
+}
+
+/// The variables that these group keys fix, with their fingerprints.
+fn known<'a>(
+    view: &'a View,
+    keys: impl IntoIterator<Item = (usize, &'a Value)> + 'a,
+) -> impl Iterator<Item = (usize, u64)> + 'a {
+    keys.into_iter().filter_map(|(key, value)| {
+        Some((view.keys[key].as_column()?, value.fingerprint(&view.seed)))
+    })
+}
+
+/// The cells that can hold part of a group with these keys.
+pub(crate) fn cells_meeting<'a>(
+    view: &'a View,
+    plan: &Plan,
+    keys: impl IntoIterator<Item = (usize, &'a Value)> + 'a,
+) -> Vec<CellIndex> {
+    plan.cells_meeting(&known(view, keys).collect::<Vec<_>>())
+}

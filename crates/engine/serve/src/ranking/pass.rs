@@ -1,0 +1,320 @@
+//! One pass over a cell's changes, shared by any number of standing queries.
+//!
+//! Nearly all the cost of an entry is in cache misses, so the pass avoids three kinds of them.
+//!
+//! - An observer first sees a row of the root factor alone, which has the keys and bounds the
+//!   score. Side factors are probed only for the rows that it wants.
+//! - One record for a side factor changes all the entries under its row, and there may be very
+//!   many. So a side's count is rounded up to the top of a *band*, and the entries are visited only
+//!   when the count leaves that band.
+//! - One record for a heavy key also changes all the entries under it. Its counts and sums have
+//!   bands too, and every bound on a score allows for the *drift* within them.
+//!
+//! # Why no entry that matters is missed
+//!
+//! An entry's *ceiling* is the highest score that it can reach while its root row is unchanged and
+//! its sides and heavy keys stay in their bands. An observer that is shown an entry whose ceiling
+//! could matter to it asks for a *reminder*. The entry is then offered again after any of these:
+//!
+//! 1. Its root row changed.
+//! 2. A side's row is new or was empty, has a failure, holds the ranked value, or has left its
+//!    band. A fall to a lower band counts only if scores can be negative, since it raises no other.
+//! 3. A side's row changed in any way, and there is a reminder.
+//! 4. One of its heavy keys is new, has a failure, has left a band, or has a new minimum or maximum
+//!    that scores high enough to matter. The entry's own can only stay as it was, or become that one.
+//! 5. One of its heavy keys changed in any way, and there is a reminder for those. They change at
+//!    nearly every version, so an observer asks for one only if the drift alone could make the entry
+//!    matter. If a side must change too, then (3) lets it ask again.
+//!
+//! A reminder with slack waits until a count has grown enough, and `reminders` says why it may.
+//! After any other change the score is still at most the ceiling, which the observer found too low
+//! to matter. That remains so because thresholds only tighten.
+//!
+//! Nothing here assumes that rows only arrive. An entry *vanishes* when its root row or one of its
+//! side rows becomes empty. That is a change like any other, so an observer that wants the row and
+//! has asked for reminders is told of it. A fall that nobody follows costs only the prefilter.
+
+use std::ops::Range;
+
+use skewproof_join::{Effect, Entry, HeavyKey, Reading, RootRows, STRIDE, as_double, prefetch};
+use skewproof_query::Function;
+
+use super::reminders::{Agenda, Reminders};
+use super::scorer::band_top;
+use super::{Ranked, Ranking, Scales, Scorer};
+
+/// What a pass shows entries to.
+pub trait Observer {
+    /// Sets `wanted` for each row whose entry it must be shown. That must not depend on a side
+    /// factor, other than through [`Scorer::upper_bound`].
+    fn prefilter(&mut self, roots: &RootRows<'_>, scales: &Scales, wanted: &mut [bool]);
+
+    /// Looks at an entry, and says after which small changes it must be shown it again.
+    fn observe(&mut self, entry: Entry<'_>) -> Reminders;
+
+    /// Learns that an entry that it wanted has vanished, and is shown it as it was before.
+    fn observe_vanished(&mut self, _old: Entry<'_>) {}
+
+    /// Learns that one of the rows just prefiltered is empty, so its id may go to another key.
+    fn forget_id(&mut self, _roots: &RootRows<'_>, _position: usize) {}
+
+    /// Whether it could want an entry under this key that had just come to have this score.
+    fn may_want(&self, key: HeavyKey<'_>, ranking: Ranking, score: f64) -> bool;
+}
+
+/// Decides which changes to side factors an observer is shown. It belongs to one cell, and must be
+/// taken from each version that it is used at to the next by offering all [`ChangeFilter::changes`].
+#[derive(Debug, Default)]
+pub struct ChangeFilter {
+    /// Whether every change is wanted, with or without a reminder.
+    pub wants_all: bool,
+    /// An entry is shown whenever its ceiling under one of these may have risen.
+    pub rankings: Vec<Ranking>,
+    reminders: Agenda,
+    scales: Scales,
+}
+
+/// The ids that have yet to be offered to an observer. Each list is taken from its end.
+#[derive(Debug, Default)]
+pub struct Offers {
+    /// These may repeat. Few are wanted, so repeats are cheaper to drop after the prefilter.
+    changed: Vec<u32>,
+    wanted: Vec<u32>,
+    /// Each stride of these is prefiltered only when those before it have been shown, so that what
+    /// the observer sees can make it want less.
+    in_turn: Vec<u32>,
+}
+
+impl Offers {
+    /// Some ids that do not repeat.
+    pub fn of(ids: Vec<u32>) -> Self {
+        Self {
+            in_turn: ids,
+            ..Self::default()
+        }
+    }
+
+    /// Whether all have been offered.
+    pub fn is_empty(&self) -> bool {
+        self.changed.is_empty() && self.wanted.is_empty() && self.in_turn.is_empty()
+    }
+}
+
+impl ChangeFilter {
+    /// Offers the observer every entry with an id in this range, newest first.
+    pub fn observe_ids(&mut self, reading: Reading<'_>, ids: Range<u32>, to: &mut impl Observer) {
+        let mut offers = Offers::of(Vec::from_iter(ids.start..ids.end.min(reading.ids())));
+        while !offers.is_empty() {
+            self.offer(&mut offers, STRIDE, None, reading, to);
+        }
+    }
+
+    /// Offers the observer up to `most` more entries, and no more than a stride. If they are
+    /// [changes](Self::changes), `old` must be the version that they are changes since.
+    pub fn offer(
+        &mut self,
+        offers: &mut Offers,
+        most: usize,
+        old: Option<Reading<'_>>,
+        reading: Reading<'_>,
+        to: &mut impl Observer,
+    ) {
+        let last = |ids: &mut Vec<u32>| ids.split_off(ids.len().saturating_sub(most.min(STRIDE)));
+        if !offers.changed.is_empty() {
+            self.prefilter(reading, &last(&mut offers.changed), to, &mut offers.wanted);
+            if offers.changed.is_empty() {
+                offers.wanted.sort_unstable();
+                offers.wanted.dedup();
+                (offers.in_turn).retain(|id| offers.wanted.binary_search(id).is_err());
+            }
+        } else if !offers.wanted.is_empty() {
+            self.show(old, reading, &last(&mut offers.wanted), to);
+        } else {
+            let mut wanted = Vec::new();
+            self.prefilter(reading, &last(&mut offers.in_turn), to, &mut wanted);
+            if !wanted.is_empty() {
+                wanted.reverse();
+                self.show(old, reading, &wanted, to);
+            }
+        }
+    }
+
+    /// The entries that are new or have vanished since `old`, or whose root row has changed, or that
+    /// have a change to a side factor or a heavy key that passes this filter.
+    pub fn changes<'a>(
+        &mut self,
+        old: Reading<'a>,
+        reading: Reading<'a>,
+        to: &impl Observer,
+    ) -> Offers {
+        let measure = |ranking: &Ranking| Scorer::new(reading, *ranking).measure;
+        let measures = Vec::from_iter(self.rankings.iter().filter_map(measure));
+        let is_scaled = reading.factors() > 1 && measures.iter().any(|measure| measure.is_scaled);
+        match is_scaled {
+            true => self.scales.0.resize(reading.ids() as usize, f32::INFINITY),
+            false => self.scales = Scales::default(),
+        }
+        let falls_matter = (self.rankings.iter()).any(|by| can_rise_as_counts_fall(reading, by));
+        let mut ids = reading.changed_ids(old);
+        for side in 1..reading.factors() {
+            let wants_all = self.wants_all || measures.iter().any(|measure| measure.factor == side);
+            let matters = |before, after| {
+                wants_all || (is_scaled && after > before) || (falls_matter && after < before)
+            };
+            self.add_ids_under(side, (old, reading), matters, &mut ids);
+        }
+        // These may all have passed a threshold together, so it must be able to tighten among them.
+        let mut in_turn = self.ids_under_heavy_keys(old, reading, to);
+        in_turn.reverse();
+        Offers {
+            changed: ids,
+            wanted: Vec::new(),
+            in_turn,
+        }
+    }
+
+    /// Adds the ids that a side factor's changes between two versions call for. `matters` is given
+    /// the top of a changed row's band at each, and says whether all the ids under it are needed.
+    fn add_ids_under<'a>(
+        &mut self,
+        side: usize,
+        (old, new): (Reading<'a>, Reading<'a>),
+        matters: impl Fn(f64, f64) -> bool,
+        ids: &mut Vec<u32>,
+    ) {
+        let (mut rows, mut tops) = (Vec::new(), Vec::new());
+        for row in new.changed_rows(side, old) {
+            let before = old.factor_row(side, row.number).map_or(0.0, band_top);
+            let after = band_top(row);
+            if matters(before, after) || row.has_failed() || before == 0.0 {
+                rows.push(row);
+                tops.push((before, after));
+            }
+            self.reminders.take_due(side, row, new.ids(), ids);
+        }
+        new.ids_under(side, &rows, |position, id| {
+            ids.push(id);
+            let (before, after) = tops[position];
+            if let Some(scale) = self.scales.0.get_mut(id as usize)
+                && before != after
+            {
+                *scale = round_up(f64::from(*scale) * after / before);
+            }
+        });
+    }
+
+    /// Once each, the ids that the changes to heavy keys between two versions call for. A key that
+    /// has become light needs none: its root rows were written then.
+    fn ids_under_heavy_keys<'a>(
+        &mut self,
+        old: Reading<'a>,
+        new: Reading<'a>,
+        observer: &impl Observer,
+    ) -> Vec<u32> {
+        let (mut reminders, mut ids) = (std::mem::take(&mut self.reminders.heavy_keys), Vec::new());
+        for key in new.heavy_keys() {
+            let reminded = reminders.remove(&key.id());
+            let before = key.earlier(old);
+            if before.is_some_and(|before| !key.has_changed_since(before)) {
+                (self.reminders.heavy_keys).extend(reminded.map(|it| (key.id(), it)));
+                continue;
+            }
+            let matters = |before, &ranking: &Ranking| {
+                let measure = Scorer::new(new, ranking).measure;
+                // Without a measure every score is infinite, so reminders are enough.
+                measure.is_some_and(|measure| match key.effect_since(before, &measure) {
+                    Effect::WithinDrift => false,
+                    Effect::MayBecome(value) => {
+                        observer.may_want(key, ranking, ranking.score(&value))
+                    }
+                    Effect::Unbounded => true,
+                })
+            };
+            let needs_all = before.is_none_or(|before| {
+                let mut rankings = self.rankings.iter();
+                self.wants_all || key.has_failed() || rankings.any(|by| matters(before, by))
+            });
+            if needs_all {
+                ids.extend(key.ids());
+            } else if let Some(mut waiting) = reminded {
+                waiting.take_due(as_double(key.count()), new.ids(), &mut ids);
+                self.reminders.heavy_keys.insert(key.id(), waiting);
+            }
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Adds to `wanted` those of at most a stride of ids that the observer wants.
+    fn prefilter(
+        &mut self,
+        reading: Reading<'_>,
+        ids: &[u32],
+        observer: &mut impl Observer,
+        wanted: &mut Vec<u32>,
+    ) {
+        if !self.scales.0.is_empty() {
+            let scales = self.scales.0.as_ptr();
+            (ids.iter()).for_each(|&id| prefetch(scales.wrapping_add(id as usize)));
+        }
+        let is_wanted = &mut [false; STRIDE][..ids.len()];
+        reading.with_root_rows(ids, |rows| {
+            observer.prefilter(rows, &self.scales, is_wanted);
+            if reading.view().rows_can_leave() {
+                for position in rows.empty_positions() {
+                    self.scales.note(ids[position], f32::INFINITY);
+                    observer.forget_id(rows, position);
+                }
+            }
+        });
+        let chosen = ids.iter().zip(is_wanted).filter(|(_, is)| **is);
+        wanted.extend(chosen.map(|(id, _)| id));
+    }
+
+    /// Shows the entries of at most a stride of ids, and those that have vanished since `old`.
+    fn show(
+        &mut self,
+        old: Option<Reading<'_>>,
+        reading: Reading<'_>,
+        ids: &[u32],
+        observer: &mut impl Observer,
+    ) {
+        // Entries come in the order of their ids.
+        let (mut unseen, mut absent) = (ids.iter().copied(), Vec::new());
+        reading.entries(ids, |entry| {
+            absent.extend(unseen.by_ref().take_while(|&id| id != entry.id()));
+            let scale = entry.rows().skip(1).map(band_top).product();
+            self.scales.note(entry.id(), round_up(scale));
+            self.reminders.add(entry, observer.observe(entry));
+        });
+        absent.extend(unseen);
+        if absent.is_empty() {
+            return;
+        }
+        // A row that only lacks a side factor keeps this scale. That factor's first count then has
+        // a band that was zero before, which makes the scale infinite.
+        absent.iter().for_each(|&id| self.scales.note(id, 1.0));
+        reading.with_root_rows(&absent, |rows| {
+            (rows.empty_positions()).for_each(|at| self.scales.note(absent[at], f32::INFINITY));
+        });
+        if let Some(old) = old {
+            old.entries(&absent, |entry| observer.observe_vanished(entry));
+        }
+    }
+}
+
+/// Whether a score is a side's count times a number that may be negative.
+fn can_rise_as_counts_fall(reading: Reading<'_>, ranking: &Ranking) -> bool {
+    let Ranked::Aggregate(index) = ranking.by else {
+        return false;
+    };
+    match reading.view().aggregates[index].function {
+        Function::Count => !ranking.descending,
+        function => function == Function::Sum,
+    }
+}
+
+fn round_up(scale: f64) -> f32 {
+    (scale as f32).next_up()
+}

@@ -1,0 +1,289 @@
+//! Upper bounds on sums and counts that are spread over cells.
+//!
+//! A group's sum can be within a top-N's threshold although none of its parts is, so parts cannot
+//! simply nominate their groups. Instead, cells announce upper bounds on their larger parts, and
+//! the gateway adds those up in a [`Tally`].
+//!
+//! Let `T` be the threshold's score, `k` the number of cells that a group may span, and `s` the
+//! slack, which is `1 / precision`.
+//!
+//! - A cell says nothing about a part whose score is at most the *floor*, `sT/k`.
+//! - Above the floor, it announces a *ceiling* of `1 + 2s` times the part's score, and says nothing
+//!   more until the part passes that ceiling. A growing part is therefore announced a logarithmic
+//!   number of times, however often it changes.
+//! - No ceiling is under `sT/16`. Most groups have few parts, and this keeps their cells silent for
+//!   longer.
+//! - A part that falls keeps its ceiling, which is still a bound. So a range's step, which lowers
+//!   nearly every part, costs few messages. A ceiling is lowered only while the gateway follows
+//!   the group, which is when it does harm, and it is withdrawn when its row is empty.
+//!
+//! # Why no group within the threshold is missed
+//!
+//! Every part is at most its ceiling or at most the floor. There are at most `k` parts, so those of
+//! the second kind add up to at most `sT`. A group's score can thus reach `T` only if its ceilings
+//! add up to `(1 - s)T`. Such a group is a *suspect*, and the gateway follows all its parts
+//! exactly.
+//!
+//! `T` never falls while a watch is open, and a cell's `T` is never above the gateway's once a
+//! tally has begun. So the floor that a cell used is never above the one that the gateway assumes.
+
+use std::hash::BuildHasher;
+
+use hashbrown::hash_map::Entry;
+use serde::{Deserialize, Serialize};
+use skewproof_hash::Mixer;
+use skewproof_hypercube::CellIndex;
+use skewproof_query::Value;
+
+use crate::ranking::rank::SCORE_ERROR;
+use crate::{Key, Map, Set};
+
+/// The precision, `1/s`, that a watch starts with.
+pub(crate) const COARSEST: u8 = 2;
+
+/// The precision beyond which fewer suspects are not worth more announcements.
+pub(crate) const FINEST: u8 = 32;
+
+/// The lowest ceiling is the slack's share of `T`, divided by this.
+const LOWEST_CEILINGS: f64 = 16.0;
+
+/// A ceiling this high makes a suspect by itself. No ceiling is higher, so sums stay finite.
+const MAX_CEILING: f64 = 1e300;
+
+/// A new ceiling is this many times its part's score.
+fn headroom(precision: u8) -> f64 {
+    1.0 + 2.0 / f64::from(precision)
+}
+
+/// Changes to one cell's ceilings. A new watch may announce most of a view, so they travel as
+/// columns, which take no allocation for each part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Announcements {
+    /// The ids that no longer have a ceiling, unless `ceilings` gives them one again.
+    withdrawn: Vec<u32>,
+    ceilings: Vec<(u32, f64)>,
+    /// The keys of the groups in `ceilings`, one after another.
+    keys: Vec<Value>,
+}
+
+impl Announcements {
+    pub fn len(&self) -> usize {
+        self.withdrawn.len() + self.ceilings.len()
+    }
+}
+
+/// A cell's side: the ceilings that it has announced, by the id of one of the part's entries.
+/// A part that changes its id is announced twice, which only loosens the bound.
+#[derive(Debug)]
+pub(crate) struct Ceilings {
+    precision: u8,
+    by_id: Map<u32, f64>,
+    /// For each id, a score under which its entry need not be reported, kept as the top half of an
+    /// `f32`. Thresholds only rise and a group's span is fixed for the life of a cell, so such a
+    /// bound holds until the ceiling is lowered or the id is given up.
+    skip_bounds: Vec<u16>,
+}
+
+impl Ceilings {
+    pub fn new(precision: u8) -> Self {
+        Self {
+            precision: precision.max(COARSEST),
+            by_id: Map::default(),
+            skip_bounds: Vec::new(),
+        }
+    }
+
+    pub fn floor(&self, threshold: f64, span: usize) -> f64 {
+        threshold.max(0.0) / (f64::from(self.precision) * span as f64)
+    }
+
+    /// The ceiling that has been announced, or zero.
+    pub fn of(&self, id: u32) -> f64 {
+        self.by_id.get(&id).copied().unwrap_or(0.0)
+    }
+
+    /// The highest score that a part can have without being announced.
+    fn covered(&self, id: u32, threshold: f64, span: usize) -> f64 {
+        self.floor(threshold, span).max(self.of(id))
+    }
+
+    fn ceiling_for(&self, score: f64, threshold: f64) -> f64 {
+        let lowest = threshold / f64::from(self.precision) / LOWEST_CEILINGS;
+        (score * headroom(self.precision))
+            .max(lowest)
+            .min(MAX_CEILING)
+    }
+
+    /// Announces a higher ceiling, if a part's score has passed the floor and the one that it has.
+    /// Returns the highest score that is [covered](Self::covered) afterwards.
+    pub fn raise(&mut self, part: TalliedPart<'_>, span: usize, out: &mut Announcements) -> f64 {
+        let covered = self.covered(part.id, part.threshold, span);
+        if part.score.min(MAX_CEILING) <= covered {
+            return covered;
+        }
+        self.announce(part, out);
+        self.ceiling_for(part.score, part.threshold)
+    }
+
+    /// Announces a lower ceiling, if a part's score has fallen well below the one that it has.
+    pub fn lower(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
+        if self.ceiling_for(part.score, part.threshold) * headroom(self.precision)
+            < self.of(part.id)
+        {
+            self.forget_skip_bound(part.id);
+            self.announce(part, out);
+        }
+    }
+
+    fn announce(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
+        let ceiling = self.ceiling_for(part.score, part.threshold);
+        self.by_id.insert(part.id, ceiling);
+        out.ceilings.push((part.id, ceiling));
+        out.keys.extend_from_slice(part.key);
+    }
+
+    /// Forgets an id that adds nothing to a tally any more, and may be given to another group.
+    pub fn withdraw(&mut self, id: u32, out: &mut Announcements) {
+        self.forget_skip_bound(id);
+        out.withdrawn.extend(self.by_id.remove(&id).map(|_| id));
+    }
+
+    /// Must be called before the skip bound of any of these ids is read or noted.
+    pub fn make_room(&mut self, ids: u32) {
+        let len = self.skip_bounds.len().max(ids as usize);
+        self.skip_bounds.resize(len, 0);
+    }
+
+    #[inline]
+    pub fn skip_bound(&self, id: u32) -> f64 {
+        f32::from_bits(u32::from(self.skip_bounds[id as usize]) << 16).into()
+    }
+
+    /// `score` must be positive. It is rounded down by less than 1%.
+    pub fn note_skip_bound(&mut self, id: u32, score: f64) {
+        let lower = (score as f32).next_down().max(0.0);
+        self.skip_bounds[id as usize] = (lower.to_bits() >> 16) as u16;
+    }
+
+    fn forget_skip_bound(&mut self, id: u32) {
+        if let Some(bound) = self.skip_bounds.get_mut(id as usize) {
+            *bound = 0;
+        }
+    }
+}
+
+/// A part with a positive score, and the score of the threshold that it is judged by.
+#[derive(Clone, Copy)]
+pub(crate) struct TalliedPart<'a> {
+    pub id: u32,
+    pub key: &'a [Value],
+    pub score: f64,
+    pub threshold: f64,
+}
+
+/// The ceilings of one group, or of all the groups that share a hash.
+#[derive(Debug, Default)]
+struct Sum {
+    /// No less than their sum, because every step is rounded up.
+    total: f64,
+    ceilings: u32,
+}
+
+/// The gateway's side: the sum of each group's ceilings.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    /// By the hash of the key. Groups that share one share a bound, which holds for each.
+    sums: Map<u64, Sum>,
+    /// Each cell's ceilings by id, with their groups' hashes, so that they can be taken out again.
+    by_cell: Map<CellIndex, Map<u32, (u64, f64)>>,
+    mixer: Mixer,
+    /// Groups that were suspects when they last rose, and have not been taken yet.
+    suspects: Set<Key>,
+}
+
+impl Tally {
+    /// The least sum of ceilings that makes a suspect.
+    pub fn bar(threshold: f64, precision: u8) -> f64 {
+        let bar = threshold.max(0.0) * (1.0 - 1.0 / f64::from(precision) - 4.0 * SCORE_ERROR);
+        bar.min(MAX_CEILING)
+    }
+
+    /// About how many groups would be suspects if this tally, which has `precision`, were begun
+    /// again with a `coarser` one.
+    pub fn suspects_at(&self, threshold: f64, precision: u8, coarser: u8) -> usize {
+        let bar = Self::bar(threshold, coarser) * headroom(precision) / headroom(coarser);
+        self.sums.values().filter(|sum| sum.total >= bar).count()
+    }
+
+    /// Takes in a cell's announcements about groups that have `width` keys.
+    pub fn receive(&mut self, cell: CellIndex, news: Announcements, width: usize, bar: f64) {
+        if news.len() == 0 || news.keys.len() != news.ceilings.len() * width {
+            return;
+        }
+        let held = self.by_cell.entry(cell).or_default();
+        for old in news.withdrawn.iter().filter_map(|id| held.remove(id)) {
+            subtract(&mut self.sums, old);
+        }
+        if held.is_empty() {
+            held.reserve(news.ceilings.len());
+        }
+        for (at, (id, ceiling)) in news.ceilings.into_iter().enumerate() {
+            let key = &news.keys[at * width..][..width];
+            let hash = self.mixer.hash_one(key);
+            if let Some(old) = held.insert(id, (hash, ceiling)) {
+                subtract(&mut self.sums, old);
+            }
+            let sum = self.sums.entry(hash).or_default();
+            (sum.total, sum.ceilings) = ((sum.total + ceiling).next_up(), sum.ceilings + 1);
+            if sum.total >= bar {
+                self.suspects.get_or_insert_with(key, |key| key.into());
+            }
+        }
+    }
+
+    /// Takes out all the ceilings of a cell that has been replaced.
+    pub fn forget_cell(&mut self, cell: CellIndex) {
+        for (_, old) in self.by_cell.remove(&cell).into_iter().flatten() {
+            subtract(&mut self.sums, old);
+        }
+    }
+
+    fn total(&self, key: &[Value]) -> Option<f64> {
+        Some(self.sums.get(&self.mixer.hash_one(key))?.total)
+    }
+
+    pub fn reaches(&self, key: &[Value], bar: f64) -> bool {
+        self.total(key).is_some_and(|total| total >= bar)
+    }
+
+    /// Drops the suspects that `bar` clears or that are followed already, and counts the rest.
+    pub fn review(&mut self, bar: f64, is_followed: impl Fn(&Key) -> bool) -> usize {
+        let mut suspects = std::mem::take(&mut self.suspects);
+        suspects.retain(|key| self.reaches(key, bar) && !is_followed(key));
+        self.suspects = suspects;
+        self.suspects.len()
+    }
+
+    /// Takes the suspects with the highest bounds.
+    pub fn take(&mut self, most: usize) -> Vec<Key> {
+        let suspects = std::mem::take(&mut self.suspects).into_iter();
+        let mut suspects =
+            Vec::from_iter(suspects.filter_map(|key| Some((self.total(&key)?, key))));
+        if most < suspects.len() {
+            suspects.select_nth_unstable_by(most, |a, b| b.0.total_cmp(&a.0));
+            self.suspects
+                .extend(suspects.drain(most..).map(|(_, key)| key));
+        }
+        suspects.into_iter().map(|(_, key)| key).collect()
+    }
+}
+
+fn subtract(sums: &mut Map<u64, Sum>, (hash, ceiling): (u64, f64)) {
+    if let Entry::Occupied(mut entry) = sums.entry(hash) {
+        let sum = entry.get_mut();
+        (sum.total, sum.ceilings) = ((sum.total - ceiling).next_up(), sum.ceilings - 1);
+        if sum.ceilings == 0 {
+            entry.remove();
+        }
+    }
+}

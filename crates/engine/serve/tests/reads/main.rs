@@ -1,0 +1,13 @@
+//! Reads and subscriptions over in-process cells, checked against a naive model.
+
+mod costs;
+mod falls;
+mod heavy;
+mod lanes;
+mod lookups;
+mod model;
+mod random;
+mod readers;
+#[path = "../support/mod.rs"]
+mod support;
+mod world;

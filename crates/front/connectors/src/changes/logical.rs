@@ -1,0 +1,156 @@
+//! Kafka Connect's logical types, which write dates and times as integers, and decimals in base 64.
+//!
+//! A message's schema says which type each field has. Without a schema, a Debezium event is read
+//! as Debezium's defaults for PostgreSQL write it.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::fmt;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use num_bigint::BigInt;
+use serde::Deserialize;
+use skewproof_query::{Type, Value};
+
+/// No decimal that a column can hold takes more, unless it has thousands of trailing zeros.
+const MAX_DECIMAL_BYTES: usize = 1024;
+
+/// How a field is written.
+#[derive(Clone, Copy)]
+pub enum Logical {
+    /// Days since 1970.
+    Days,
+    /// A time since 1970, in units of this many nanoseconds.
+    Time(i64),
+    /// The digits in base 64, with this many after the point.
+    Decimal(i32),
+    /// An object with a `scale`, and the digits in base 64 as its `value`.
+    VariableDecimal,
+    /// A string that holds a JSON document.
+    Json,
+}
+
+/// The fields of a row that have logical types, by name.
+pub type LogicalTypes = BTreeMap<String, Logical>;
+
+/// Remembers the last schema, since every message repeats it.
+#[derive(Default)]
+pub struct Schemas(Option<(String, LogicalTypes)>);
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Schema {
+    field: Option<String>,
+    name: Option<String>,
+    parameters: BTreeMap<String, String>,
+    fields: Vec<Schema>,
+}
+
+#[derive(Deserialize)]
+struct VariableDecimal {
+    scale: i32,
+    value: String,
+}
+
+impl Schemas {
+    /// The types in the schema of a row, or of a change event that holds rows.
+    pub fn types(&mut self, json: Option<&str>) -> Result<Option<&LogicalTypes>, String> {
+        let Some(json) = json else { return Ok(None) };
+        if self.0.as_ref().is_none_or(|(known, _)| known != json) {
+            let schema = serde_json::from_str::<Schema>(json);
+            let schema = schema.map_err(|_| "expected a schema of Kafka Connect")?;
+            let is_row =
+                |it: &&Schema| it.field.as_deref() == Some("after") && !it.fields.is_empty();
+            let row = schema.fields.iter().find(is_row).unwrap_or(&schema);
+            let types = (row.fields.iter()).filter_map(|it| it.field.clone().zip(it.logical()));
+            self.0 = Some((json.to_owned(), types.collect()));
+        }
+        Ok(self.0.as_ref().map(|(_, types)| types))
+    }
+}
+
+impl Schema {
+    fn logical(&self) -> Option<Logical> {
+        let name = self.name.as_deref()?;
+        let known = name.starts_with("io.debezium.") || name.starts_with("org.apache.kafka.");
+        Some(match name.rsplit('.').next().filter(|_| known)? {
+            "Date" => Logical::Days,
+            "Timestamp" => Logical::Time(1_000_000),
+            "MicroTimestamp" => Logical::Time(1000),
+            "NanoTimestamp" => Logical::Time(1),
+            "Decimal" => Logical::Decimal(self.parameters.get("scale")?.parse().ok()?),
+            "VariableScaleDecimal" => Logical::VariableDecimal,
+            "Json" => Logical::Json,
+            _ => return None,
+        })
+    }
+}
+
+/// The type that Debezium's defaults give this value of a column, if it is a logical one.
+pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
+    let is_integer = json.parse::<i64>().is_ok();
+    match ty {
+        Type::Date if is_integer => Some(Logical::Days),
+        Type::Timestamp | Type::TimestampTz if is_integer => Some(Logical::Time(1000)),
+        Type::Jsonb if json.starts_with('"') => Some(Logical::Json),
+        Type::Decimal { .. } | Type::Numeric | Type::Double if json.starts_with('{') => {
+            Some(Logical::VariableDecimal)
+        }
+        Type::Decimal { scale, .. } => {
+            let text = serde_json::from_str::<String>(json).ok()?;
+            digits(&text).map(|_| Logical::Decimal(scale.into()))
+        }
+        _ => None,
+    }
+}
+
+impl Logical {
+    /// The JSON that a column of type `ty` takes for this value.
+    pub fn to_json(self, json: &str, ty: Type) -> Option<Cow<'_, str>> {
+        let quoted = |value: Value| Some(format!("\"{value}\"").into());
+        let decimal = |text: &str, scale: i32| {
+            Some(format!("{}e{}", digits(text)?, scale.checked_neg()?).into())
+        };
+        match self {
+            Self::Days | Self::Time(_) if matches!(ty, Type::Int | Type::BigInt) => {
+                Some(json.into())
+            }
+            Self::Json if ty != Type::Jsonb => Some(json.into()),
+            Self::Json => {
+                let document = serde_json::from_str::<String>(json).ok()?;
+                Some(Value::parse(&document, ty).ok()?.to_string().into())
+            }
+            Self::Days => quoted(Value::Date(json.parse().ok()?)),
+            Self::Time(unit) => {
+                let nanos = i128::from(json.parse::<i64>().ok()?) * i128::from(unit);
+                let micros = i64::try_from(nanos / 1000)
+                    .ok()
+                    .filter(|_| nanos % 1000 == 0)?;
+                quoted(Value::Timestamp(micros))
+            }
+            Self::Decimal(_) if !json.starts_with('"') => Some(json.into()),
+            Self::Decimal(scale) => decimal(&serde_json::from_str::<String>(json).ok()?, scale),
+            Self::VariableDecimal => {
+                let VariableDecimal { scale, value } = serde_json::from_str(json).ok()?;
+                decimal(&value, scale)
+            }
+        }
+    }
+}
+
+fn digits(base64: &str) -> Option<BigInt> {
+    let bytes = BASE64_STANDARD.decode(base64).ok()?;
+    let is_plausible = (1..=MAX_DECIMAL_BYTES).contains(&bytes.len());
+    is_plausible.then(|| BigInt::from_signed_bytes_be(&bytes))
+}
+
+impl fmt::Display for Logical {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Days => "a number of days",
+            Self::Json => "a string that holds JSON",
+            Self::Time(_) => "a whole number of microseconds",
+            Self::Decimal(_) | Self::VariableDecimal => "a decimal in base 64",
+        })
+    }
+}

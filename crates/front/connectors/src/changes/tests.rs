@@ -1,0 +1,123 @@
+//! Messages of each kind, and the records that they become.
+
+use skewproof_http::decode_objects;
+use skewproof_query::{Catalog, Value};
+
+use super::*;
+
+/// The decoded record with its columns between bars, or else the error.
+fn read(definition: &str, key: Option<&str>, value: Option<&str>) -> String {
+    let mut catalog = Catalog::default();
+    catalog
+        .apply(&format!("CREATE TABLE t {definition}"))
+        .unwrap();
+    let stream = catalog.stream("t").unwrap();
+    let mut changes = Changes::new(stream).unwrap();
+    let record = match changes.record(key.map(str::as_bytes), value.map(str::as_bytes)) {
+        Ok(Some(record)) => record,
+        Ok(None) => return "nothing".into(),
+        Err(error) => return error,
+    };
+    let (batch, mut faults) = decode_objects(stream, &[&record]).unwrap();
+    faults.remove(&0).unwrap_or_else(|| {
+        let show = |array: &arrow::array::ArrayRef| match Value::from_array(array, 0) {
+            Value::Null => String::new(),
+            value => value.to_string(),
+        };
+        Vec::from_iter(batch.columns().iter().map(show)).join("|")
+    })
+}
+
+const PLAIN: &str = "(id INT PRIMARY KEY, name TEXT NOT NULL) WITH (kafka_topic = 't')";
+
+#[test]
+fn upserts_and_tombstones_take_a_missing_key_from_the_messages_key() {
+    let value = Some(r#"{"name": "a", "other": [1]}"#);
+    for key in [
+        "7",
+        r#"{"ID": 7}"#,
+        r#"{"schema": {"type": "int32"}, "payload": 7}"#,
+    ] {
+        assert_eq!(read(PLAIN, Some(key), value), "7|a|");
+        assert_eq!(read(PLAIN, Some(key), None), "7||t");
+    }
+    assert_eq!(
+        read(PLAIN, Some("x"), Some(r#"{"id": 1, "name": "a"}"#)),
+        "1|a|"
+    );
+    assert_eq!(
+        read(PLAIN, None, Some(r#"{"id": 1, "__deleted": "true"}"#)),
+        "1||t"
+    );
+    assert!(read(PLAIN, None, None).contains("column \"id\""));
+    assert!(read(PLAIN, Some("1, \"name\": \"x\""), None).contains("column \"id\""));
+
+    let named = "(name TEXT PRIMARY KEY) WITH (kafka_topic = 't', format = 'upsert')";
+    for (key, expected) in [("ab", "ab|t"), ("\"ab\"", "ab|t"), ("12", "12|t")] {
+        assert_eq!(read(named, Some(key), None), expected);
+    }
+}
+
+#[test]
+fn a_change_event_puts_its_after_or_deletes_its_before() {
+    let event =
+        |op, before, after| format!(r#"{{"op": "{op}", "before": {before}, "after": {after}}}"#);
+    let (old, new) = (r#"{"id": 1, "name": null}"#, r#"{"id": 1, "name": "new"}"#);
+    let read = |value: String| read(PLAIN, Some(r#"{"id": 9}"#), Some(&value));
+    for op in ["c", "r", "u"] {
+        assert_eq!(read(event(op, old, new)), "1|new|");
+    }
+    assert_eq!(read(event("d", old, "null")), "1||t");
+    assert_eq!(read(event("d", "null", "null")), "9||t");
+    assert!(read(event("t", "null", "null")).contains("truncated"));
+    let toasted = r#"{"id": 1, "name": "__debezium_unavailable_value"}"#;
+    assert!(read(event("u", "null", toasted)).contains("REPLICA IDENTITY FULL"));
+}
+
+#[test]
+fn a_version_can_come_from_the_events_source() {
+    let table = |format| {
+        format!(
+            "(id INT PRIMARY KEY, __source_lsn BIGINT) WITH (kafka_topic = 't', version_column = '__source_lsn'{format})"
+        )
+    };
+    let event = r#"{"op": "d", "before": {"id": 1}, "source": {"lsn": 42, "db": "x"}}"#;
+    assert_eq!(read(&table(""), None, Some(event)), "1|42|t");
+    assert_eq!(
+        read(&table(", format = 'debezium'"), Some("1"), None),
+        "nothing"
+    );
+    assert!(read(&table(""), Some("1"), None).contains("no version"));
+}
+
+#[test]
+fn logical_types_follow_the_schema_or_else_debeziums_defaults() {
+    let table = "(d DATE PRIMARY KEY, t TIMESTAMP, p DECIMAL(8,2), f DOUBLE PRECISION) WITH (kafka_topic = 't')";
+    let event = r#"{"op": "c", "after": {"d": -1, "t": 1500, "p": "z8c=", "f": {"scale": 1, "value": "GQ=="}}}"#;
+    assert_eq!(
+        read(table, None, Some(event)),
+        "1969-12-31|1970-01-01 00:00:00.0015|-123.45|2.5|"
+    );
+
+    let schema = r#"{"fields": [{"field": "after", "fields": [
+        {"field": "d", "name": "io.debezium.time.Date"},
+        {"field": "t", "name": "io.debezium.time.Timestamp"},
+        {"field": "p", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "1"}},
+        {"field": "f", "name": "io.debezium.data.VariableScaleDecimal"}]}]}"#;
+    let wrapped = format!(r#"{{"schema": {schema}, "payload": {event}}}"#);
+    assert_eq!(
+        read(table, None, Some(&wrapped)),
+        "1969-12-31|1970-01-01 00:00:01.5|-1234.50|2.5|"
+    );
+
+    for extreme in [
+        "9223372036854775807",
+        "-9223372036854775808",
+        "2147483647",
+        "-2147483648",
+    ] {
+        for event in [event.replace("1500", extreme), event.replace("-1", extreme)] {
+            read(table, None, Some(&event));
+        }
+    }
+}

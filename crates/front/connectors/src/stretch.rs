@@ -1,0 +1,290 @@
+//! From a run of one partition's offsets to numbered records, good and bad. No I/O.
+//!
+//! Every offset is accounted for. One that holds no good record (a bad one, a transaction's marker,
+//! a hole left by compaction or retention) is *skipped*, so that a producer's `next_sequence` is
+//! always the offset to resume from, and the duplicate filter keeps one number for it.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use arrow::array::RecordBatch;
+use skewproof_http::decode_objects;
+use skewproof_input::{Producer, Records};
+use skewproof_query::{Row, Stream, Value, to_array};
+
+use crate::changes::Changes;
+
+/// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_VALUES: usize = 1 << 18;
+const MAX_MESSAGES: usize = 8192;
+/// How much of a bad record, and of its error, is kept.
+const QUOTED_BYTES: usize = 400;
+/// The years 1970 to 9999.
+const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
+
+pub fn most_messages(stream: &Stream) -> usize {
+    MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
+}
+
+pub struct Message {
+    offset: u64,
+    millis: Option<i64>,
+    /// The value, or why there is none to decode.
+    value: Result<Vec<u8>, String>,
+    /// The start of the value as the topic has it, if `value` is a table's record made from that.
+    original: Option<Vec<u8>>,
+}
+
+impl Message {
+    pub fn new(offset: u64, millis: Option<i64>, value: Option<&[u8]>) -> Self {
+        let value = match value {
+            None => Err("expected a value, found a tombstone: a stream cannot delete".into()),
+            Some(value) if value.len() > MAX_MESSAGE_BYTES => Err(format!(
+                "expected at most {MAX_MESSAGE_BYTES} bytes, found {}",
+                value.len()
+            )),
+            Some(value) => Ok(value.into()),
+        };
+        Self {
+            offset,
+            millis,
+            value,
+            original: None,
+        }
+    }
+
+    /// A message of a table's topic, unless it changes nothing.
+    pub fn of_change(
+        offset: u64,
+        millis: Option<i64>,
+        (key, value): (Option<&[u8]>, Option<&[u8]>),
+        changes: &mut Changes,
+    ) -> Option<Self> {
+        let message = match changes.record(key, value).transpose()? {
+            Ok(record) => Self::new(offset, millis, Some(&record)),
+            Err(why) => Self {
+                value: Err(why),
+                ..Self::new(offset, millis, None)
+            },
+        };
+        let original = value
+            .or(key)
+            .map(|it| it[..it.len().min(QUOTED_BYTES)].to_vec());
+        Some(Self {
+            original,
+            ..message
+        })
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.value.as_deref().unwrap_or_default()
+    }
+}
+
+/// What has been fetched from one partition and not yet saved.
+pub struct Stretch {
+    producer: Producer,
+    partition: i32,
+    offsets: Range<u64>,
+    /// Ascending, and within `offsets`.
+    messages: Vec<Message>,
+}
+
+/// The requests that save a stretch, separated into good and bad records. The bad ones must be
+/// saved first.
+#[derive(Default)]
+pub struct Sorted {
+    pub bad: Vec<Records>,
+    pub good: Vec<Records>,
+}
+
+impl Stretch {
+    /// Starts at `next`, in a partition that now starts at `first`.
+    pub fn resume(producer: Producer, partition: i32, next: u64, first: u64) -> Self {
+        let mut stretch = Self {
+            producer,
+            partition,
+            offsets: next..next,
+            messages: Vec::new(),
+        };
+        // Offsets that were deleted before the stream first read the partition are not reported as
+        // lost.
+        if 0 < next && next < first {
+            let last = first - 1;
+            stretch.push(Message {
+                offset: last,
+                millis: None,
+                value: Err(format!(
+                    "offsets {next} to {last} were deleted before they were copied"
+                )),
+                original: None,
+            });
+        }
+        stretch.reach(first);
+        stretch
+    }
+
+    /// The first offset that has not been taken.
+    pub fn start(&self) -> u64 {
+        self.offsets.start
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty()
+    }
+
+    /// A message from before the end is a repeat, and is ignored.
+    pub fn push(&mut self, message: Message) {
+        if message.offset >= self.offsets.end {
+            self.offsets.end = message.offset + 1;
+            self.messages.push(message);
+        }
+    }
+
+    /// Notes that no further message will come from below `offset`.
+    pub fn reach(&mut self, offset: u64) {
+        self.offsets.end = self.offsets.end.max(offset);
+    }
+
+    /// Empties the stretch, which then starts where it ended.
+    pub fn take(&mut self, stream: &Stream, rejects: &Stream) -> Result<Sorted> {
+        if self.is_empty() {
+            return Ok(Sorted::default());
+        }
+        let messages = std::mem::take(&mut self.messages);
+        let covered = self.offsets.clone();
+        self.offsets.start = covered.end;
+
+        let values: Vec<_> = messages.iter().map(Message::bytes).collect();
+        let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
+        let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, message) in messages.iter().enumerate() {
+            match faults.remove(&index) {
+                None => good.push(message.offset),
+                Some(fault) => {
+                    bad.push(message.offset);
+                    rows.push(self.reject(message, &fault));
+                }
+            }
+        }
+        // Earlier bad records were saved before this stretch began, so all below can be skipped.
+        let through_last_bad = 0..bad.last().map_or(0, |last| last + 1);
+        Ok(Sorted {
+            bad: self.number(rejects, &batch_of(rejects, &rows)?, &bad, through_last_bad),
+            good: self.number(stream, &batch, &good, covered),
+        })
+    }
+
+    /// A row in the columns of [`skewproof_query::Topic::rejects`].
+    fn reject(&self, message: &Message, fault: &str) -> Row {
+        let quote = |bytes: &[u8]| {
+            let text = String::from_utf8_lossy(&bytes[..bytes.len().min(QUOTED_BYTES)]);
+            Value::from(text.replace('\0', "\u{fffd}").as_str())
+        };
+        let millis = message.millis.filter(|at| PLAUSIBLE_MILLIS.contains(at));
+        let error = message.value.as_ref().err().map_or(fault, String::as_str);
+        let record = (message.original.as_ref()).or(message.value.as_ref().ok());
+        let record = record.map_or(Value::Null, |record| quote(record));
+        vec![
+            Value::Int(self.partition.into()),
+            Value::Int(message.offset.cast_signed()),
+            millis.map_or(Value::Null, |at| Value::Timestamp(at * 1000)),
+            quote(error.as_bytes()),
+            record,
+        ]
+    }
+
+    /// Numbers `batch`'s rows by their `offsets`, and skips the rest of `covered`.
+    fn number(
+        &self,
+        stream: &Stream,
+        batch: &RecordBatch,
+        offsets: &[u64],
+        covered: Range<u64>,
+    ) -> Vec<Records> {
+        let runs = offsets.chunk_by(|a, b| a + 1 == *b);
+        let runs = runs.map(|run| (run[0], run.len()));
+        let (mut requests, mut next, mut row) = (Vec::new(), covered.start, 0);
+        for (sequence, rows) in runs.chain([(covered.end, 0)]) {
+            if rows > 0 || next < sequence {
+                requests.push(Records {
+                    stream: stream.id,
+                    producer: self.producer.clone(),
+                    sequence,
+                    skipped: sequence - next,
+                    batch: batch.slice(row, rows),
+                });
+            }
+            (next, row) = (sequence + rows as u64, row + rows);
+        }
+        requests
+    }
+}
+
+fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
+    let columns = stream.columns.iter().enumerate();
+    let arrays =
+        columns.map(|(index, column)| to_array(column.ty, rows.iter().map(|row| &row[index])));
+    let arrays = arrays.collect::<Result<_, _>>()?;
+    Ok(RecordBatch::try_new(stream.schema(), arrays)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
+    use skewproof_input::{Seen, pack};
+    use skewproof_query::Catalog;
+
+    use super::*;
+
+    /// Each good record holds its own offset. Offsets 3 to 5 and 13 hold nothing.
+    const TOPIC: [(u64, Option<&str>); 9] = [
+        (1, Some(r#"{"pad": "x", "n": 1}"#)),
+        (2, Some("{\n\"n\": 2, \"other\": [{}]\n}")),
+        (6, Some(r#"{"pad": "half a row", "n": "six"}"#)),
+        (7, Some(r#"{"n": 7}"#)),
+        (8, None),
+        (9, Some("{}")),
+        (10, Some("{\"n\": 10}\n{\"n\": 10}")),
+        (11, Some(r#"{"n": 11}"#)),
+        (12, Some("\0")),
+    ];
+
+    #[test]
+    fn two_copiers_that_batch_differently_save_each_offset_once() -> Result<()> {
+        let mut catalog = Catalog::default();
+        catalog.apply("CREATE STREAM s (pad TEXT, n BIGINT NOT NULL) WITH (kafka_topic = 't')")?;
+        let [stream, rejects] = ["s", "s_rejects"].map(|name| catalog.stream(name).expect("made"));
+        for sizes in (1..=9).flat_map(|first| (1..=9).map(move |second| [first, second])) {
+            let (mut seen, mut saved) = (Seen::default(), [Vec::new(), Vec::new()]);
+            let mut copiers = sizes.map(|_| Stretch::resume("p".into(), 0, 0, 1));
+            for turn in 0..20 {
+                let stretch = &mut copiers[turn % 2];
+                match TOPIC.chunks(sizes[turn % 2]).nth(turn / 2) {
+                    Some(chunk) => chunk.iter().for_each(|(offset, value)| {
+                        stretch.push(Message::new(*offset, None, value.map(str::as_bytes)));
+                    }),
+                    None => stretch.reach(14),
+                }
+                let Sorted { bad, good } = stretch.take(stream, rejects)?;
+                for request in bad.into_iter().chain(good.into_iter().rev()) {
+                    seen.admit(pack(&[request])?)?.decode(
+                        |_, _| true,
+                        |id, batch| {
+                            let offsets = batch.column(1).as_primitive::<Int64Type>();
+                            saved[usize::from(id == rejects.id)].extend(offsets.iter().flatten());
+                        },
+                    )?;
+                }
+            }
+            saved.iter_mut().for_each(|offsets| offsets.sort_unstable());
+            assert_eq!(saved, [vec![1, 2, 7, 11], vec![6, 8, 9, 10, 12]]);
+            let progress = seen.producers().into_iter();
+            let progress: Vec<_> = progress.map(|p| (p.next_sequence, p.beyond)).collect();
+            assert_eq!(progress, [(14, vec![]), (13, vec![])]);
+        }
+        Ok(())
+    }
+}

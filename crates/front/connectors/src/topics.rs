@@ -1,0 +1,111 @@
+//! Which brokers a stream's topic is on, and whether the stream may read it.
+//!
+//! A gateway reads with the operator's credentials, which usually also open the cluster's own log.
+//! So that log is refused by its topics' names, whatever brokers the statement gives, since the same
+//! brokers can be written in many ways.
+
+use std::time::Duration;
+
+use rdkafka::ClientConfig;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::RDKafkaErrorCode;
+use skewproof_log::{Brokers, Topic as LogTopic};
+use skewproof_query::{SqlError, Topic};
+
+use crate::describe::{TopicError, describe};
+
+/// How long a request to the brokers may take.
+pub(crate) const BROKER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What a gateway has been told about Kafka.
+#[derive(Clone)]
+pub struct Topics {
+    /// The brokers of streams that name none.
+    pub default_brokers: Option<Brokers>,
+    /// What starts the names of the cluster's own topics, if its log is in Kafka.
+    pub log_prefix: Option<String>,
+}
+
+impl Topics {
+    /// A consumer of the topic's brokers. It has not talked to them yet.
+    pub(crate) fn connect(&self, topic: &Topic) -> Result<BaseConsumer, SqlError> {
+        let is_own =
+            log_prefix_of(&topic.name).is_some_and(|it| Some(it) == self.log_prefix.as_deref());
+        if is_own || topic.name.starts_with("__") {
+            return Err(internal(topic));
+        }
+        // Brokers that SQL names are given none of the operator's credentials.
+        let named = topic.brokers.clone().map(|addresses| Brokers {
+            addresses,
+            settings: Vec::new(),
+        });
+        let brokers = named.as_ref().or(self.default_brokers.as_ref());
+        let brokers = brokers.ok_or_else(|| {
+            let message = "a topic needs kafka_brokers, unless the gateways have --source-kafka";
+            SqlError::new("22023", message)
+        })?;
+        let consumer = consumer_settings(brokers).create();
+        consumer.map_err(|error| unreadable(topic, error))
+    }
+
+    /// Fails unless a new stream can read the topic now. This blocks for up to a few seconds.
+    pub(crate) fn check(&self, topic: &Topic) -> Result<(), SqlError> {
+        let consumer = self.connect(topic)?;
+        let describe = |name: &str| describe(consumer.client(), name, BROKER_TIMEOUT);
+        describe(&topic.name).map_err(|error| match error.downcast_ref() {
+            Some(TopicError(RDKafkaErrorCode::UnknownTopicOrPartition)) => SqlError::new(
+                "42704",
+                format!("Kafka topic \"{}\" does not exist", topic.name),
+            ),
+            _ => unreadable(topic, error),
+        })?;
+        // Another cluster may keep its log on the same brokers.
+        let is_log = |prefix: &str| {
+            let always_there = [LogTopic::Control, LogTopic::Input];
+            (always_there.iter()).all(|part| describe(&format!("{prefix}-{part}")).is_ok())
+        };
+        match log_prefix_of(&topic.name).is_some_and(is_log) {
+            true => Err(internal(topic)),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The prefix of the log that a topic of this name would be part of.
+fn log_prefix_of(name: &str) -> Option<&str> {
+    (LogTopic::ALL.iter()).find_map(|part| name.strip_suffix(&format!("-{part}")))
+}
+
+fn internal(topic: &Topic) -> SqlError {
+    let name = &topic.name;
+    SqlError::new(
+        "42501",
+        format!("topic \"{name}\" is internal to Skewproof or Kafka, so no stream may read it"),
+    )
+}
+
+fn unreadable(topic: &Topic, why: impl std::fmt::Display) -> SqlError {
+    SqlError::new(
+        "58000",
+        format!("cannot read Kafka topic \"{}\": {why:#}", topic.name),
+    )
+}
+
+fn consumer_settings(brokers: &Brokers) -> ClientConfig {
+    let mut config = ClientConfig::new();
+    config
+        .set("bootstrap.servers", &brokers.addresses)
+        .set("client.id", "skewproof")
+        // The client insists on a group's name, but never joins it or commits to it.
+        .set("group.id", "skewproof")
+        .set("enable.auto.commit", "false")
+        .set("allow.auto.create.topics", "false")
+        .set("auto.offset.reset", "error")
+        .set("isolation.level", "read_committed")
+        .set("check.crcs", "true")
+        .set("fetch.wait.max.ms", "100")
+        .set("fetch.queue.backoff.ms", "10")
+        .set("queued.max.messages.kbytes", (16 << 10).to_string());
+    config.extend(brokers.settings.iter().cloned());
+    config
+}

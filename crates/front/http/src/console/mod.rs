@@ -1,0 +1,123 @@
+//! The web console and the metrics. `docs/monitoring.md` describes both.
+//!
+//! [`page`] holds only files, which a browser must be able to fetch before it has a token. All that
+//! tells anything about the cluster is in [`api`], and none of it writes.
+
+mod connections;
+mod errors;
+mod metrics;
+mod observer;
+mod report;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde_json::json;
+use skewproof_client::Client;
+use skewproof_postgres::Queries;
+use skewproof_query::{Row, Value};
+
+use self::observer::Observer;
+use self::report::ConsoleReport;
+use crate::Rejection;
+use crate::body::Bodies;
+
+const MAX_ROWS: usize = 1000;
+/// Keeps the page from loading or running anything that this gateway did not serve.
+const POLICY: &str =
+    "default-src 'self'; frame-ancestors 'none'; form-action 'none'; base-uri 'none'";
+
+macro_rules! script {
+    ($name:literal) => {
+        (
+            concat!("/web/", $name),
+            "text/javascript",
+            include_str!(concat!("../../web/", $name)),
+        )
+    };
+}
+
+/// Each file's path, media type and text.
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html", include_str!("../../web/index.html")),
+    (
+        "/web/style.css",
+        "text/css",
+        include_str!("../../web/style.css"),
+    ),
+    (
+        "/web/icon.svg",
+        "image/svg+xml",
+        include_str!("../../web/icon.svg"),
+    ),
+    script!("api.js"),
+    script!("dashboard.js"),
+    script!("grid.js"),
+    script!("health.js"),
+    script!("main.js"),
+    script!("show.js"),
+    script!("sql.js"),
+    script!("streams.js"),
+    script!("views.js"),
+];
+
+/// The console's files.
+pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    FILES
+        .iter()
+        .fold(Router::new(), |routes, &(path, media_type, text)| {
+            let headers = [
+                (header::CONTENT_TYPE, format!("{media_type}; charset=utf-8")),
+                (header::CONTENT_SECURITY_POLICY, POLICY.into()),
+                (header::CACHE_CONTROL, "no-cache".into()),
+            ];
+            routes.route(path, get((headers, text)))
+        })
+}
+
+/// What the console and Prometheus read.
+pub fn api<S: Clone + Send + Sync + 'static>(client: Client) -> Router<S> {
+    let queries = Arc::new(Queries::new(client.clone()));
+    // Queries have a separate memory budget, so that readers cannot cause producers to be refused.
+    let bodies = Bodies::new();
+    Router::new()
+        .route("/v1/status", get(status))
+        .route("/metrics", get(scrape))
+        .route("/v1/sql", post(query).with_state((queries, bodies)))
+        .with_state(Arc::new(Observer::new(client)))
+}
+
+async fn status(State(observer): State<Arc<Observer>>) -> Response {
+    Json(ConsoleReport::new(&*observer.observe().await)).into_response()
+}
+
+async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
+    let text = metrics::render(&*observer.observe().await);
+    ([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text)
+}
+
+async fn query(
+    State((queries, bodies)): State<(Arc<Queries>, Bodies)>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<impl IntoResponse, Rejection> {
+    let body = bodies
+        .read(headers.contains_key(header::EXPECT), body)
+        .await?;
+    let sql = str::from_utf8(&body.bytes).map_err(|_| Rejection::invalid("expected UTF-8"))?;
+    let (columns, rows) = queries.run(sql, MAX_ROWS + 1).await?;
+    let text = |(value, column): (&Value, &skewproof_query::Column)| {
+        (!value.is_null()).then(|| value.printed_as(column.ty).to_string())
+    };
+    let texts = |row: &Row| Vec::from_iter(row.iter().zip(&columns).map(text));
+    Ok(Json(json!({
+        "columns": Vec::from_iter(columns.iter().map(|column| &column.name)),
+        "rows": Vec::from_iter(rows.iter().take(MAX_ROWS).map(texts)),
+        "truncated": rows.len() > MAX_ROWS,
+    })))
+}

@@ -1,0 +1,220 @@
+//! Builds a stream's columns from values written as text, one record at a time.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int32Builder,
+    Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
+};
+use skewproof_query::{Stream, Type, Value};
+
+use super::exact::Exact;
+use super::parsed::Parsed;
+use super::{max_rows, repeated, too_many_records};
+use crate::Rejection;
+
+/// Room that each column starts with. Many requests are tiny.
+const INITIAL_ROWS: usize = 16;
+const MICROS_PER_DAY: i64 = 86_400_000_000;
+
+/// The records so far. After an error it must be dropped.
+pub struct BatchBuilder<'a> {
+    stream: &'a Stream,
+    builders: Vec<Builder>,
+    /// Which columns the current record has set.
+    filled: Vec<bool>,
+    rows: usize,
+    max_rows: usize,
+}
+
+impl<'a> BatchBuilder<'a> {
+    pub fn new(stream: &'a Stream) -> Self {
+        let builders = stream
+            .columns
+            .iter()
+            .map(|column| Builder::new(column.ty))
+            .collect();
+        Self {
+            stream,
+            builders,
+            filled: vec![false; stream.columns.len()],
+            rows: 0,
+            max_rows: max_rows(stream),
+        }
+    }
+
+    /// How many records have been ended.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Whether no column of the current record has been set, not even to NULL.
+    pub fn is_row_untouched(&self) -> bool {
+        !self.filled.contains(&true)
+    }
+
+    /// Sets a column of the current record. `None` is NULL.
+    pub fn set(&mut self, index: usize, text: Option<&str>) -> Result<(), Rejection> {
+        let column = &self.stream.columns[index];
+        if std::mem::replace(&mut self.filled[index], true) {
+            return Err(repeated(&column.name));
+        }
+        match text {
+            None => self.builders[index].push_null(),
+            Some(text) => {
+                let pushed = self.builders[index].push(text);
+                pushed.ok_or_else(|| Rejection::mismatch(column, format!("{text:?}")))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the current record. Columns that it did not set are NULL.
+    pub fn end_row(&mut self) -> Result<(), Rejection> {
+        for (builder, filled) in self.builders.iter_mut().zip(&mut self.filled) {
+            if !std::mem::take(filled) {
+                builder.push_null();
+            }
+        }
+        self.rows += 1;
+        if self.rows > self.max_rows {
+            Err(too_many_records())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn finish(self) -> Result<Vec<ArrayRef>, Rejection> {
+        self.builders.into_iter().map(Builder::finish).collect()
+    }
+}
+
+enum Builder {
+    Boolean(BooleanBuilder),
+    Int(Int32Builder),
+    BigInt(Int64Builder),
+    Double(Float64Builder),
+    Decimal {
+        values: Decimal128Builder,
+        precision: u8,
+        scale: u8,
+    },
+    Text(StringBuilder),
+    Date(Date32Builder),
+    Timestamp(TimestampMicrosecondBuilder),
+    Parsed(Parsed),
+}
+
+impl Builder {
+    fn new(ty: Type) -> Self {
+        match ty {
+            Type::Boolean => Self::Boolean(BooleanBuilder::with_capacity(INITIAL_ROWS)),
+            Type::Int => Self::Int(Int32Builder::with_capacity(INITIAL_ROWS)),
+            Type::BigInt => Self::BigInt(Int64Builder::with_capacity(INITIAL_ROWS)),
+            Type::Double => Self::Double(Float64Builder::with_capacity(INITIAL_ROWS)),
+            Type::Decimal { precision, scale } => {
+                let values =
+                    Decimal128Builder::with_capacity(INITIAL_ROWS).with_data_type(ty.arrow());
+                Self::Decimal {
+                    values,
+                    precision,
+                    scale,
+                }
+            }
+            Type::Date => Self::Date(Date32Builder::with_capacity(INITIAL_ROWS)),
+            Type::Timestamp | Type::TimestampTz => Self::Timestamp(
+                TimestampMicrosecondBuilder::with_capacity(INITIAL_ROWS).with_data_type(ty.arrow()),
+            ),
+            Type::Text => Self::Text(StringBuilder::with_capacity(INITIAL_ROWS, 0)),
+            _ => Self::Parsed(Parsed::new(ty)),
+        }
+    }
+
+    /// `None` if `text` is not a value of this type.
+    fn push(&mut self, text: &str) -> Option<()> {
+        let trimmed = text.trim_ascii();
+        match self {
+            Self::Int(values) => values.append_value(integer(trimmed)?),
+            Self::BigInt(values) => values.append_value(integer(trimmed)?),
+            Self::Double(values) => values.append_value(double(trimmed)?),
+            Self::Decimal {
+                values,
+                precision,
+                scale,
+            } => {
+                values.append_value(Exact::parse(trimmed)?.to_decimal(*precision, *scale)?);
+            }
+            Self::Text(_) | Self::Parsed(_) if text.contains('\0') => return None,
+            Self::Parsed(values) => values.push(Some(text))?,
+            Self::Text(values) => values.append_value(text),
+            Self::Boolean(values) => {
+                values.append_value(Value::parse(text, Type::Boolean).ok()?.is_true())
+            }
+            Self::Date(values) => values.append_value(date(text)?),
+            // A time with an offset means that instant, whichever type its column has.
+            Self::Timestamp(values) => match Value::parse(text, Type::TimestampTz) {
+                Ok(Value::TimestampTz(micros)) => values.append_value(micros),
+                _ => return None,
+            },
+        }
+        Some(())
+    }
+
+    fn push_null(&mut self) {
+        match self {
+            Self::Boolean(values) => values.append_null(),
+            Self::Int(values) => values.append_null(),
+            Self::BigInt(values) => values.append_null(),
+            Self::Double(values) => values.append_null(),
+            Self::Decimal { values, .. } => values.append_null(),
+            Self::Text(values) => values.append_null(),
+            Self::Date(values) => values.append_null(),
+            Self::Timestamp(values) => values.append_null(),
+            Self::Parsed(values) => drop(values.push(None)),
+        }
+    }
+
+    fn finish(self) -> Result<ArrayRef, Rejection> {
+        Ok(match self {
+            Self::Boolean(mut values) => Arc::new(values.finish()),
+            Self::Int(mut values) => Arc::new(values.finish()),
+            Self::BigInt(mut values) => Arc::new(values.finish()),
+            Self::Double(mut values) => Arc::new(values.finish()),
+            Self::Decimal { mut values, .. } => Arc::new(values.finish()),
+            Self::Text(mut values) => Arc::new(values.finish()),
+            Self::Date(mut values) => Arc::new(values.finish()),
+            Self::Timestamp(mut values) => Arc::new(values.finish()),
+            Self::Parsed(values) => values.finish()?,
+        })
+    }
+}
+
+/// Also takes `3.0` and `1e6`, as JSON writers produce.
+pub(super) fn integer<T: std::str::FromStr + TryFrom<i128>>(text: &str) -> Option<T> {
+    text.parse()
+        .ok()
+        .or_else(|| Exact::parse(text)?.to_integer())
+}
+
+/// As from Arrow, a time fills a DATE only if that instant starts a day in UTC. A cast would drop
+/// the time and its offset.
+fn date(text: &str) -> Option<i32> {
+    let ty = if text.contains(':') {
+        Type::TimestampTz
+    } else {
+        Type::Date
+    };
+    match Value::parse(text, ty).ok()? {
+        Value::Date(days) => Some(days),
+        Value::TimestampTz(micros) if micros % MICROS_PER_DAY == 0 => {
+            (micros / MICROS_PER_DAY).try_into().ok()
+        }
+        _ => None,
+    }
+}
+
+/// Infinity must be spelled out: digits that overflow to it are refused.
+fn double(text: &str) -> Option<f64> {
+    let value: f64 = text.parse().ok()?;
+    (value.is_finite() || !text.contains(|c: char| c.is_ascii_digit())).then_some(value)
+}

@@ -1,0 +1,89 @@
+//! Authentication for HTTP. Every route that is not explicitly open requires a token with the right
+//! role.
+//!
+//! A route that is not named here needs a reader for GET, and an administrator for any other
+//! method. Ingest bypasses the router, so it calls [`identify`] and [`refuse`] itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use skewproof_security::{Action, User, Users};
+
+use crate::Rejection;
+use crate::body::MAX_BODY_BYTES;
+
+/// How long a refused request may go on sending.
+const DISCARD_LIMIT: Duration = Duration::from_secs(5);
+
+/// Lets a request through, or answers 401 or 403.
+pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> Response {
+    let (head, body) = request.into_parts();
+    let user = match authorise(&users, &head) {
+        Ok(user) => user,
+        Err(rejection) => return refuse(rejection, &head.headers, body).await,
+    };
+    let response = next.run(Request::from_parts(head, body)).await;
+    let kind = response.headers().get(header::CONTENT_TYPE);
+    if kind.is_none_or(|kind| kind != "text/event-stream") {
+        return response;
+    }
+    let revoked = users.revoked(user);
+    response.map(|events| Body::from_stream(events.into_data_stream().take_until(revoked)))
+}
+
+fn authorise(users: &Users, head: &Parts) -> Result<Arc<User>, Rejection> {
+    let user = identify(users, &head.headers)?;
+    let route = head
+        .extensions
+        .get::<MatchedPath>()
+        .map(MatchedPath::as_str);
+    user.rights.check(match (&head.method, route) {
+        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql")) => Action::Read,
+        _ => Action::Administer,
+    })?;
+    Ok(user)
+}
+
+/// The user whose token a request bears.
+pub fn identify(users: &Users, headers: &HeaderMap) -> Result<Arc<User>, Rejection> {
+    let user = token(headers).and_then(|token| users.bearer_of(token));
+    user.ok_or_else(|| {
+        let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
+        Rejection::new(StatusCode::UNAUTHORIZED, error)
+    })
+}
+
+/// Answers a request whose body has not been read.
+pub async fn refuse(rejection: Rejection, headers: &HeaderMap, body: Body) -> Response {
+    if !headers.contains_key(header::EXPECT) {
+        discard(body).await;
+    }
+    rejection.into_response()
+}
+
+fn token(headers: &HeaderMap) -> Option<&str> {
+    let value = headers.get(header::AUTHORIZATION)?.to_str().ok()?;
+    let (scheme, token) = value.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
+/// Most clients look at the answer only once they have sent everything. If the connection broke
+/// first, they would take the refusal for an outage and retry for ever.
+async fn discard(body: Body) {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), 0);
+    let read = async {
+        while bytes <= MAX_BODY_BYTES
+            && let Some(Ok(chunk)) = chunks.next().await
+        {
+            bytes += chunk.len();
+        }
+    };
+    let _ = tokio::time::timeout(DISCARD_LIMIT, read).await;
+}

@@ -1,0 +1,334 @@
+//! `POST /v1/streams/{stream}/records`: checks a request as a whole, saves it, then answers.
+//!
+//! Every answer from 400 to 499 is given before anything is handed to the log. The decoded records
+//! go to [`Client::save`], in the `client` crate's `ingest.rs`.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Query, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+use skewproof_client::Client;
+use skewproof_input::{
+    DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
+};
+use skewproof_net::lock;
+use skewproof_query::{Catalog, Stream};
+use skewproof_security::{Action, User, Users};
+use tokio::sync::Semaphore;
+
+use crate::body::Bodies;
+use crate::decode::too_many_records;
+use crate::{Decoder, Format, Rejection, guard};
+
+/// The reply's hint about which gateway a producer should use, so that entries are fewer and larger.
+const AFFINITY: HeaderName = HeaderName::from_static("skewproof-affinity");
+const MAX_PRODUCER_BYTES: usize = 256;
+/// Large bodies being decoded at once. Each may take several times its size meanwhile.
+const MAX_DECODERS: usize = 8;
+/// The longest that `wait=visible` holds an answer.
+const VISIBLE_DEADLINE: Duration = Duration::from_secs(60);
+
+/// What all ingest requests share.
+pub struct Ingest {
+    client: Client,
+    /// Absent if anyone may send.
+    users: Option<Users>,
+    default_user: Arc<str>,
+    bodies: Bodies,
+    /// By the id of their stream.
+    decoders: Mutex<BTreeMap<u64, Arc<Decoder>>>,
+    /// Limits the large bodies that are being decoded to [`MAX_DECODERS`].
+    decoding_slots: Arc<Semaphore>,
+}
+
+/// The information in a request's URL and headers. Errors in it are reported only after the body
+/// has been read.
+struct Head {
+    stream: String,
+    user: Option<Arc<User>>,
+    expects_continue: bool,
+    parameters: Result<Parameters, Rejection>,
+    format: Result<Format, Rejection>,
+}
+
+/// The query string. An unknown name is refused, so that a misspelt one cannot turn off deduplication.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Parameters {
+    /// Present exactly if `sequence` is.
+    producer: Option<Arc<str>>,
+    sequence: Option<u64>,
+    wait: Option<Wait>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Wait {
+    /// Until a read on any gateway will see the records.
+    Visible,
+}
+
+#[derive(Serialize)]
+struct Saved {
+    /// How many records the request held, duplicates included.
+    records: u64,
+    /// The number after its last record, if it had numbers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_sequence: Option<u64>,
+}
+
+/// Whether `request` is one for [`Ingest::post`].
+pub fn is_wanted_by(request: &Request) -> bool {
+    request.method() == Method::POST && encoded_stream(request.uri()).is_some()
+}
+
+fn encoded_stream(uri: &Uri) -> Option<&str> {
+    let rest = uri.path().strip_prefix("/v1/streams/")?;
+    rest.strip_suffix("/records")
+        .filter(|name| !name.contains('/'))
+}
+
+impl Ingest {
+    pub fn new(client: Client, users: Option<Users>) -> Self {
+        Self {
+            client,
+            users,
+            default_user: DEFAULT_USER.into(),
+            bodies: Bodies::new(),
+            decoders: Mutex::default(),
+            decoding_slots: Arc::new(Semaphore::new(MAX_DECODERS)),
+        }
+    }
+
+    /// Handles an ingest request. The future keeps no reference to the request's headers, which
+    /// would keep the connection's buffer in use.
+    pub fn post(self: Arc<Self>, request: Request) -> BoxFuture<'static, Response> {
+        let (parts, body) = request.into_parts();
+        match self.admit(&parts) {
+            Ok(head) => Box::pin(async move { self.save(head, body).await.into_response() }),
+            Err(why) => Box::pin(async move { guard::refuse(why, &parts.headers, body).await }),
+        }
+    }
+
+    fn admit(&self, Parts { uri, headers, .. }: &Parts) -> Result<Head, Rejection> {
+        let identify = |users| guard::identify(users, headers);
+        let user = self.users.as_ref().map(identify).transpose()?;
+        let stream = percent_decode_str(encoded_stream(uri).unwrap_or_default()).decode_utf8();
+        let stream = stream.map_err(|_| Rejection::invalid("expected a stream's name in UTF-8"))?;
+        if let Some(user) = &user {
+            // The name may refer to the stream as written or in lower case, so the right is checked
+            // again once the stream is known.
+            let may_produce = |name: &str| user.rights.check(Action::Produce(name));
+            may_produce(&stream).or_else(|_| may_produce(&stream.to_lowercase()))?;
+        }
+        Ok(Head {
+            stream: stream.into_owned(),
+            user,
+            expects_continue: headers.contains_key(header::EXPECT),
+            parameters: parameters(uri),
+            format: format(headers),
+        })
+    }
+
+    async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
+        let body = self.bodies.read(head.expects_continue, body).await;
+        let stream = self.stream(&head.stream).await?;
+        if let Some(user) = &head.user {
+            user.rights.check(Action::Produce(&stream.name))?;
+        }
+        let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
+        let count_rejection = |rejection: Rejection| {
+            if rejection.is_malformed() {
+                self.client.report_rejected_request(stream.id);
+            }
+            rejection
+        };
+        let body = body.map_err(count_rejection)?;
+        let records = self.records(head, &stream, &body.bytes).await;
+        let records = records.map_err(count_rejection)?;
+
+        let count = records.batch.num_rows() as u64;
+        let saved = Saved {
+            records: count,
+            next_sequence: (!records.producer.is_unnumbered()).then_some(records.sequence + count),
+        };
+        let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
+        if count > 0 {
+            let receipt = self.client.save(records).await?;
+            // A request that only waits must not use up the room for other requests' bodies.
+            drop(body);
+            if wait == Some(Wait::Visible) {
+                Box::pin(self.until_visible(receipt)).await?;
+            }
+        }
+        Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
+    }
+
+    /// A request's records, checked and numbered.
+    async fn records(
+        &self,
+        head: Head,
+        stream: &Arc<Stream>,
+        body: &Bytes,
+    ) -> Result<Records, Rejection> {
+        let parameters = head.parameters?;
+        let batch = self.decode(head.format?, stream, body).await?;
+        let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
+        let records = Records {
+            stream: stream.id,
+            producer: match parameters.producer {
+                Some(name) => Producer::Client {
+                    user: user.clone(),
+                    name,
+                },
+                None => self.client.unnumbered_producer(),
+            },
+            sequence: parameters.sequence.unwrap_or(0),
+            skipped: 0,
+            batch,
+        };
+        if records.sequence > SEQUENCE_LIMIT - records.batch.num_rows() as u64 {
+            let error = format!("expected sequence numbers below {SEQUENCE_LIMIT}");
+            return Err(Rejection::invalid(error));
+        }
+        if records.bytes() > MAX_RECORDS_BYTES {
+            return Err(too_many_records());
+        }
+        Ok(records)
+    }
+
+    async fn until_visible(&self, receipt: Receipt) -> Result<(), Rejection> {
+        let visible = self.client.until_visible(receipt);
+        let why = match tokio::time::timeout(VISIBLE_DEADLINE, visible).await {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error.message,
+            Err(_) => format!("no version has taken them in for {VISIBLE_DEADLINE:?}"),
+        };
+        let error = format!("the records are saved, but cannot be read yet: {why}");
+        Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    }
+
+    fn decoder(&self, stream: &Arc<Stream>) -> Arc<Decoder> {
+        let mut decoders = lock(&self.decoders);
+        if let Some(decoder) = decoders.get(&stream.id) {
+            return decoder.clone();
+        }
+        let catalog = self.client.catalog();
+        decoders.retain(|id, _| catalog.streams().any(|stream| stream.id == *id));
+        let decoder = Arc::new(Decoder::new(stream.clone()));
+        decoders.insert(stream.id, decoder.clone());
+        decoder
+    }
+
+    /// Finds a stream. Before reporting it as unknown, this refreshes the catalog, so that it sees
+    /// every CREATE that has returned.
+    async fn stream(&self, name: &str) -> Result<Arc<Stream>, Rejection> {
+        if let Some(stream) = find(&self.client.catalog(), name) {
+            return Ok(stream);
+        }
+        let catalog = Box::pin(self.client.fresh_catalog()).await;
+        let catalog =
+            catalog.map_err(|error| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))?;
+        let unknown = || {
+            Rejection::new(
+                StatusCode::NOT_FOUND,
+                format!("stream \"{name}\" does not exist"),
+            )
+        };
+        find(&catalog, name).ok_or_else(unknown)
+    }
+
+    /// Decodes in place if that takes well under a millisecond, and otherwise on another thread.
+    async fn decode(
+        &self,
+        format: Format,
+        stream: &Arc<Stream>,
+        body: &Bytes,
+    ) -> Result<RecordBatch, Rejection> {
+        let inline_bytes = if format == Format::Arrow {
+            1 << 20
+        } else {
+            64 << 10
+        };
+        let decoder = self.decoder(stream);
+        if body.len() <= inline_bytes {
+            return decoder.decode(format, body);
+        }
+        let slot = self.decoding_slots.clone().acquire_owned().await;
+        let body = body.clone();
+        let decoded = tokio::task::spawn_blocking(move || {
+            let _slot = slot;
+            decoder.decode(format, &body)
+        });
+        decoded
+            .await
+            .map_err(|error| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))?
+    }
+}
+
+/// As in SQL, a name that matches no stream is tried in lower case.
+fn find(catalog: &Catalog, name: &str) -> Option<Arc<Stream>> {
+    catalog
+        .stream(name)
+        .or_else(|| catalog.stream(&name.to_lowercase()))
+        .cloned()
+}
+
+fn parameters(uri: &Uri) -> Result<Parameters, Rejection> {
+    let expected = "expected ?producer=NAME&sequence=N, with N from 0, or neither of them";
+    let Query(parameters) = Query::<Parameters>::try_from_uri(uri)
+        .map_err(|error| Rejection::invalid(format!("{expected} ({error})")))?;
+    let name = match (&parameters.producer, parameters.sequence) {
+        (Some(name), Some(_)) => name,
+        (None, None) => return Ok(parameters),
+        _ => return Err(Rejection::invalid(expected)),
+    };
+    // Bytes that are not UTF-8 all arrive as the replacement character, so two names could merge.
+    let odd = |c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER;
+    if name.is_empty() || name.len() > MAX_PRODUCER_BYTES || name.contains(odd) {
+        let error = format!(
+            "expected a producer's name of 1 to {MAX_PRODUCER_BYTES} bytes of printable UTF-8"
+        );
+        return Err(Rejection::invalid(error));
+    }
+    Ok(parameters)
+}
+
+fn format(headers: &HeaderMap) -> Result<Format, Rejection> {
+    let unsupported = |error: String| Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, error);
+    if headers
+        .get(header::CONTENT_ENCODING)
+        .is_some_and(|encoding| encoding != "identity")
+    {
+        return Err(unsupported(
+            "expected no Content-Encoding: compress inside Arrow instead".into(),
+        ));
+    }
+    let declared = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    let media_type = declared
+        .and_then(|value| value.split(';').next())
+        .unwrap_or_default()
+        .trim();
+    let known = Format::MEDIA_TYPES
+        .iter()
+        .find(|(name, _)| name.eq_ignore_ascii_case(media_type));
+    known.map(|(_, format)| *format).ok_or_else(|| {
+        let names = Format::MEDIA_TYPES.map(|(name, _)| name).join(", ");
+        unsupported(format!(
+            "expected a Content-Type among {names}, found \"{media_type}\""
+        ))
+    })
+}

@@ -1,0 +1,91 @@
+//! A gateway's HTTP server: ingest, subscriptions as server-sent events, the console, metrics and
+//! health checks.
+//!
+//! It keeps no durable state. It depends on `client` for the cluster, on `postgres` to run SQL, and
+//! on `security` for authentication. Start with [`serve`], and then read `ingest.rs`.
+//! `docs/http.md` describes the requests and their responses.
+
+mod body;
+mod connections;
+mod console;
+mod decode;
+mod events;
+mod guard;
+mod hosts;
+mod ingest;
+mod rejection;
+
+use std::convert::Infallible;
+use std::future;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::routing::{MethodRouter, get};
+use axum::serve::IncomingStream;
+use axum::{Router, middleware};
+use connections::AxumListener;
+pub use decode::{Decoder, Format, decode_objects};
+use futures::FutureExt;
+pub use hosts::{HostPattern, Hosts};
+use ingest::Ingest;
+pub use rejection::Rejection;
+use skewproof_client::Client;
+use skewproof_security::{ConnectionLimits, Gate, Listener, Place};
+use tokio::net::TcpListener;
+use tower::{ServiceExt, service_fn};
+
+/// Answers HTTP requests to `hosts` for ever: anyone's, or those that pass `gate`.
+pub async fn serve(
+    listener: TcpListener,
+    client: Client,
+    gate: Option<Gate>,
+    hosts: Hosts,
+    limits: ConnectionLimits,
+) -> std::io::Result<()> {
+    let users = gate.as_ref().map(|gate| gate.users.clone());
+    let ingest = Arc::new(Ingest::new(client.clone(), users.clone()));
+    let mut guarded = Router::new()
+        // A POST is handled by `answer` below. This route only gives other methods their 405.
+        .route("/v1/streams/{stream}/records", MethodRouter::new())
+        .route("/v1/subscribe", get(events::subscribe))
+        .merge(console::api(client.clone()))
+        .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
+    if let Some(users) = users.clone() {
+        guarded = guarded.layer(middleware::from_fn_with_state(users, guard::admit));
+    }
+    // Only these need no token.
+    let open = Router::new()
+        .merge(console::page())
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready));
+    let router = open.merge(guarded).with_state(client);
+    // Nearly all requests are ingest, so those bypass the router and its middleware.
+    let answer = Arc::new(move |place: &Place, request: Request| {
+        let admitted = connections::admit(place, users.as_ref(), request.headers());
+        if let Err(rejection) = hosts.check(&request).and(admitted) {
+            let (head, body) = request.into_parts();
+            let refusal = async move { Ok(guard::refuse(rejection, &head.headers, body).await) };
+            refusal.boxed().right_future()
+        } else if ingest::is_wanted_by(&request) {
+            ingest.clone().post(request).map(Ok).left_future()
+        } else {
+            router.clone().oneshot(request).boxed().right_future()
+        }
+    });
+    let for_each_connection = service_fn(move |incoming: IncomingStream<'_, AxumListener>| {
+        let (answer, place) = (answer.clone(), incoming.io().place.clone());
+        future::ready(Ok::<_, Infallible>(service_fn(move |request| {
+            answer(&place, request)
+        })))
+    });
+    let listener = Listener::limited(listener, gate.map(|gate| gate.tls), limits);
+    axum::serve(AxumListener(listener), for_each_connection).await
+}
+
+async fn ready(State(client): State<Client>) -> Result<&'static str, Rejection> {
+    client
+        .health()
+        .map_err(|reason| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, reason))?;
+    Ok("ready\n")
+}

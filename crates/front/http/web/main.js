@@ -1,0 +1,85 @@
+// Polls the cluster's status, turns its counters into rates, and has each panel draw itself.
+
+import { isSigningIn, pause, request } from "./api.js";
+import * as dashboard from "./dashboard.js";
+import * as grid from "./grid.js";
+import * as health from "./health.js";
+import { SPAN_SECONDS, byId, element, show } from "./show.js";
+import "./sql.js";
+import * as streams from "./streams.js";
+import * as viewCosts from "./views.js";
+
+const POLL_MS = 1000;
+const DRAW_MS = 250;
+const PATIENCE_MS = 4000;
+
+let status;
+/** Why the last poll failed, if it did. */
+let outage;
+/** What happened between each two polls, oldest first. */
+let samples = [];
+
+function sample(before, after) {
+  /** Each row with its counter's growth a second. A counter that is new, or that fell, has none. */
+  const rates = (list, id, counter) => {
+    const old = new Map(before[list].map((row) => [id(row), counter(row)]));
+    const rate = (row) => Math.max(0, counter(row) - old.get(id(row))) / (after.time - before.time) || 0;
+    return after[list].map((row) => [row, rate(row)]);
+  };
+  const byNode = (counter) => rates("nodes", (row) => row.node, counter);
+  const loads = new Map(after.views.map((view) => [view.provider, new Map()]));
+  for (const [row, rate] of rates("workers", (row) => `${row.worker}\0${row.view}`, (row) => row.records_received)) {
+    loads.get(row.view)?.set(row.worker, rate);
+  }
+  return {
+    since: before.time,
+    time: after.time,
+    staleness: Math.max(after.staleness_seconds, dashboard.delay().silence),
+    saved: byNode((row) => row.admission?.saved).reduce((sum, [, rate]) => sum + rate, 0),
+    cores: new Map(byNode((row) => row.cpu_seconds).map(([row, rate]) => [row.node, rate])),
+    loads,
+  };
+}
+
+async function poll() {
+  let next;
+  try {
+    next = await (await request("v1/status", { signal: AbortSignal.timeout(PATIENCE_MS) })).json();
+  } catch (error) {
+    outage = error.message;
+    return;
+  }
+  if (status && next.time > status.time) samples.push(sample(status, next));
+  samples = samples.filter(({ time }) => time > next.time - SPAN_SECONDS);
+  [status, outage] = [next, null];
+  draw();
+}
+
+/** The view is named in the address, so that it can be bookmarked. */
+function draw() {
+  if (!status) return;
+  const wanted = new URLSearchParams(location.hash.slice(1)).get("view");
+  const view = status.views.find(({ name }) => name === wanted) ?? status.views[0];
+  show(byId("view"), status.views.map(({ name }) => element("option", { value: name }, name)));
+  if (byId("view").value !== view?.name) byId("view").value = view?.name;
+  dashboard.setView(view);
+  grid.draw(view, samples);
+  health.draw(status, samples);
+  viewCosts.draw(status.views);
+  viewCosts.drawConnections(status.connections);
+  streams.draw(status.streams);
+}
+
+function drawLive() {
+  if (status) dashboard.draw();
+  health.drawVerdict(status, outage, dashboard.delay());
+}
+
+byId("view").onchange = (event) => (location.hash = new URLSearchParams({ view: event.target.value }));
+window.onhashchange = window.onresize = draw;
+document.onvisibilitychange = drawLive;
+setInterval(drawLive, DRAW_MS);
+for (;;) {
+  if (!document.hidden && !isSigningIn()) await poll();
+  await pause(POLL_MS);
+}

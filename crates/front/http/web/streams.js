@@ -1,0 +1,43 @@
+// Each stream's input: its rate, what was turned away, and how its topic fares.
+
+import { byId, compact, counted, duration, element, note, show, table, whole } from "./show.js";
+
+/** A reject or a duplicate is worth a warning for this long. After that it is only counted. */
+const RECENT_SECONDS = 60;
+const SOURCE_TONES = { live: "good", behind: "warm", unknown: "warm", failing: "error" };
+
+const isRecent = (age) => age !== null && age < RECENT_SECONDS;
+const known = (value, format) => (value === null ? "–" : format(value));
+
+/** What is wrong with the streams' input, the worst first. `failing` means that records cannot come at all. */
+export function problems(streams) {
+  const found = [];
+  for (const { name, source, ...stream } of streams) {
+    const add = (text, failing = false) => found.push({ text: `stream ${name} ${text}`, failing });
+    if (source?.state === "failing") add(`cannot read its topic: ${source.error}`, true);
+    if (source?.state === "unknown") add("has a topic that is not known to be copied");
+    if (source?.state === "behind") add(`is ${counted(source.lag, "record")} behind its topic`);
+    if (isRecent(stream.last_reject_age_seconds)) add("has rejected input in the last minute");
+    if (isRecent(stream.last_duplicate_age_seconds)) {
+      add("has discarded records whose numbers were used before, by a retry or by a producer that started again at 0");
+    }
+  }
+  return found.sort((a, b) => b.failing - a.failing);
+}
+
+export function draw(streams) {
+  const flagged = (text, age) => element("span", { class: isRecent(age) ? "warm" : "" }, text);
+  const row = ({ source, ...stream }) => [
+    stream.name,
+    known(stream.records_per_second, compact),
+    stream.records === 0 ? "none yet" : known(stream.last_record_age_seconds, (age) => `${duration(age)} ago`),
+    known(stream.records, whole),
+    flagged(known(stream.duplicates, whole), stream.last_duplicate_age_seconds),
+    flagged(known(stream.rejects, whole), stream.rejects ? stream.last_reject_age_seconds : null),
+    flagged(known(stream.rejected_requests, whole), stream.rejected_requests ? stream.last_reject_age_seconds : null),
+    source ? element("span", { class: SOURCE_TONES[source.state] }, source.state) : "–",
+    known(source?.lag ?? null, whole),
+  ];
+  const columns = ["stream", "records/s", "last record", "records", "duplicates", "bad messages", "bad requests", "topic", "topic lag"];
+  show(byId("streams"), streams.length ? table(columns, streams.map(row)) : note("No streams yet."));
+}

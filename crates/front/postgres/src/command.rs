@@ -1,0 +1,404 @@
+//! Sorts parsed statements into the commands that a session runs, and refuses the rest.
+
+use skewproof_query::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
+use skewproof_query::{Explained, SqlError, Statement, Write, relation_name};
+use skewproof_security::{Action, Rights};
+
+use crate::error::forbidden;
+use crate::names;
+use crate::parameter::{self, Parameter};
+
+/// One statement, checked as far as is possible without a catalog.
+#[derive(Clone, Debug)]
+pub(crate) enum Command {
+    Empty,
+    Define(String),
+    /// INSERT, UPDATE, DELETE or TRUNCATE.
+    Write(Box<ast::Statement>),
+    CopyFrom(CopyFrom),
+    Select(Box<ast::Query>),
+    Copy(Box<ast::Query>, CopyFormat),
+    Subscribe(Box<ast::Query>),
+    Explain(Explained),
+    /// `SELECT skewproof.drain(worker)`.
+    Drain(Box<ast::Expr>),
+    Begin(Vec<ast::TransactionMode>),
+    SetTransaction(Vec<ast::TransactionMode>),
+    Commit,
+    Rollback,
+    /// A statement about something that is refused or never kept, by its tag. SAVEPOINT is one,
+    /// because ROLLBACK TO is refused, and so is UNLISTEN.
+    NoEffect(&'static str),
+    Cursor(CursorCommand),
+    /// Forgets the session's settings, prepared statements and portals, as a pool asks between clients.
+    DiscardAll,
+    /// Gives settings new values; `None` is the default.
+    Set(Vec<(String, Option<String>)>),
+    ResetAll,
+    Show(String),
+    /// Forgets one prepared statement, or all.
+    Deallocate(Option<String>),
+}
+
+/// A statement about cursors.
+#[derive(Clone, Debug)]
+pub(crate) enum CursorCommand {
+    Declare {
+        name: String,
+        query: Box<ast::Query>,
+    },
+    /// Takes the next `count` rows, or as many as are left.
+    Fetch {
+        name: String,
+        count: usize,
+    },
+    Close(String),
+    CloseAll,
+}
+
+/// `COPY name (columns) FROM STDIN`.
+#[derive(Clone, Debug)]
+pub(crate) struct CopyFrom {
+    pub name: String,
+    pub columns: Vec<ast::Ident>,
+    pub format: CopyFormat,
+}
+
+/// How the rows of a COPY are written.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct CopyFormat {
+    pub csv: bool,
+    /// Only for COPY FROM.
+    pub binary: bool,
+    pub header: bool,
+    pub delimiter: Option<char>,
+    pub null: Option<String>,
+}
+
+impl Command {
+    /// The commands of `sql`: always at least one.
+    pub fn parse(sql: &str) -> Result<Vec<Self>, SqlError> {
+        let statements = skewproof_query::parse(sql)?;
+        if statements.is_empty() {
+            return Ok(vec![Self::Empty]);
+        }
+        statements
+            .into_iter()
+            .map(|statement| match statement {
+                Statement::Define(sql) => Ok(Self::Define(sql)),
+                Statement::Explain(subject) => Ok(Self::Explain(subject)),
+                Statement::Insert(insert) => Ok(Self::Write(insert)),
+                Statement::Subscribe(query) => Ok(Self::Subscribe(query)),
+                Statement::Other(other) => classify(*other),
+            })
+            .collect()
+    }
+
+    /// Refuses a user who lacks the role. A command that is not named here needs an administrator.
+    /// A cursor's query is checked when it is run.
+    pub fn authorise(&self, rights: &Rights) -> Result<(), SqlError> {
+        let action = match self {
+            Self::Empty
+            | Self::Begin(_)
+            | Self::SetTransaction(_)
+            | Self::Commit
+            | Self::Rollback
+            | Self::NoEffect(_)
+            | Self::Cursor(_)
+            | Self::DiscardAll
+            | Self::Set(_)
+            | Self::ResetAll
+            | Self::Show(_)
+            | Self::Deallocate(_) => return Ok(()),
+            Self::Select(_) | Self::Copy(..) | Self::Subscribe(_) | Self::Explain(_) => {
+                Action::Read
+            }
+            Self::Write(statement) => {
+                if Write::reads(statement) {
+                    rights.check(Action::Read).map_err(forbidden)?;
+                }
+                let stream = Write::target(statement)?;
+                return rights.check(Action::Produce(&stream)).map_err(forbidden);
+            }
+            Self::CopyFrom(copy) => Action::Produce(&copy.name),
+            Self::Define(_) => Action::Define,
+            _ => Action::Administer,
+        };
+        rights.check(action).map_err(forbidden)
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        match self {
+            Self::Select(query)
+            | Self::Copy(query, _)
+            | Self::Cursor(CursorCommand::Declare { query, .. })
+            | Self::Subscribe(query)
+            | Self::Explain(Explained::Query(query)) => parameter::count(query),
+            Self::Write(statement) => parameter::count(statement),
+            Self::Drain(worker) => parameter::count(worker),
+            _ => 0,
+        }
+    }
+
+    pub fn with(mut self, parameters: &[Parameter]) -> Result<Self, SqlError> {
+        match &mut self {
+            Self::Select(query)
+            | Self::Copy(query, _)
+            | Self::Cursor(CursorCommand::Declare { query, .. })
+            | Self::Subscribe(query)
+            | Self::Explain(Explained::Query(query)) => parameter::substitute(query, parameters)?,
+            Self::Write(statement) => parameter::substitute(statement, parameters)?,
+            Self::Drain(worker) => parameter::substitute(worker, parameters)?,
+            _ => {}
+        }
+        Ok(self)
+    }
+}
+
+/// Parses one query.
+pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
+    if let Ok([Statement::Other(statement)]) = <[_; 1]>::try_from(skewproof_query::parse(sql)?)
+        && let ast::Statement::Query(query) = *statement
+    {
+        return Ok(query);
+    }
+    Err(SqlError::new("42601", "expected one SELECT"))
+}
+
+fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
+    use ast::Statement as Sql;
+    Ok(match statement {
+        Sql::Query(query) => match drained_worker(&query) {
+            Some(worker) => Command::Drain(Box::new(worker.clone())),
+            None => Command::Select(query),
+        },
+        Sql::Copy {
+            source,
+            to: true,
+            target: ast::CopyTarget::Stdout,
+            options,
+            legacy_options,
+            ..
+        } => match copy_format(options, legacy_options)? {
+            format if format.binary => return Err(SqlError::unsupported("COPY TO in binary")),
+            format => Command::Copy(copied_query(source)?, format),
+        },
+        Sql::Copy {
+            source:
+                ast::CopySource::Table {
+                    table_name,
+                    columns,
+                },
+            to: false,
+            target: ast::CopyTarget::Stdin,
+            options,
+            legacy_options,
+            ..
+        } => Command::CopyFrom(CopyFrom {
+            name: relation_name(&table_name)?,
+            columns,
+            format: copy_format(options, legacy_options)?,
+        }),
+        Sql::Copy { .. } => return Err(SqlError::unsupported("COPY with a file or program")),
+        Sql::Update(_) | Sql::Delete(_) | Sql::Truncate(_) => Command::Write(Box::new(statement)),
+        Sql::StartTransaction {
+            modes, statements, ..
+        } if statements.is_empty() => Command::Begin(modes),
+        Sql::Commit { chain: false, .. } => Command::Commit,
+        Sql::Rollback {
+            chain: false,
+            savepoint: None,
+        } => Command::Rollback,
+        Sql::Savepoint { .. } => Command::NoEffect("SAVEPOINT"),
+        Sql::ReleaseSavepoint { .. } => Command::NoEffect("RELEASE"),
+        Sql::UNLISTEN { .. } => Command::NoEffect("UNLISTEN"),
+        Sql::Declare { stmts } => Command::Cursor(declare(stmts)?),
+        Sql::Fetch {
+            name,
+            direction,
+            into: None,
+            ..
+        } => Command::Cursor(fetch(&name, &direction)?),
+        Sql::Close { cursor } => Command::Cursor(close(cursor)),
+        Sql::Set(set) => classify_set(set)?,
+        Sql::Reset(reset) => match reset.reset {
+            ast::Reset::ALL => Command::ResetAll,
+            ast::Reset::ConfigurationParameter(name) => {
+                Command::Set(vec![(names::dotted(&name), None)])
+            }
+        },
+        Sql::Discard { object_type } => match object_type {
+            ast::DiscardObject::ALL => Command::DiscardAll,
+            _ => Command::NoEffect("DISCARD"),
+        },
+        Sql::ShowVariable { variable } => {
+            let words: Vec<_> = variable.iter().map(names::folded).collect();
+            Command::Show(words.join(" "))
+        }
+        Sql::Deallocate { name, .. } => {
+            Command::Deallocate(Some(names::folded(&name)).filter(|name| name != "all"))
+        }
+        other => {
+            let text = other.to_string();
+            let opening: Vec<_> = text.split_whitespace().take(2).collect();
+            return Err(SqlError::unsupported(opening.join(" ")));
+        }
+    })
+}
+
+fn declare(declared: Vec<ast::Declare>) -> Result<CursorCommand, SqlError> {
+    let expected = || SqlError::new("42601", "expected DECLARE name CURSOR FOR a query");
+    let [cursor] = <[_; 1]>::try_from(declared).map_err(|_| expected())?;
+    let options = [
+        (cursor.binary, "a BINARY cursor"),
+        (cursor.scroll, "a SCROLL cursor"),
+        (cursor.hold, "a cursor WITH HOLD"),
+    ];
+    if let Some((_, option)) = options.iter().find(|(chosen, _)| *chosen == Some(true)) {
+        return Err(SqlError::unsupported(option));
+    }
+    Ok(CursorCommand::Declare {
+        name: names::folded(cursor.names.first().ok_or_else(expected)?),
+        query: cursor.for_query.ok_or_else(expected)?,
+    })
+}
+
+/// A cursor only moves forward. A count of 0 would ask for the current row again.
+fn fetch(name: &ast::Ident, direction: &ast::FetchDirection) -> Result<CursorCommand, SqlError> {
+    use ast::FetchDirection::{All, Count, Forward, ForwardAll, Next};
+    let count = match direction {
+        Next | Forward { limit: None } => Some(1),
+        All | ForwardAll => Some(usize::MAX),
+        Count { limit } | Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
+        _ => None,
+    };
+    let refusal = || SqlError::unsupported(format_args!("FETCH {direction}"));
+    Ok(CursorCommand::Fetch {
+        name: names::folded(name),
+        count: count.filter(|&count| count > 0).ok_or_else(refusal)?,
+    })
+}
+
+fn close(cursor: ast::CloseCursor) -> CursorCommand {
+    match cursor {
+        ast::CloseCursor::All => CursorCommand::CloseAll,
+        ast::CloseCursor::Specific { name } => CursorCommand::Close(names::folded(&name)),
+    }
+}
+
+fn drained_worker(query: &ast::Query) -> Option<&ast::Expr> {
+    let select = query.body.as_select()?;
+    let [ast::SelectItem::UnnamedExpr(call)] = select.projection.as_slice() else {
+        return None;
+    };
+    let alone = select.from.is_empty() && select.selection.is_none();
+    let (function, worker) = names::call_with_one_argument(call)?;
+    (alone && function == "skewproof.drain").then_some(worker)
+}
+
+fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
+    use ast::{Set, TransactionAccessMode::ReadOnly, TransactionMode};
+    let word = |value: &ast::Expr| match value {
+        ast::Expr::Identifier(word) => Some(names::folded(word)).filter(|word| word != "default"),
+        other => Some(parameter::string_constant(other).unwrap_or_else(|| other.to_string())),
+    };
+    let default_of = |mode: &TransactionMode| match mode {
+        TransactionMode::AccessMode(access) => (
+            "default_transaction_read_only".into(),
+            Some((*access == ReadOnly).to_string()),
+        ),
+        TransactionMode::IsolationLevel(level) => (
+            "default_transaction_isolation".into(),
+            Some(level.to_string()),
+        ),
+    };
+    Ok(match set {
+        Set::SingleAssignment {
+            variable, values, ..
+        } => {
+            let words: Option<Vec<_>> = values.iter().map(word).collect();
+            Command::Set(vec![(
+                names::dotted(&variable),
+                words.map(|words| words.join(", ")),
+            )])
+        }
+        Set::SetTimeZone { value, .. } => Command::Set(vec![("timezone".into(), word(&value))]),
+        Set::SetNames { charset_name, .. } => {
+            Command::Set(vec![("client_encoding".into(), Some(charset_name.value))])
+        }
+        Set::SetTransaction {
+            modes,
+            snapshot: None,
+            session: false,
+        } => Command::SetTransaction(modes),
+        Set::SetTransaction {
+            modes,
+            snapshot: None,
+            session: true,
+        } => Command::Set(modes.iter().map(default_of).collect()),
+        other => return Err(SqlError::unsupported(other)),
+    })
+}
+
+fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>, SqlError> {
+    match source {
+        ast::CopySource::Query(query) => Ok(query),
+        ast::CopySource::Table {
+            table_name,
+            columns,
+        } => {
+            let list = match columns.as_slice() {
+                [] => "*".to_owned(),
+                columns => columns
+                    .iter()
+                    .map(ToString::to_string)
+                    .collect::<Vec<_>>()
+                    .join(", "),
+            };
+            parse_query(&format!("SELECT {list} FROM {table_name}"))
+        }
+    }
+}
+
+fn copy_format(
+    options: Vec<CopyOption>,
+    legacy_options: Vec<CopyLegacyOption>,
+) -> Result<CopyFormat, SqlError> {
+    let refuse =
+        |option: &dyn std::fmt::Display| SqlError::unsupported(format!("COPY with {option}"));
+    let mut format = CopyFormat::default();
+    for option in options {
+        match option {
+            CopyOption::Format(name) if name.value.eq_ignore_ascii_case("csv") => format.csv = true,
+            CopyOption::Format(name) if name.value.eq_ignore_ascii_case("text") => {}
+            CopyOption::Format(name) if name.value.eq_ignore_ascii_case("binary") => {
+                format.binary = true;
+            }
+            CopyOption::Header(header) => format.header = header,
+            CopyOption::Delimiter(delimiter) => format.delimiter = Some(delimiter),
+            CopyOption::Null(null) => format.null = Some(null),
+            other => return Err(refuse(&other)),
+        }
+    }
+    for option in legacy_options {
+        match option {
+            CopyLegacyOption::Csv(more)
+                if more.iter().all(|o| *o == CopyLegacyCsvOption::Header) =>
+            {
+                format.csv = true;
+                format.header = !more.is_empty();
+            }
+            CopyLegacyOption::Binary => format.binary = true,
+            CopyLegacyOption::Delimiter(delimiter) => format.delimiter = Some(delimiter),
+            CopyLegacyOption::Null(null) => format.null = Some(null),
+            other => return Err(refuse(&other)),
+        }
+    }
+    if format
+        .delimiter
+        .is_some_and(|delimiter| !delimiter.is_ascii())
+    {
+        return Err(refuse(&"a delimiter of more than one byte"));
+    }
+    Ok(format)
+}

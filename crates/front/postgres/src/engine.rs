@@ -1,0 +1,139 @@
+//! Runs ad hoc queries on threads of their own, so that a heavy one delays no subscription and no
+//! ingest.
+//!
+//! Each query has a thread, but only [`CORES`] of them run at a time: a query holds a permit, and
+//! goes to the back of the queue for it after each [`TIME_SLICE`]. So a short query waits for one
+//! slice of each long one, and never for a whole one. A query ends within a few rows once nobody
+//! waits for its result. All queries share one pool of memory, and nothing spills to disk.
+
+use std::cell::Cell;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use skewproof_execute::{Budget, Held, MemoryPool, order_inputs, rows_bytes};
+use skewproof_query::plan::{Query, Source};
+use skewproof_query::{Row, SqlError};
+use tokio::runtime::Runtime;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::JoinSet;
+
+/// The name of the threads that run ad hoc queries. A panic on one fails only its query.
+pub const QUERY_THREAD: &str = "ad-hoc-query";
+/// Applies when the session has no `statement_timeout`.
+pub(crate) const TIME_LIMIT: Duration = Duration::from_secs(120);
+const CORES: usize = 2;
+const TIME_SLICE: Duration = Duration::from_millis(5);
+/// More queries than this wait for one to end before they start.
+const MAX_RUNNING: usize = 256;
+/// The executor recurses once for each operator, whose number the binder bounds.
+const STACK_BYTES: usize = 16 << 20;
+const MEMORY_LIMIT_BYTES: usize = 1 << 30;
+
+/// A handle on the gateway's query processor.
+#[derive(Clone)]
+pub(crate) struct Engine(Arc<Shared>);
+
+struct Shared {
+    threads: Option<Runtime>,
+    cores: Arc<Semaphore>,
+    memory: Arc<MemoryPool>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        if let Some(threads) = self.threads.take() {
+            threads.shutdown_background();
+        }
+    }
+}
+
+/// The rows that a query has fetched.
+pub(crate) struct Inputs {
+    rows: Vec<(Source, Vec<Row>)>,
+    budget: Budget,
+    largest_bytes: usize,
+}
+
+impl Inputs {
+    /// All but the largest input count against the pool. That one counts only against the
+    /// client's limit on what reads fetch, so any view that can be read can also be queried.
+    pub fn add(&mut self, source: Source, rows: Vec<Row>) -> Result<(), SqlError> {
+        let bytes = rows_bytes(&rows);
+        self.budget.charge(bytes.min(self.largest_bytes))?;
+        self.largest_bytes = self.largest_bytes.max(bytes);
+        self.rows.push((source, rows));
+        Ok(())
+    }
+}
+
+impl Engine {
+    pub fn start() -> io::Result<Self> {
+        let threads = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(CORES)
+            .max_blocking_threads(MAX_RUNNING)
+            .thread_name(QUERY_THREAD)
+            .thread_stack_size(STACK_BYTES)
+            .enable_time()
+            .build()?;
+        Ok(Self(Arc::new(Shared {
+            threads: Some(threads),
+            cores: Arc::new(Semaphore::new(CORES)),
+            memory: MemoryPool::new(MEMORY_LIMIT_BYTES),
+        })))
+    }
+
+    pub fn inputs(&self) -> Inputs {
+        Inputs {
+            rows: Vec::new(),
+            budget: Budget::new(self.0.memory.clone()),
+            largest_bytes: 0,
+        }
+    }
+
+    /// The result of `query`, and the memory that it takes. Dropping the future stops it.
+    pub async fn run(
+        &self,
+        query: Query,
+        mut inputs: Inputs,
+    ) -> Result<(Vec<Row>, Held), SqlError> {
+        let (sender, result) = oneshot::channel();
+        let cores = self.0.cores.clone();
+        let threads = self.0.threads.as_ref().ok_or_else(failed)?;
+        threads.spawn_blocking(move || {
+            let wait_for_core = || futures::executor::block_on(cores.acquire()).ok();
+            let (core, since) = (Cell::new(wait_for_core()), Cell::new(Instant::now()));
+            let pause = || {
+                if sender.is_closed() {
+                    return Err(SqlError::new("57014", "nobody waits for this query"));
+                }
+                if since.get().elapsed() >= TIME_SLICE {
+                    core.set(None);
+                    core.set(wait_for_core());
+                    since.set(Instant::now());
+                }
+                Ok(())
+            };
+            order_inputs(&query, &mut inputs.rows);
+            let rows = skewproof_execute::run(&query, &inputs.rows, &inputs.budget, &pause);
+            // All other memory is back in the pool before the client can send its next statement.
+            let held = inputs.budget.keep(rows.as_deref().map_or(0, rows_bytes));
+            let _ = sender.send(rows.map(|rows| (rows, held)));
+        });
+        result.await.map_err(|_| failed())?
+    }
+
+    /// Runs `work` on the engine's threads. Dropping the future stops it.
+    pub async fn apart<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, SqlError>> + Send + 'static,
+    ) -> Result<T, SqlError> {
+        let mut task = JoinSet::new();
+        task.spawn_on(work, self.0.threads.as_ref().ok_or_else(failed)?.handle());
+        (task.join_next().await.and_then(Result::ok)).ok_or_else(failed)?
+    }
+}
+
+fn failed() -> SqlError {
+    SqlError::internal("the query processor failed on this query")
+}

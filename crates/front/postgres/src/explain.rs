@@ -1,0 +1,137 @@
+//! EXPLAIN: how a view is spread over the workers, or how a query would be if it became one.
+
+use skewproof_client::{Client, Read, SharedBy};
+use skewproof_hypercube::{Partitioning, Planner};
+use skewproof_join::join_graph;
+use skewproof_net::Status;
+use skewproof_query::plan::{Query, Source};
+use skewproof_query::{Explained, Interval, Shape, SqlError, Value, View, ast};
+
+pub(crate) const COLUMN: &str = "QUERY PLAN";
+
+pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<String>, SqlError> {
+    let (view, inner) = client.fresh_catalog().await?.explained(subject)?;
+    let status = client.status().await?;
+    let (mut lines, view) = match client.sharing(view.id) {
+        Some(sharing) => (vec![shared(&sharing)], sharing.shared),
+        None => (Vec::new(), view),
+    };
+    if let Explained::Query(query) = subject {
+        lines.extend(kept(client, query));
+    }
+    lines.extend(inner.iter().map(|inner| inner_view(inner)));
+    lines.extend(joins(&view).chain(ranges(&view)));
+    let exists = view.id != 0;
+    match status
+        .plans
+        .iter()
+        .find(|plan| exists && plan.view == view.name)
+    {
+        Some(plan) => {
+            lines.extend(plan.explanation.iter().cloned());
+            lines.extend(plan.heavy_hitters.iter().map(|hot| {
+                let (variable, value, rate) = (&hot.variable, &hot.value, hot.records_per_second);
+                format!(
+                    "hot value: {variable} = {value}, {rate:.0} records/s, {} cells",
+                    hot.cells
+                )
+            }));
+        }
+        None => lines.extend(first_plan(&view, &status)),
+    }
+    Ok(lines)
+}
+
+/// What is kept that a query would be answered from.
+fn kept(client: &Client, query: &ast::Query) -> impl Iterator<Item = String> {
+    let sources = Query::new(&*client.catalog(), query).map(|plan| plan.sources());
+    let kept_for = |source: Source| match &source {
+        Source::View(selection) => client.kept_for(Read::Rows(selection)),
+        Source::Aggregation(aggregation) => client.kept_for(Read::Aggregate(aggregation)),
+        Source::Table(_) => Vec::new(),
+    };
+    let kept = sources.into_iter().flatten().flat_map(kept_for);
+    kept.map(|kept| {
+        let place = (kept.name).map_or("on this gateway".into(), |name| format!("as {name}"));
+        format!("kept {place} ({}): {}", kept.state, kept.query)
+    })
+}
+
+fn shared(sharing: &SharedBy) -> String {
+    let view = &sharing.shared;
+    let lifted = view.columns[view.lifted_columns()].iter();
+    let lifted: Vec<_> = lifted.map(|column| column.name.as_str()).collect();
+    format!(
+        "shared: {} views are read from {}, which also groups by {}",
+        sharing.views,
+        view.name,
+        lifted.join(", ")
+    )
+}
+
+/// What an inner view is made of, in short. `skewproof.views` has its SQL.
+fn inner_view(view: &View) -> String {
+    let columns = Vec::from_iter(view.columns.iter().map(|column| column.name.as_str()));
+    let sources = Vec::from_iter(view.aliases.iter().map(|alias| alias.stream.name.as_str()));
+    let kind = match view.shape {
+        Shape::Grouped if view.aggregates.is_empty() => "distinct rows",
+        Shape::Grouped => "groups",
+        Shape::Total => "totals",
+        _ => "rows",
+    };
+    let (name, columns, sources) = (&view.name, columns.join(", "), sources.join(", "));
+    format!("inner view {name}: {kind} ({columns}) of {sources}")
+}
+
+/// Each alias with the variables that it binds.
+fn joins(view: &View) -> impl Iterator<Item = String> {
+    view.aliases.iter().map(|alias| {
+        let bound = alias
+            .bindings
+            .iter()
+            .map(|&(variable, _)| view.variables[variable].name.as_str());
+        let bound = bound.collect::<Vec<_>>().join(", ");
+        let kind = match alias.stream.is_union() {
+            true => "union",
+            false => alias.stream.view().map_or("stream", |_| "view"),
+        };
+        format!("{kind} {} as {}: ({bound})", alias.stream.name, alias.name)
+    })
+}
+
+/// What each recent range costs.
+fn ranges(view: &View) -> impl Iterator<Item = String> {
+    view.ranges.iter().map(|range| {
+        let alias = &view.aliases[range.alias].name;
+        if range.is_continuous() {
+            return format!(
+                "range on {alias} has no steps: each key is stored once for every distinct time in \
+                 the range, so memory grows with records, and a hot key's records are not combined; \
+                 date_bin around now() avoids both"
+            );
+        }
+        let step = Value::Interval(Interval::of_micros(range.step));
+        let panes = range.expiry(-1).div_euclid(range.step).max(0) + 1;
+        format!(
+            "range on {alias} moves in steps of {step}: each key is stored once for every step in \
+             which it has records, which is at most {panes} unless they are from the future"
+        )
+    })
+}
+
+fn first_plan(view: &View, status: &Status) -> Vec<String> {
+    let working = status
+        .nodes
+        .iter()
+        .filter(|node| node.role == "worker" && node.state == "up");
+    let graph = join_graph(view);
+    let mut planner = Planner::new(graph.clone(), Partitioning::SkewAware);
+    let plan = planner.guess(working.count().max(1));
+    let mut lines = plan.explain(&graph);
+    lines.push(format!(
+        "expected copies: {:.2}",
+        planner.expected_copies(&plan)
+    ));
+    lines.push("not running: this is the first plan, which assumes equal rates".to_owned());
+    lines
+}

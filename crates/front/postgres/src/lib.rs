@@ -1,0 +1,53 @@
+//! PostgreSQL's wire protocol over a cluster [`Client`](skewproof_client::Client).
+//!
+//! `wire` turns bytes into statements and results into bytes, and `session` runs the statements.
+//! A plain read of one view goes straight to the workers; any other query is run on the gateway,
+//! in `engine`. Each connection is one task that waits only for its own client and its own statement.
+//!
+//! The crate depends on `query` and `execute` for SQL, on `client` and `serve` for reading views,
+//! and on `security` for logging in. Start with `session.rs`, and then read `read.rs`.
+
+mod activity;
+mod command;
+mod engine;
+mod environment;
+mod error;
+mod explain;
+mod names;
+mod parameter;
+mod pg_catalog;
+mod queries;
+mod read;
+mod session;
+mod settings;
+mod subscribe;
+mod system;
+mod wire;
+mod write;
+
+pub use engine::QUERY_THREAD;
+pub use queries::Queries;
+use skewproof_client::ReadMemory;
+use skewproof_execute::Held;
+use skewproof_query::{Column, Row};
+pub use subscribe::subscribe;
+pub use wire::serve;
+
+/// A whole result.
+struct ResultSet {
+    columns: Vec<Column>,
+    rows: Vec<Row>,
+    /// Counts computed rows against the gateway's limit until the client has taken them.
+    _memory: (Option<Held>, Option<ReadMemory>),
+}
+
+impl ResultSet {
+    /// A result that is small, or whose rows something else counts.
+    fn uncounted(columns: Vec<Column>, rows: Vec<Row>) -> Self {
+        Self {
+            columns,
+            rows,
+            _memory: (None, None),
+        }
+    }
+}

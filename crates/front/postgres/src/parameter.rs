@@ -1,0 +1,154 @@
+//! A client's parameters, which are put into a statement before it is planned.
+//!
+//! They enter the syntax tree as literals and never the text, so they need no escaping, and they
+//! are treated exactly as what a user typed is.
+
+use std::ops::ControlFlow;
+
+use skewproof_query::ast::{self, DataType, ExactNumberInfo, Expr, TimezoneInfo, Visit, VisitMut};
+use skewproof_query::{Catalog, SqlError, Type};
+
+use crate::names;
+
+/// The most parameters that a Bind message can carry.
+const LIMIT: usize = u16::MAX as usize;
+
+/// Each use of a parameter is a copy, so one long value could otherwise fill the memory.
+const MAX_COPIED_BYTES: usize = 32 << 20;
+
+/// A constant in PostgreSQL's text format. Without a type it takes the one that its place needs.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Parameter {
+    pub ty: Option<Type>,
+    /// `None` is NULL.
+    pub text: Option<String>,
+}
+
+impl Parameter {
+    pub fn literal(&self) -> Expr {
+        let text = self.text.clone();
+        let literal = Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
+        let Some(ty) = self.ty else { return literal };
+        Expr::Cast {
+            kind: ast::CastKind::Cast,
+            expr: Box::new(literal),
+            data_type: data_type(ty),
+            array: false,
+            format: None,
+        }
+    }
+}
+
+fn data_type(ty: Type) -> DataType {
+    match ty {
+        Type::Boolean => DataType::Boolean,
+        Type::SmallInt => DataType::SmallInt(None),
+        Type::Int => DataType::Int(None),
+        Type::BigInt => DataType::BigInt(None),
+        Type::Double => DataType::DoublePrecision,
+        Type::Decimal { precision, scale } => DataType::Decimal(
+            ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()),
+        ),
+        Type::Text | Type::Char(_) => DataType::Text,
+        Type::Real => DataType::Real,
+        Type::Uuid => DataType::Uuid,
+        Type::Jsonb => DataType::JSONB,
+        Type::Date => DataType::Date,
+        Type::Timestamp => DataType::Timestamp(Some(6), TimezoneInfo::None),
+        Type::TimestampTz => DataType::Timestamp(Some(6), TimezoneInfo::WithTimeZone),
+        Type::Numeric => DataType::Numeric(ExactNumberInfo::None),
+        Type::Interval => DataType::Interval {
+            fields: None,
+            precision: None,
+        },
+        Type::Array(element) => DataType::Array(ast::ArrayElemTypeDef::SquareBracket(
+            Box::new(data_type(element.ty())),
+            None,
+        )),
+    }
+}
+
+/// For `$n`, the number `n - 1`.
+pub(crate) fn position(expr: &Expr) -> Option<usize> {
+    skewproof_query::parameter_position(expr).filter(|&at| at < LIMIT)
+}
+
+/// How many parameters `tree` needs.
+pub(crate) fn count(tree: &impl Visit) -> usize {
+    let mut count = 0;
+    let _ = ast::visit_expressions(tree, |expr| {
+        count = count.max(position(expr).map_or(0, |position| position + 1));
+        ControlFlow::<()>::Continue(())
+    });
+    count
+}
+
+/// Replaces each `$n` in `tree`.
+pub(crate) fn substitute(
+    tree: &mut impl VisitMut,
+    parameters: &[Parameter],
+) -> Result<(), SqlError> {
+    let mut bytes = 0;
+    let mut replace = |expr: &mut Expr, position: usize| {
+        let Some(parameter) = parameters.get(position) else {
+            let message = format!("there is no parameter ${}", position + 1);
+            return Err(SqlError::new("42P02", message));
+        };
+        bytes += parameter.text.as_ref().map_or(0, String::len);
+        if bytes > MAX_COPIED_BYTES {
+            let message = format!(
+                "a statement's parameters may take {} MiB, counting each use",
+                MAX_COPIED_BYTES >> 20
+            );
+            return Err(SqlError::new("54000", message));
+        }
+        *expr = parameter.literal();
+        Ok(())
+    };
+    let refusal = ast::visit_expressions_mut(tree, |expr| {
+        match position(expr).map(|position| replace(expr, position)) {
+            Some(Err(error)) => ControlFlow::Break(error),
+            _ => ControlFlow::Continue(()),
+        }
+    });
+    refusal.break_value().map_or(Ok(()), Err)
+}
+
+/// The text of a string constant, cast or not.
+pub(crate) fn string_constant(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Value(value) => value.value.clone().into_string(),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => string_constant(expr),
+        _ => None,
+    }
+}
+
+/// The parameters that stand for whole values of an INSERT, with their columns' types.
+pub(crate) fn inserted_types(
+    catalog: &Catalog,
+    statement: &ast::Statement,
+) -> Option<Vec<(usize, Type)>> {
+    let ast::Statement::Insert(insert) = statement else {
+        return None;
+    };
+    let ast::TableObject::TableName(name) = &insert.table else {
+        return None;
+    };
+    let ast::SetExpr::Values(values) = insert.source.as_ref()?.body.as_ref() else {
+        return None;
+    };
+    let stream = catalog.stream(&names::folded(name.0.last()?.as_ident()?))?;
+    let column = |place: usize| match insert.columns.get(place) {
+        Some(name) => stream
+            .columns
+            .iter()
+            .find(|column| column.name == names::dotted(name)),
+        None => stream.columns.get(place),
+    };
+    let places = values.rows.iter().flat_map(|row| row.iter().enumerate());
+    Some(
+        places
+            .filter_map(|(place, expr)| Some((position(expr)?, column(place)?.ty)))
+            .collect(),
+    )
+}

@@ -1,0 +1,272 @@
+//! The functions and casts that clients use in their queries of the catalogs.
+//!
+//! A `regclass`, a `regtype` or the like is held as its object id. It becomes a name when it is
+//! cast to text, or when the cast to it is itself a column of the result.
+
+use skewproof_query::Type::{BigInt, Boolean, Int, Text};
+use skewproof_query::plan::HostFunction;
+use skewproof_query::{Element, SqlError, Type, Value, quote_identifier};
+
+use super::keys::{Key, keys};
+use super::objects::{RelationInfo, SCHEMAS, relations, types};
+use super::{number, text};
+use crate::environment::{Context, overloads};
+
+/// The id of `array_in`, by which drivers recognise an array type.
+pub(super) const ARRAY_IN: i64 = 750;
+const OID: Type = BigInt;
+/// The signatures of the functions that give an object's definition.
+const DEFINITION: &[&[Type]] = &[&[OID], &[OID, Boolean], &[OID, Int, Boolean]];
+
+/// The overloads of the catalog function or cast `name`. There are none if it is not one.
+pub(crate) fn functions(name: &str, context: &Context) -> Result<Vec<HostFunction>, SqlError> {
+    if let Some(cast) = name.strip_prefix("::") {
+        return casts(cast, context);
+    }
+    if let Some((signatures, returns, value)) = fixed_answer(name) {
+        return Ok(strict(signatures, returns, move |_| Ok(value.clone())));
+    }
+    Ok(match name {
+        "format_type" => overloads(&[&[OID, Int]], Text, |args| Ok(format_type(args))),
+        "pg_get_userbyid" => {
+            let user = text(context.settings.get("session_authorization")?);
+            strict(&[&[OID]], Text, move |_| Ok(user.clone()))
+        }
+        "pg_table_is_visible" => {
+            let relations = relations(context.catalog()?);
+            strict(&[&[OID]], Boolean, move |args| {
+                let indexes = keys(&relations).map(|key| (key.oid(), true));
+                let all = relations.iter().map(|it| (it.oid, it.is_visible()));
+                let found = all.chain(indexes).find(|(oid, _)| number(*oid) == args[0]);
+                Ok(found.map_or(Value::Null, |(_, is)| Value::Boolean(is)))
+            })
+        }
+        "pg_get_constraintdef" => of_key(context, |key, _| Some(key.constraint_definition()))?,
+        "pg_get_indexdef" => of_key(context, |key, args| match args {
+            [_, Value::Int(column @ 1..), _] => {
+                (key.column_names().nth(*column as usize - 1)).map(quote_identifier)
+            }
+            _ => Some(key.index_definition()),
+        })?,
+        "pg_get_viewdef" => of_relation(context, &[&[OID], &[OID, Boolean]], Text, |relation| {
+            relation.definition.as_deref().map_or(Value::Null, text)
+        })?,
+        "to_regclass" | "to_regtype" => {
+            let names = names(&name["to_".len()..], context)?.unwrap_or_default();
+            strict(&[&[Text]], OID, move |args| {
+                Ok(id_of(&names, &args[0]).unwrap_or_default())
+            })
+        }
+        // SQLAlchemy describes a column's sequence and its collation so. No column has either.
+        "json_build_object" => {
+            let fields = [Boolean, BigInt, BigInt, BigInt, BigInt, BigInt, Boolean];
+            let of_sequence = fields.map(|field| [Text, field]);
+            overloads(&[of_sequence.as_flattened(), &[Text; 4]], Text, |_| {
+                Err(SqlError::unsupported("function json_build_object"))
+            })
+        }
+        "pg_size_pretty" => strict(&[&[BigInt]], Text, |args| Ok(pretty_size(&args[0]))),
+        _ => Vec::new(),
+    })
+}
+
+/// The functions whose answer is always the same, mostly because their subject does not exist.
+fn fixed_answer(name: &str) -> Option<(&'static [&'static [Type]], Type, Value)> {
+    const PRIVILEGE: &[&[Type]] = &[
+        &[Text, Text],
+        &[OID, Text],
+        &[Text, Text, Text],
+        &[Text, OID, Text],
+    ];
+    let (yes, no) = (Value::Boolean(true), Value::Boolean(false));
+    Some(match name {
+        "obj_description" | "shobj_description" => (&[&[OID], &[OID, Text]], Text, Value::Null),
+        "col_description" => (&[&[OID, Int]], Text, Value::Null),
+        "pg_get_expr" => (&[&[Text, OID], &[Text, OID, Boolean]], Text, Value::Null),
+        "pg_get_serial_sequence" => (&[&[Text, Text]], Text, Value::Null),
+        "pg_get_function_arguments"
+        | "pg_get_function_result"
+        | "pg_get_partkeydef"
+        | "pg_get_ruledef"
+        | "pg_get_statisticsobjdef_columns"
+        | "pg_get_triggerdef" => (DEFINITION, Text, Value::Null),
+        "pg_database_size" | "pg_relation_size" | "pg_table_size" | "pg_total_relation_size" => {
+            (&[&[Text], &[OID]], BigInt, Value::Null)
+        }
+        "pg_encoding_to_char" => (&[&[Int]], Text, text("UTF8")),
+        "pg_collation_is_visible" | "pg_function_is_visible" | "pg_type_is_visible" => {
+            (&[&[OID]], Boolean, yes)
+        }
+        "has_database_privilege" | "has_schema_privilege" | "has_table_privilege" => {
+            (PRIVILEGE, Boolean, yes)
+        }
+        "pg_is_other_temp_schema" | "pg_relation_is_publishable" => (&[&[OID]], Boolean, no),
+        "pg_is_in_recovery" => (&[&[]], Boolean, no),
+        "pg_my_temp_schema" => (&[&[]], OID, number(0)),
+        _ => return None,
+    })
+}
+
+fn casts(name: &str, context: &Context) -> Result<Vec<HostFunction>, SqlError> {
+    let convert = |from: &[&[Type]], to| strict(from, to, move |args| args[0].cast(to));
+    const TEXTS: Type = Type::Array(Element::Text);
+    const OIDS: Type = Type::Array(Element::BigInt);
+    let (kind, is_printed) = name
+        .strip_suffix("::text")
+        .map_or((name, false), |kind| (kind, true));
+    Ok(match (name, names(kind, context)?) {
+        ("oid", _) => strict(&[&[Text], &[OID]], OID, |args| match args[0].cast(OID)? {
+            Value::Int(..0) => Err(SqlError::unsupported("a negative oid")),
+            oid => Ok(oid),
+        }),
+        ("oid[]", _) => convert(&[&[OIDS]], OIDS),
+        ("name", _) => convert(&[&[Text]], Text),
+        ("char", _) => strict(&[&[Text]], Text, |args| match &args[0] {
+            Value::Text(long) if long.len() > 1 => {
+                Err(SqlError::unsupported("cutting a text to \"char\""))
+            }
+            short => Ok(short.clone()),
+        }),
+        ("name[]", _) => convert(&[&[TEXTS]], TEXTS),
+        (_, Some(names)) if is_printed => strict(&[&[OID]], Text, move |args| {
+            let found = names.iter().find(|(oid, _)| number(*oid) == args[0]);
+            Ok(match found {
+                Some((_, name)) => text(name),
+                None if args[0] == number(0) => text("-"),
+                None => text(&args[0].to_string()),
+            })
+        }),
+        (_, Some(names)) => {
+            let (code, noun) = match kind {
+                "regclass" => ("42P01", "relation"),
+                _ => ("42704", "object"),
+            };
+            strict(&[&[Text], &[OID]], OID, move |args| {
+                let missing = format!("{noun} \"{}\" does not exist", args[0]);
+                id_of(&names, &args[0]).ok_or_else(|| SqlError::new(code, missing))
+            })
+        }
+        _ => Vec::new(),
+    })
+}
+
+/// Objects' ids with each way to write their names. The first way is the one that is printed.
+type Names = Vec<(i64, String)>;
+
+/// The objects that the type `kind` refers to, if it is such a type.
+fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
+    Ok(Some(match kind {
+        "regclass" => {
+            let spellings = |relation: RelationInfo| {
+                let bare = quote_identifier(&relation.name);
+                let qualified = format!("{}.{bare}", relation.schema);
+                let spellings = relation.is_visible().then_some(bare).into_iter();
+                spellings
+                    .chain([qualified])
+                    .map(move |name| (relation.oid, name))
+            };
+            let relations = relations(context.catalog()?);
+            relations.into_iter().flat_map(spellings).collect()
+        }
+        "regtype" => types()
+            .flat_map(|ty| [(ty.oid, ty.sql_name), (ty.oid, ty.name)])
+            .collect(),
+        "regnamespace" => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
+        "regproc" => ["array_in", "pg_catalog.array_in"]
+            .map(|name| (ARRAY_IN, name.to_owned()))
+            .into(),
+        _ => return Ok(None),
+    }))
+}
+
+/// The id that is written as a number, or as a name.
+fn id_of(names: &Names, written: &Value) -> Option<Value> {
+    let written = written.to_string();
+    let folded = |name: &str| -> String {
+        let pieces = name.split('"').zip([false, true].into_iter().cycle());
+        let fold = |(piece, is_quoted): (&str, bool)| match is_quoted {
+            true => piece.to_owned(),
+            false => piece.to_ascii_lowercase(),
+        };
+        pieces.map(fold).collect()
+    };
+    let sought = folded(written.trim());
+    let named = || names.iter().find(|(_, name)| folded(name) == sought);
+    let id = written.parse().ok().or_else(|| Some(named()?.0));
+    id.map(Value::Int)
+}
+
+fn format_type(args: &[Value]) -> Value {
+    match (types().find(|ty| number(ty.oid) == args[0]), &args[1]) {
+        (Some(ty), Value::Int(modifier @ 4..)) if ty.ty == Some(Type::Numeric) => {
+            let digits = modifier - 4;
+            text(&format!("numeric({},{})", digits >> 16, digits & 0xffff))
+        }
+        (Some(ty), Value::Int(modifier @ 5..)) if ty.sql_name.starts_with("character") => {
+            text(&format!("{}({})", ty.sql_name, modifier - 4))
+        }
+        (Some(ty), Value::Int(places @ 0..)) if ty.sql_name.starts_with("timestamp ") => {
+            text(&ty.sql_name.replacen(' ', &format!("({places}) "), 1))
+        }
+        (Some(ty), _) => text(&ty.sql_name),
+        (None, _) if args[0].is_null() => Value::Null,
+        (None, _) if args[0] == number(0) => text("-"),
+        (None, _) => text("???"),
+    }
+}
+
+/// A number of bytes in the largest unit that leaves at least ten of it.
+fn pretty_size(bytes: &Value) -> Value {
+    let &Value::Int(bytes) = bytes else {
+        return Value::Null;
+    };
+    if bytes.unsigned_abs() < 10 << 10 {
+        return text(&format!("{bytes} bytes"));
+    }
+    let (mut halves, mut units) = (bytes / 512, &["kB", "MB", "GB", "TB", "PB"][..]);
+    while halves.abs() >= (20 << 10) - 1 && units.len() > 1 {
+        (halves, units) = (halves / 1024, &units[1..]);
+    }
+    text(&format!("{} {}", (halves + halves.signum()) / 2, units[0]))
+}
+
+/// A function of the relation whose id is its first argument. It is NULL if there is none.
+fn of_relation(
+    context: &Context,
+    signatures: &[&[Type]],
+    returns: Type,
+    answer: fn(&RelationInfo) -> Value,
+) -> Result<Vec<HostFunction>, SqlError> {
+    let relations = relations(context.catalog()?);
+    Ok(strict(signatures, returns, move |args| {
+        let found = relations.iter().find(|each| number(each.oid) == args[0]);
+        Ok(found.map_or(Value::Null, answer))
+    }))
+}
+
+/// A function of the primary key whose id is its first argument. It is NULL if there is none.
+fn of_key(
+    context: &Context,
+    answer: fn(Key, &[Value]) -> Option<String>,
+) -> Result<Vec<HostFunction>, SqlError> {
+    let relations = relations(context.catalog()?);
+    Ok(strict(DEFINITION, Text, move |args| {
+        let found = keys(&relations).find(|key| number(key.oid()) == args[0]);
+        let answer = found.and_then(|key| answer(key, args));
+        Ok(answer.as_deref().map_or(Value::Null, text))
+    }))
+}
+
+/// A function that is NULL if any argument is.
+fn strict(
+    signatures: &[&[Type]],
+    returns: Type,
+    body: impl Fn(&[Value]) -> Result<Value, SqlError> + Send + Sync + 'static,
+) -> Vec<HostFunction> {
+    overloads(signatures, returns, move |args| {
+        match args.iter().any(Value::is_null) {
+            true => Ok(Value::Null),
+            false => body(args),
+        }
+    })
+}

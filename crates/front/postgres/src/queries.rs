@@ -1,0 +1,82 @@
+//! Single reads with no session, for the HTTP side.
+
+use std::time::Duration;
+
+use skewproof_client::Client;
+use skewproof_query::{Column, Row, SqlError, ast};
+use tokio::sync::OnceCell;
+
+use crate::command::Command;
+use crate::engine::Engine;
+use crate::error::timed_out;
+use crate::read::Reading;
+use crate::session::text_table;
+use crate::settings::Settings;
+use crate::{ResultSet, explain};
+
+const TIME_LIMIT: Duration = Duration::from_secs(30);
+
+/// Runs SELECT and EXPLAIN, and nothing that writes.
+pub struct Queries {
+    client: Client,
+    /// Started by the first query.
+    engine: OnceCell<Engine>,
+}
+
+impl Queries {
+    /// Queries of the cluster that `client` belongs to.
+    pub fn new(client: Client) -> Self {
+        let engine = OnceCell::new();
+        Self { client, engine }
+    }
+
+    /// The columns of one statement, and its rows up to `most_rows`.
+    pub async fn run(
+        &self,
+        sql: &str,
+        most_rows: usize,
+    ) -> Result<(Vec<Column>, Vec<Row>), SqlError> {
+        let table = tokio::time::timeout(TIME_LIMIT, self.table(sql, most_rows)).await;
+        let ResultSet {
+            columns, mut rows, ..
+        } = table.map_err(|_| timed_out())??;
+        rows.truncate(most_rows);
+        Ok((columns, rows))
+    }
+
+    async fn table(&self, sql: &str, most_rows: usize) -> Result<ResultSet, SqlError> {
+        match <[Command; 1]>::try_from(Command::parse(sql)?) {
+            Ok([Command::Select(mut query)]) => {
+                limit(&mut query, most_rows);
+                let engine = self.engine.get_or_try_init(async || Engine::start());
+                let engine = engine
+                    .await
+                    .map_err(|error| SqlError::new("58000", error.to_string()))?;
+                let reading = Reading::of_statement(&self.client);
+                reading.select(&query, &Settings::default(), engine).await
+            }
+            Ok([Command::Explain(subject)]) => Ok(text_table(
+                explain::COLUMN,
+                explain::lines(&self.client, &subject).await?,
+            )),
+            _ => Err(SqlError::new(
+                "25006",
+                "expected one SELECT or EXPLAIN: run anything else with a PostgreSQL client",
+            )),
+        }
+    }
+}
+
+/// Limits a query that has no limit, so that a careless `SELECT *` does not gather a whole view.
+fn limit(query: &mut ast::Query, rows: usize) {
+    if query.limit_clause.is_none() && query.fetch.is_none() {
+        query.limit_clause = Some(ast::LimitClause::LimitOffset {
+            limit: Some(ast::Expr::value(ast::Value::Number(
+                rows.to_string(),
+                false,
+            ))),
+            offset: None,
+            limit_by: Vec::new(),
+        });
+    }
+}

@@ -1,0 +1,213 @@
+//! Runs a query at one version. The shape of its plan decides where: the workers answer a plain read
+//! of one view, and this gateway's engine runs any other plan over the rows that they return.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use skewproof_client::{Asker, Client, Fetched, Marker, Read, Snapshot};
+use skewproof_execute::Held;
+use skewproof_query::plan::{Query, Source};
+use skewproof_query::{Column, Row, SqlError, Type, ast};
+use skewproof_serve::is_light;
+use tokio::sync::OnceCell;
+
+use crate::engine::{Engine, TIME_LIMIT};
+use crate::environment::{Context, Moment, Need};
+use crate::error::timed_out;
+use crate::settings::Settings;
+use crate::{ResultSet, pg_catalog, system};
+
+/// The version that a statement, or a whole transaction, reads.
+///
+/// It is chosen when first needed. So `SELECT 1` and the tables that describe the cluster still
+/// answer while no version can be read, which is when an operator wants them.
+#[derive(Clone)]
+pub(crate) struct Reading {
+    pub client: Client,
+    snapshot: Arc<OnceCell<Snapshot>>,
+    /// Used for as long as no version has been chosen.
+    marker: Arc<OnceCell<Marker>>,
+    /// Whether later statements will read the same version.
+    held: bool,
+    /// When the statement or the transaction began, by this gateway's clock.
+    started: SystemTime,
+}
+
+impl Reading {
+    pub fn of_statement(client: &Client) -> Self {
+        Self {
+            client: client.clone(),
+            snapshot: Arc::default(),
+            marker: Arc::default(),
+            held: false,
+            started: SystemTime::now(),
+        }
+    }
+
+    pub fn of_transaction(client: &Client) -> Self {
+        Self {
+            held: true,
+            ..Self::of_statement(client)
+        }
+    }
+
+    pub async fn snapshot(&self) -> Result<&Snapshot, SqlError> {
+        self.snapshot
+            .get_or_try_init(|| self.client.snapshot())
+            .await
+    }
+
+    async fn marker(&self) -> Result<&Marker, SqlError> {
+        self.marker.get_or_try_init(|| self.client.marker()).await
+    }
+
+    /// The version, if it has been chosen.
+    pub fn version(&self) -> Option<u64> {
+        self.snapshot.get().map(Snapshot::version)
+    }
+
+    pub async fn select(
+        &self,
+        query: &ast::Query,
+        settings: &Settings,
+        engine: &Engine,
+    ) -> Result<ResultSet, SqlError> {
+        let mut context = Context::new(settings, self.started);
+        let plan = (self.bind(&mut context, |context| Query::new(context, query))).await??;
+        let columns = plan.columns.clone();
+        let (rows, _memory) = match plan.as_selection() {
+            // Only the engine counts the memory of what it computes.
+            Ok(selection) if !plan.builds_long_values() => {
+                let fetched =
+                    (self.fetch(Source::View(selection.into()), settings.asker(), engine)).await?;
+                (fetched.rows, (None, Some(fetched.memory)))
+            }
+            _ => {
+                let limit = settings.statement_timeout().unwrap_or(TIME_LIMIT);
+                let rows = tokio::time::timeout(limit, self.run(plan, context, engine));
+                let (rows, memory) = rows.await.map_err(|_| timed_out())??;
+                (rows, (Some(memory), None))
+            }
+        };
+        Ok(ResultSet {
+            columns,
+            rows,
+            _memory,
+        })
+    }
+
+    /// The columns that [`select`](Self::select) would give.
+    pub async fn describe(
+        &self,
+        query: &ast::Query,
+        settings: &Settings,
+    ) -> Result<Vec<Column>, SqlError> {
+        let mut context = Context::without_version(settings, self.started);
+        let plan = self.bind(&mut context, |context| Query::new(context, query));
+        Ok(plan.await??.columns)
+    }
+
+    /// The parameters whose types follow from their places, by position.
+    pub async fn infer(
+        &self,
+        query: &ast::Query,
+        settings: &Settings,
+    ) -> Result<Vec<(usize, Type)>, SqlError> {
+        let mut context = Context::without_version(settings, self.started);
+        (self.bind(&mut context, |context| {
+            Query::parameter_types(context, query)
+        }))
+        .await
+    }
+
+    /// Runs `bind`, and again whenever it has asked for something that had to be fetched. So a
+    /// statement waits for the catalog, or for a version, only if it uses one.
+    async fn bind<T>(
+        &self,
+        context: &mut Context<'_>,
+        bind: impl Fn(&Context) -> T,
+    ) -> Result<T, SqlError> {
+        loop {
+            let bound = bind(context);
+            match context.take_need() {
+                None => return Ok(bound),
+                Some(Need::Catalog) if !self.is_fixed() => {
+                    context.catalog = Some(self.marker().await?.catalog());
+                }
+                Some(Need::Catalog | Need::Version) => {
+                    let snapshot = self.snapshot().await?;
+                    context.catalog = Some(snapshot.catalog());
+                    context.moment = Some(Moment {
+                        version: snapshot.version(),
+                        time_micros: snapshot.time_micros(),
+                    });
+                }
+            }
+        }
+    }
+
+    /// Fetches the sources of `plan`, all at one version, and runs it over them.
+    async fn run(
+        &self,
+        plan: Query,
+        context: Context<'_>,
+        engine: &Engine,
+    ) -> Result<(Vec<Row>, Held), SqlError> {
+        let sources = plan.sources();
+        if sources.len() > 1 && sources.iter().any(|each| !matches!(each, Source::Table(_))) {
+            self.snapshot().await?;
+        }
+        let (mut inputs, mut memory) = (engine.inputs(), Vec::new());
+        for source in sources {
+            let rows = match &source {
+                Source::View(_) | Source::Aggregation(_) => {
+                    let fetched =
+                        (self.fetch(source.clone(), context.settings.asker(), engine)).await?;
+                    memory.push(fetched.memory);
+                    fetched.rows
+                }
+                Source::Table(name) => match (pg_catalog::table(name), system::table(name)) {
+                    (Some(table), _) => table.rows(context.catalog.as_deref(), context.settings),
+                    (_, Some(table)) => table.rows(self, &context.settings.oversight).await?,
+                    _ => return Err(SqlError::internal(format_args!("no table {name}"))),
+                },
+            };
+            inputs.add(source, rows)?;
+        }
+        engine.run(plan, inputs).await
+    }
+
+    /// Has the workers answer for a source that is not a table.
+    async fn fetch(
+        &self,
+        source: Source,
+        asker: Asker,
+        engine: &Engine,
+    ) -> Result<Fetched, SqlError> {
+        let is_small = matches!(&source, Source::View(selection) if is_light(selection));
+        let reading = self.clone();
+        let rows = async move {
+            let read = match &source {
+                Source::View(selection) => Read::Rows(selection),
+                Source::Aggregation(aggregation) => Read::Aggregate(aggregation),
+                Source::Table(_) => return Err(SqlError::internal("a table has no workers")),
+            };
+            if reading.is_fixed() {
+                reading.snapshot().await?.poll(read, &asker).await
+            } else {
+                reading.marker().await?.poll(read, &asker).await
+            }
+        };
+        // Merging many rows takes seconds of CPU, which subscriptions must not wait behind.
+        if is_small {
+            rows.await
+        } else {
+            engine.apart(rows).await
+        }
+    }
+
+    /// Whether a read must keep to this version. If not, it may retry at a newer one after a fault.
+    fn is_fixed(&self) -> bool {
+        self.held || self.snapshot.initialized()
+    }
+}

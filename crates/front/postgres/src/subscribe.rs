@@ -1,0 +1,48 @@
+//! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
+
+use skewproof_client::Client;
+use skewproof_query::{Column, Selection, SqlError, Statement, ast};
+use skewproof_serve::Subscription;
+
+use crate::command::parse_query;
+use crate::system;
+
+/// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
+pub async fn subscribe(
+    client: &Client,
+    sql: &str,
+) -> Result<(Vec<Column>, Subscription), SqlError> {
+    match skewproof_query::parse(sql)?.as_slice() {
+        [Statement::Subscribe(query)] => to_query(client, query).await,
+        _ => to_query(client, &*parse_query(sql)?).await,
+    }
+}
+
+pub(crate) async fn to_query(
+    client: &Client,
+    query: &ast::Query,
+) -> Result<(Vec<Column>, Subscription), SqlError> {
+    if is_all_of_producers(query) {
+        return Ok((
+            system::PRODUCERS.columns(),
+            client.subscribe_producers().await?,
+        ));
+    }
+    let catalog = client.fresh_catalog().await?;
+    let selection = Selection::require(&catalog, query).map_err(|mut error| {
+        if error.code == "0A000" {
+            error.message += " in SUBSCRIBE";
+        }
+        error
+    })?;
+    Ok((
+        selection.columns.clone(),
+        client.subscribe(selection).await?,
+    ))
+}
+
+fn is_all_of_producers(query: &ast::Query) -> bool {
+    query
+        .to_string()
+        .eq_ignore_ascii_case("SELECT * FROM skewproof.producers")
+}

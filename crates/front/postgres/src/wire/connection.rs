@@ -1,0 +1,283 @@
+//! One session's loop: read a message, carry it out, report what went wrong.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
+use skewproof_client::{Client, Registration};
+use skewproof_query::{Column, Row, SqlError};
+use skewproof_security::Rights;
+
+use super::extended::Named;
+use super::frontend::{Formats, Message};
+use super::socket::Socket;
+use super::startup::Admitted;
+use super::{Failure, copy, copy_in, report, values};
+use crate::activity::Oversight;
+use crate::command::Command;
+use crate::engine::Engine;
+use crate::session::{Outcome, Session};
+use crate::settings::Settings;
+
+/// A read that has run this long is given up if its client goes. A shorter one is answered even to
+/// a client that has closed its own half of the connection.
+const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
+/// How long a connection that is being closed has to take the reason.
+const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+const APPLICATION_NAME: &str = "application_name";
+
+pub(super) struct Connection {
+    pub registration: Arc<Registration>,
+    pub socket: Socket,
+    pub session: Session,
+    pub named: Named,
+    /// As the client was last told it. A pool passes it on to the sessions that it lends.
+    application_name: Option<String>,
+}
+
+pub(super) async fn run(
+    admitted: Admitted,
+    peer: SocketAddr,
+    client: Client,
+    engine: Engine,
+) -> io::Result<()> {
+    let Admitted {
+        mut socket,
+        parameters,
+        user,
+    } = admitted;
+    if let Some(warning) = Settings::zone_warning(&parameters) {
+        socket.report("WARNING", &warning);
+    }
+    let mut settings = match Settings::new(parameters) {
+        Ok(settings) => settings,
+        Err(error) => return say_farewell(socket, &error).await,
+    };
+    let claimed = settings.get("session_authorization").unwrap_or_default();
+    let name = user.as_ref().map_or(claimed, |user| &user.name);
+    let (registration, secret) = report::connected(&client, peer, name);
+    socket.send(BackendKeyData::new(
+        registration.pid(),
+        SecretKey::I32(secret),
+    ));
+    settings.process_id = registration.pid();
+    settings.oversight = match &user {
+        Some(user) if !user.rights.administer => Oversight::User(user.name.clone()),
+        _ => Oversight::Everyone,
+    };
+    for &(name, value) in Settings::reported() {
+        socket.send(ParameterStatus::new(name.into(), value.into()));
+    }
+    let rights = user.map_or_else(Rights::all, |user| user.rights.clone());
+    let registration = Arc::new(registration);
+    let mut connection = Connection {
+        registration: registration.clone(),
+        socket,
+        session: Session::new(client, engine, settings, rights),
+        named: Named::default(),
+        application_name: None,
+    };
+    let reason = tokio::select! {
+        biased;
+        () = registration.terminated() => {
+            Some(SqlError::new("57P01", "terminating connection due to administrator command"))
+        }
+        reason = connection.converse() => reason?,
+    };
+    // The session's version and memory are freed now, even if the client never reads the reason.
+    let socket = connection.into_socket();
+    drop(registration);
+    match reason {
+        Some(reason) => say_farewell(socket, &reason).await,
+        None => Ok(()),
+    }
+}
+
+async fn say_farewell(mut socket: Socket, reason: &SqlError) -> io::Result<()> {
+    socket.report("FATAL", reason);
+    tokio::time::timeout(FAREWELL_LIMIT, socket.flush()).await?
+}
+
+impl Connection {
+    fn into_socket(self) -> Socket {
+        self.socket
+    }
+
+    /// Carries out messages until the client leaves, or there is a reason to close the connection.
+    async fn converse(&mut self) -> io::Result<Option<SqlError>> {
+        let registration = self.registration.clone();
+        self.ready().await?;
+        // After an error in the extended protocol, everything up to the next Sync is ignored.
+        let mut skipping = false;
+        loop {
+            let (tag, body) = match self.next_message().await? {
+                Ok(message) => message,
+                Err(idle_too_long) => return Ok(Some(idle_too_long)),
+            };
+            let result = match Message::decode(tag, body) {
+                Ok(Message::Terminate) => return Ok(None),
+                _ if skipping && tag != b'S' => continue,
+                Ok(message) => tokio::select! {
+                    biased;
+                    () = registration.cancelled() => {
+                        Err(SqlError::new("57014", "canceling statement due to user request").into())
+                    }
+                    result = self.carry_out(message) => result,
+                },
+                Err(error) => Err(error.into()),
+            };
+            match result {
+                Ok(()) => self.socket.flush_if_full().await?,
+                Err(Failure::Connection(error)) => return Err(error),
+                Err(Failure::Statement(error)) => {
+                    self.socket.report("ERROR", &error);
+                    self.socket.flush().await?;
+                    self.session.fail_transaction();
+                    skipping = true;
+                }
+            }
+            if matches!(tag, b'Q' | b'S') {
+                skipping = false;
+                self.ready().await?;
+            }
+        }
+    }
+
+    /// The next message, unless the session's limit on idleness passes first.
+    async fn next_message(&mut self) -> io::Result<Result<(u8, Bytes), SqlError>> {
+        let Some((limit, error)) = self.session.idle_limit() else {
+            return self.socket.message().await.map(Ok);
+        };
+        match tokio::time::timeout(limit, self.socket.message()).await {
+            Ok(message) => message.map(Ok),
+            Err(_) => Ok(Err(error)),
+        }
+    }
+
+    async fn carry_out(&mut self, message: Message) -> Result<(), Failure> {
+        match message {
+            Message::Query(sql) => self.query(&sql).await?,
+            Message::Parse { name, sql, oids } => self.parse(name, &sql, oids)?,
+            Message::Bind(bind) => self.bind(bind).await?,
+            Message::Describe(target) => self.describe(target).await?,
+            Message::Execute { portal, row_limit } => self.execute(&portal, row_limit).await?,
+            Message::Close(target) => self.close(target),
+            Message::Flush => self.socket.flush().await?,
+            Message::Sync | Message::Terminate | Message::StrayCopy => {}
+        }
+        Ok(())
+    }
+
+    async fn ready(&mut self) -> io::Result<()> {
+        let status = match &self.session.transaction {
+            Some(transaction) if transaction.failed => TransactionStatus::Error,
+            Some(_) => TransactionStatus::Transaction,
+            None => {
+                self.named.close_portals();
+                TransactionStatus::Idle
+            }
+        };
+        let name = self.session.settings.get(APPLICATION_NAME).ok();
+        if name != self.application_name.as_deref() {
+            self.application_name = name.map(str::to_owned);
+            let value = name.unwrap_or_default().into();
+            (self.socket).send(ParameterStatus::new(APPLICATION_NAME.into(), value));
+        }
+        report::became_idle(&self.registration, &self.session);
+        self.socket.send(ReadyForQuery::new(status));
+        self.socket.flush().await
+    }
+
+    async fn query(&mut self, sql: &str) -> Result<(), Failure> {
+        report::statement_began(&self.registration, report::listed_text(sql));
+        for command in Command::parse(sql)? {
+            let outcome = self.run(command.with(&[])?).await?;
+            if let Outcome::Rows(table) | Outcome::Fetched(table) = &outcome {
+                self.socket
+                    .send(values::describe(&table.columns, &Formats::default()));
+            }
+            self.deliver(outcome).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn run(&mut self, command: Command) -> Result<Outcome, SqlError> {
+        match command {
+            Command::Cursor(command) => return self.run_cursor(command).await,
+            Command::Deallocate(ref name) => self.named.deallocate(name.as_deref()),
+            Command::DiscardAll => self.named = Named::default(),
+            _ => {}
+        }
+        self.run_in_session(command).await
+    }
+
+    pub async fn run_in_session(&mut self, command: Command) -> Result<Outcome, SqlError> {
+        if matches!(command, Command::Commit | Command::Rollback) {
+            self.named.close_portals();
+        }
+        let is_read = matches!(command, Command::Select(_) | Command::Copy(..));
+        let abandoned = async {
+            tokio::time::sleep(CLIENT_CHECK_DELAY).await;
+            self.socket.closed().await;
+        };
+        tokio::select! {
+            biased;
+            outcome = self.session.execute(command) => outcome,
+            () = abandoned, if is_read => Err(SqlError::new("08006", "connection to client lost")),
+        }
+    }
+
+    /// Sends all of an outcome, with any rows as text.
+    pub async fn deliver(&mut self, outcome: Outcome) -> Result<(), Failure> {
+        let socket = &mut self.socket;
+        let tag = match outcome {
+            Outcome::Empty => {
+                socket.send(EmptyQueryResponse::new());
+                return Ok(());
+            }
+            Outcome::Done(tag) => tag,
+            Outcome::Warned(tag, warning) => {
+                socket.report("WARNING", &warning);
+                tag.to_owned()
+            }
+            Outcome::Rows(table) => {
+                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                format!("SELECT {}", table.rows.len())
+            }
+            Outcome::Fetched(table) => {
+                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                format!("FETCH {}", table.rows.len())
+            }
+            Outcome::Copy(table, format) => {
+                copy::table(socket, &table, &format).await?;
+                format!("COPY {}", table.rows.len())
+            }
+            Outcome::CopyIn(copy) => format!("COPY {}", copy_in::receive(socket, *copy).await?),
+            Outcome::Changes(columns, subscription) => {
+                report::subscribed(&self.registration);
+                return copy::changes(socket, &columns, subscription).await;
+            }
+        };
+        socket.send(CommandComplete::new(tag));
+        Ok(())
+    }
+}
+
+pub(super) async fn send_rows(
+    socket: &mut Socket,
+    rows: &[Row],
+    columns: &[Column],
+    formats: &Formats,
+) -> io::Result<()> {
+    for row in rows {
+        socket.send_with(b'D', |out| values::write_row(row, columns, formats, out));
+        socket.flush_if_full().await?;
+    }
+    Ok(())
+}

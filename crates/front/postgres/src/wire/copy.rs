@@ -1,0 +1,185 @@
+//! COPY TO STDOUT: a result, or a subscription's changes, as lines of text or CSV.
+
+use std::borrow::{Borrow, Cow};
+use std::fmt::Write;
+
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use skewproof_query::{Column, Row, Value};
+use skewproof_serve::{Subscription, Update};
+
+use super::Failure;
+use super::socket::{Socket, put_message};
+use crate::ResultSet;
+use crate::command::CopyFormat;
+
+/// A longer update is written out by each of its readers, a little at a time.
+const MAX_SHARED_LINES: usize = 1024;
+
+pub(super) async fn table(
+    socket: &mut Socket,
+    table: &ResultSet,
+    format: &CopyFormat,
+) -> Result<(), Failure> {
+    begin(socket, table.columns.len());
+    if format.header {
+        let names: Vec<Value> = table
+            .columns
+            .iter()
+            .map(|c| c.name.as_str().into())
+            .collect();
+        socket.send_with(b'd', |out| write_line(&names, format, out));
+    }
+    for row in &table.rows {
+        socket.send_with(b'd', |out| {
+            write_line(printed(row, &table.columns), format, out)
+        });
+        socket.flush_if_full().await?;
+    }
+    socket.send(CopyDone::new());
+    Ok(())
+}
+
+/// Sends each version with one write, until something fails. While a write waits for the client,
+/// the subscription merges the versions that it misses.
+pub(super) async fn changes(
+    socket: &mut Socket,
+    columns: &[Column],
+    mut subscription: Subscription,
+) -> Result<(), Failure> {
+    let width = columns.len();
+    begin(socket, width + 2);
+    let blank = (vec![Value::Null; width], 0);
+    loop {
+        socket.flush().await?;
+        let shared = subscription.next_shared().await?;
+        let Update { version, changes } = shared.update();
+        let lines = || {
+            let copies = changes
+                .iter()
+                .flat_map(|change| std::iter::repeat_n(change, change.1.unsigned_abs() as usize));
+            copies.chain([&blank])
+        };
+        if lines().nth(MAX_SHARED_LINES).is_none() {
+            socket.send_messages(shared.text.get_or_init(|| {
+                let mut text = BytesMut::new();
+                for change in lines() {
+                    put_message(b'd', &mut text, |out| {
+                        write_change(*version, change, columns, out)
+                    });
+                }
+                text.into()
+            }));
+            continue;
+        }
+        for change in lines() {
+            socket.send_with(b'd', |out| write_change(*version, change, columns, out));
+            socket.flush_if_full().await?;
+        }
+    }
+}
+
+fn write_change(version: u64, (row, diff): &(Row, i64), columns: &[Column], out: &mut BytesMut) {
+    let head = [version.cast_signed(), diff.signum()].map(Value::Int);
+    let values = head.iter().map(Cow::Borrowed).chain(printed(row, columns));
+    write_line(values, &CopyFormat::default(), out);
+}
+
+fn printed<'a>(row: &'a [Value], columns: &[Column]) -> impl Iterator<Item = Cow<'a, Value>> {
+    (row.iter().zip(columns)).map(|(value, column)| value.printed_as(column.ty))
+}
+
+fn begin(socket: &mut Socket, width: usize) {
+    socket.send(CopyOutResponse::new(0, width as i16, vec![0; width]));
+}
+
+fn write_line(
+    row: impl IntoIterator<Item = impl Borrow<Value>>,
+    format: &CopyFormat,
+    out: &mut BytesMut,
+) {
+    let delimiter = format
+        .delimiter
+        .unwrap_or(if format.csv { ',' } else { '\t' });
+    let null = format
+        .null
+        .as_deref()
+        .unwrap_or(if format.csv { "" } else { "\\N" });
+    let write_text = if format.csv {
+        write_quoted
+    } else {
+        write_escaped
+    };
+    for (position, value) in row.into_iter().enumerate() {
+        if position > 0 {
+            put_char(delimiter, out);
+        }
+        match value.borrow() {
+            Value::Null => out.put_slice(null.as_bytes()),
+            Value::Text(text) => write_text(text, delimiter, null, out),
+            // Only text can hold a tab, a comma or a quote. Writing to memory does not fail.
+            other if format.delimiter.is_none() => drop(write!(out, "{other}")),
+            other => write_text(&other.to_string(), delimiter, null, out),
+        }
+    }
+    out.put_u8(b'\n');
+}
+
+fn write_escaped(text: &str, delimiter: char, _null: &str, out: &mut BytesMut) {
+    for character in text.chars() {
+        match character {
+            '\\' => out.put_slice(b"\\\\"),
+            '\n' => out.put_slice(b"\\n"),
+            '\r' => out.put_slice(b"\\r"),
+            '\t' => out.put_slice(b"\\t"),
+            _ if character == delimiter => {
+                ['\\', character].into_iter().for_each(|c| put_char(c, out))
+            }
+            _ => put_char(character, out),
+        }
+    }
+}
+
+fn write_quoted(text: &str, delimiter: char, null: &str, out: &mut BytesMut) {
+    if text == null || text == "\\." || text.contains([delimiter, '"', '\n', '\r']) {
+        out.put_u8(b'"');
+        out.put_slice(text.replace('"', "\"\"").as_bytes());
+        out.put_u8(b'"');
+    } else {
+        out.put_slice(text.as_bytes());
+    }
+}
+
+fn put_char(character: char, out: &mut BytesMut) {
+    out.put_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(csv: bool) -> BytesMut {
+        let row = [
+            Value::Null,
+            "".into(),
+            "a\tb,\"c\"\\\n".into(),
+            Value::Int(-1),
+        ];
+        let mut out = BytesMut::new();
+        write_line(
+            &row,
+            &CopyFormat {
+                csv,
+                ..CopyFormat::default()
+            },
+            &mut out,
+        );
+        out
+    }
+
+    #[test]
+    fn null_and_special_characters_survive_both_formats() {
+        assert_eq!(line(false), "\\N\t\ta\\tb,\"c\"\\\\\\n\t-1\n");
+        assert_eq!(line(true), ",\"\",\"a\tb,\"\"c\"\"\\\n\",-1\n");
+    }
+}

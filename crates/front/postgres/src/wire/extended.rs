@@ -1,0 +1,394 @@
+//! The extended protocol: prepared statements, and the portals that bind them to parameters.
+//!
+//! A statement keeps only its syntax tree and is planned for each execution, with the parameters
+//! in place. So a filter on `$1` uses the workers' indexes just as a filter on a constant does.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    BindComplete, CloseComplete, ParseComplete, PortalSuspended,
+};
+use pgwire::messages::response::CommandComplete;
+use skewproof_query::{Column, SqlError};
+
+use super::connection::{Connection, send_rows};
+use super::frontend::{Bind, Formats, Target};
+use super::values::{self, oid};
+use super::{Failure, report, type_lookup};
+use crate::ResultSet;
+use crate::command::{Command, CursorCommand};
+use crate::error::protocol_violation;
+use crate::session::{Outcome, Session};
+
+const STATEMENT_LIMIT: usize = 10_000;
+const PORTAL_LIMIT: usize = 100;
+/// The most SQL in a connection's named statements, and again in its named portals. A syntax tree
+/// can take two hundred times as much as its text. The last one admitted may pass the limit, since
+/// some drivers name every statement, however long.
+const KEPT_SQL_BYTES: usize = 2 << 20;
+
+/// A connection's statements and portals. The unnamed ones have the empty name.
+#[derive(Default)]
+pub(super) struct Named {
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+}
+
+struct Prepared {
+    command: Command,
+    listed_text: Arc<str>,
+    /// The length of the statement, of its name and of its parameters' types.
+    sql_bytes: usize,
+    oids: Vec<u32>,
+    /// The result's types as the client was told them. It decodes every later result by these.
+    described: Option<Vec<u32>>,
+}
+
+struct Portal {
+    /// The length of the statement, of the portal's name and of its parameters.
+    sql_bytes: usize,
+    formats: Formats,
+    described: Option<Vec<u32>>,
+    progress: Progress,
+}
+
+enum Progress {
+    Waiting(Command),
+    /// Has run, and `sent` of its rows are delivered.
+    Rows {
+        table: ResultSet,
+        sent: usize,
+        /// The first word of its command's tag.
+        verb: &'static str,
+    },
+    Finished,
+}
+
+impl Named {
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+
+    pub fn deallocate(&mut self, name: Option<&str>) {
+        self.statements
+            .retain(|known, _| name.is_some_and(|name| name != known));
+    }
+
+    pub fn open_cursor(&mut self, name: String, table: ResultSet) -> Result<(), SqlError> {
+        if name.is_empty() || self.portals.contains_key(&name) {
+            return Err(SqlError::new(
+                "42P03",
+                format!("cursor \"{name}\" already exists"),
+            ));
+        }
+        let portal = Portal {
+            sql_bytes: name.len(),
+            formats: Formats::default(),
+            described: None,
+            progress: Progress::Rows {
+                table,
+                sent: 0,
+                verb: "SELECT",
+            },
+        };
+        admit(&mut self.portals, name, portal, PORTAL_LIMIT, |kept| {
+            kept.sql_bytes
+        })
+    }
+
+    /// Takes up to `count` of a cursor's next rows.
+    pub fn fetch(&mut self, name: &str, count: usize) -> Result<ResultSet, SqlError> {
+        let (table, sent) = self.cursor(name)?;
+        let next = table.rows[*sent..].iter_mut().take(count);
+        let rows: Vec<_> = next.map(std::mem::take).collect();
+        *sent += rows.len();
+        Ok(ResultSet::uncounted(table.columns.clone(), rows))
+    }
+
+    pub fn close_cursor(&mut self, name: &str) -> Result<(), SqlError> {
+        self.portals
+            .remove(name)
+            .map(drop)
+            .ok_or_else(|| no_cursor(name))
+    }
+
+    /// A cursor's result, and how many of its rows have been delivered.
+    fn cursor(&mut self, name: &str) -> Result<(&mut ResultSet, &mut usize), SqlError> {
+        match self
+            .portals
+            .get_mut(name)
+            .map(|portal| &mut portal.progress)
+        {
+            Some(Progress::Rows { table, sent, .. }) => Ok((table, sent)),
+            _ => Err(no_cursor(name)),
+        }
+    }
+
+    fn statement(&mut self, name: &str) -> Result<&mut Prepared, SqlError> {
+        self.statements.get_mut(name).ok_or_else(|| {
+            SqlError::new(
+                "26000",
+                format!("prepared statement \"{name}\" does not exist"),
+            )
+        })
+    }
+
+    fn portal(&mut self, name: &str) -> Result<&mut Portal, SqlError> {
+        let missing = || SqlError::new("34000", format!("portal \"{name}\" does not exist"));
+        self.portals.get_mut(name).ok_or_else(missing)
+    }
+}
+
+fn no_cursor(name: &str) -> SqlError {
+    SqlError::new("34000", format!("cursor \"{name}\" does not exist"))
+}
+
+impl Prepared {
+    /// Gives a type to every parameter that the client left without one.
+    async fn settle_types(&mut self, session: &Session) -> Result<(), SqlError> {
+        if !self.oids.contains(&oid::UNSPECIFIED) {
+            return Ok(());
+        }
+        let inferred: HashMap<_, _> = session.infer(&self.command).await?.into_iter().collect();
+        for (position, oid) in self.oids.iter_mut().enumerate() {
+            if *oid == oid::UNSPECIFIED {
+                *oid = inferred
+                    .get(&position)
+                    .map_or(oid::TEXT, |&ty| values::oid_of(ty));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn oids(columns: &[Column]) -> Vec<u32> {
+    columns
+        .iter()
+        .map(|column| values::oid_of(column.ty))
+        .collect()
+}
+
+fn admit<T>(
+    named: &mut HashMap<String, T>,
+    name: String,
+    value: T,
+    limit: usize,
+    sql_bytes: fn(&T) -> usize,
+) -> Result<(), SqlError> {
+    if !name.is_empty() && named.contains_key(&name) {
+        return Err(SqlError::new("42P05", format!("\"{name}\" already exists")));
+    }
+    let kept_bytes = || named.values().map(sql_bytes).sum::<usize>();
+    if !name.is_empty() && (named.len() >= limit || kept_bytes() > KEPT_SQL_BYTES) {
+        return Err(SqlError::new(
+            "54000",
+            "too many prepared statements or portals",
+        ));
+    }
+    named.insert(name, value);
+    Ok(())
+}
+
+impl Connection {
+    pub fn parse(&mut self, name: String, sql: &str, oids: Vec<u32>) -> Result<(), SqlError> {
+        let (sql, mut oids) = type_lookup::equivalent(sql).unwrap_or((sql, oids));
+        let Ok([command]) = <[_; 1]>::try_from(Command::parse(sql)?) else {
+            let message = "cannot insert multiple commands into a prepared statement";
+            return Err(SqlError::new("42601", message));
+        };
+        oids.resize(oids.len().max(command.parameter_count()), oid::UNSPECIFIED);
+        let prepared = Prepared {
+            command,
+            listed_text: report::listed_text(sql),
+            sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
+            oids,
+            described: None,
+        };
+        admit(
+            &mut self.named.statements,
+            name,
+            prepared,
+            STATEMENT_LIMIT,
+            |kept| kept.sql_bytes,
+        )?;
+        self.socket.send(ParseComplete::new());
+        Ok(())
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<(), SqlError> {
+        let prepared = self.named.statement(&bind.statement)?;
+        report::statement_began(&self.registration, prepared.listed_text.clone());
+        let (given, needed) = (bind.arguments.len(), prepared.oids.len());
+        if given != needed {
+            let message =
+                format!("{given} parameters were given, but the statement takes {needed}");
+            return Err(protocol_violation(message));
+        }
+        // Text can stay without a type, as a quoted constant does. Binary cannot be read without one.
+        let unreadable = |at: usize| {
+            prepared.oids[at] == oid::UNSPECIFIED
+                && bind.argument_formats.is_binary(at)
+                && bind.arguments[at].is_some()
+        };
+        if (0..given).any(unreadable) {
+            prepared.settle_types(&self.session).await?;
+        }
+        let parameters = (0..given).map(|at| {
+            let binary = bind.argument_formats.is_binary(at);
+            values::read_parameter(prepared.oids[at], bind.arguments[at].as_deref(), binary)
+        });
+        let command = prepared
+            .command
+            .clone()
+            .with(&parameters.collect::<Result<Vec<_>, _>>()?)?;
+        let arguments = bind.arguments.iter().flatten();
+        let portal = Portal {
+            sql_bytes: prepared.sql_bytes
+                + bind.portal.len()
+                + arguments.map(|value| value.len()).sum::<usize>(),
+            formats: bind.result_formats,
+            described: prepared.described.clone(),
+            progress: Progress::Waiting(command),
+        };
+        admit(
+            &mut self.named.portals,
+            bind.portal,
+            portal,
+            PORTAL_LIMIT,
+            |kept| kept.sql_bytes,
+        )?;
+        self.socket.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, target: Target) -> Result<(), SqlError> {
+        let (columns, formats) = match target {
+            Target::Statement(name) => (self.describe_statement(&name).await?, Formats::default()),
+            Target::Portal(name) => (
+                self.describe_portal(&name).await?,
+                self.named.portal(&name)?.formats.clone(),
+            ),
+        };
+        match columns {
+            Some(columns) => self.socket.send(values::describe(&columns, &formats)),
+            None => self.socket.send(NoData::new()),
+        }
+        Ok(())
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
+        let prepared = self.named.statement(name)?;
+        prepared.settle_types(&self.session).await?;
+        let nulls = prepared
+            .oids
+            .iter()
+            .map(|&oid| values::read_parameter(oid, None, false));
+        let command = prepared
+            .command
+            .clone()
+            .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
+        let columns = self.describe_command(command).await?;
+        let prepared = self.named.statement(name)?;
+        prepared.described = columns.as_deref().map(oids);
+        self.socket
+            .send(ParameterDescription::new(prepared.oids.clone()));
+        Ok(columns)
+    }
+
+    async fn describe_command(
+        &mut self,
+        command: Command,
+    ) -> Result<Option<Vec<Column>>, SqlError> {
+        match command {
+            Command::Cursor(CursorCommand::Fetch { name, .. }) => {
+                let cursor = self.named.cursor(&name).ok();
+                Ok(cursor.map(|(table, _)| table.columns.clone()))
+            }
+            Command::Cursor(_) => Ok(None),
+            other => self.session.describe(other).await,
+        }
+    }
+
+    async fn describe_portal(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
+        // An Execute almost always follows, so running a query now saves planning it twice.
+        if matches!(
+            self.named.portal(name)?.progress,
+            Progress::Waiting(Command::Select(_))
+        ) {
+            self.start(name).await?;
+        }
+        match &self.named.portal(name)?.progress {
+            Progress::Waiting(command) => {
+                let command = command.clone();
+                self.describe_command(command).await
+            }
+            Progress::Rows { table, .. } => Ok(Some(table.columns.clone())),
+            Progress::Finished => Ok(None),
+        }
+    }
+
+    /// Runs a portal's command if it has not run. Rows stay in the portal; anything else is returned.
+    async fn start(&mut self, name: &str) -> Result<Option<Outcome>, SqlError> {
+        let progress = &mut self.named.portal(name)?.progress;
+        let command = match std::mem::replace(progress, Progress::Finished) {
+            Progress::Waiting(command) => command,
+            started => {
+                *progress = started;
+                return Ok(None);
+            }
+        };
+        let (table, verb) = match self.run(command).await? {
+            Outcome::Rows(table) => (table, "SELECT"),
+            Outcome::Fetched(table) => (table, "FETCH"),
+            other => return Ok(Some(other)),
+        };
+        let portal = self.named.portal(name)?;
+        if portal
+            .described
+            .as_ref()
+            .is_some_and(|described| *described != oids(&table.columns))
+        {
+            return Err(SqlError::new(
+                "0A000",
+                "cached plan must not change result type",
+            ));
+        }
+        portal.progress = Progress::Rows {
+            table,
+            sent: 0,
+            verb,
+        };
+        Ok(None)
+    }
+
+    pub async fn execute(&mut self, name: &str, row_limit: Option<usize>) -> Result<(), Failure> {
+        if let Some(outcome) = self.start(name).await? {
+            return self.deliver(outcome).await;
+        }
+        let portal = self.named.portal(name)?;
+        let Progress::Rows { table, sent, verb } = &mut portal.progress else {
+            return Err(SqlError::new("55000", format!("portal \"{name}\" cannot be run")).into());
+        };
+        let unsent = &table.rows[*sent..];
+        let rows = &unsent[..unsent.len().min(row_limit.unwrap_or(usize::MAX))];
+        *sent += rows.len();
+        send_rows(&mut self.socket, rows, &table.columns, &portal.formats).await?;
+        if *sent < table.rows.len() {
+            self.socket.send(PortalSuspended::new());
+        } else {
+            self.socket
+                .send(CommandComplete::new(format!("{verb} {}", rows.len())));
+        }
+        Ok(())
+    }
+
+    pub fn close(&mut self, target: Target) {
+        match target {
+            Target::Statement(name) => self.named.deallocate(Some(&name)),
+            Target::Portal(name) => drop(self.named.portals.remove(&name)),
+        }
+        self.socket.send(CloseComplete::new());
+    }
+}

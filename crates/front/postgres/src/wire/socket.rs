@@ -1,0 +1,161 @@
+//! A connection's bytes: framing on the way in, buffering on the way out.
+//!
+//! Only whole messages enter the output buffer, and a flush forgets only what it has written. So
+//! a statement may be cancelled at any await and the client still sees well-formed messages.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pgwire::messages::Message;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use skewproof_query::SqlError;
+use skewproof_security::Acceptor;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+const GREETING_LIMIT_BYTES: usize = 10_000;
+const MESSAGE_LIMIT_BYTES: usize = 16 << 20;
+const FULL_BYTES: usize = 64 << 10;
+/// pgwire refuses to encode a notice over 30,000 bytes, and messages may quote the client's input.
+const REPORT_LIMIT_BYTES: usize = 8_000;
+
+/// Plain TCP, or anything that wraps it.
+pub(super) trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Transport for T {}
+
+pub(super) struct Socket {
+    transport: Box<dyn Transport>,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+impl Socket {
+    pub fn new(transport: impl Transport + 'static) -> Self {
+        Self {
+            transport: Box::new(transport),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+        }
+    }
+
+    /// The body of a packet that has no tag, as a connection's first ones do not.
+    pub async fn greeting(&mut self) -> io::Result<Bytes> {
+        self.body(GREETING_LIMIT_BYTES).await
+    }
+
+    /// The next message's tag and body.
+    pub async fn message(&mut self) -> io::Result<(u8, Bytes)> {
+        self.tagged(MESSAGE_LIMIT_BYTES).await
+    }
+
+    /// The same from a client that has not logged in, and may not take much memory.
+    pub async fn short_message(&mut self) -> io::Result<(u8, Bytes)> {
+        self.tagged(GREETING_LIMIT_BYTES).await
+    }
+
+    async fn tagged(&mut self, limit: usize) -> io::Result<(u8, Bytes)> {
+        self.fill(1).await?;
+        Ok((self.input.get_u8(), self.body(limit).await?))
+    }
+
+    async fn body(&mut self, limit: usize) -> io::Result<Bytes> {
+        self.fill(4).await?;
+        let length = (self.input.get_u32() as usize).wrapping_sub(4);
+        if length > limit {
+            let reason = format!("a message may have at most {limit} bytes");
+            self.report("FATAL", &SqlError::new("54000", reason));
+            self.flush().await?;
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.fill(length).await?;
+        Ok(self.input.split_to(length).freeze())
+    }
+
+    async fn fill(&mut self, length: usize) -> io::Result<()> {
+        while self.input.len() < length {
+            self.input.reserve(4096);
+            if self.transport.read_buf(&mut self.input).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends when the client has gone. It keeps what the client sends meanwhile, and once that is
+    /// more than a buffer's worth, it stops looking.
+    pub async fn closed(&mut self) {
+        if self.fill(FULL_BYTES).await.is_ok() {
+            std::future::pending().await
+        }
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        let start = self.output.len();
+        if let Err(error) = message.encode(&mut self.output) {
+            self.output.truncate(start);
+            self.report("ERROR", &SqlError::new("54000", error.to_string()));
+        }
+    }
+
+    /// Sends a message whose body is written in place, which saves an allocation for each row.
+    pub fn send_with(&mut self, tag: u8, write_body: impl FnOnce(&mut BytesMut)) {
+        put_message(tag, &mut self.output, write_body);
+    }
+
+    /// Sends whole messages that [`put_message`] made.
+    pub fn send_messages(&mut self, messages: &[u8]) {
+        self.output.put_slice(messages);
+    }
+
+    /// Sends the one-byte answer to a request for encryption.
+    pub fn decline_encryption(&mut self) {
+        self.output.put_u8(b'N');
+    }
+
+    /// Agrees to a request for TLS, and shakes hands.
+    pub async fn encrypt(mut self, tls: &Acceptor) -> io::Result<Self> {
+        // Anyone on the way could have put these bytes behind the request.
+        if !self.input.is_empty() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        self.output.put_u8(b'S');
+        self.flush().await?;
+        Ok(Self::new(tls.accept(self.transport).await?))
+    }
+
+    /// Sends an error, or a notice if `severity` is `WARNING`.
+    pub fn report(&mut self, severity: &str, error: &SqlError) {
+        let message = &error.message[..error.message.floor_char_boundary(REPORT_LIMIT_BYTES)];
+        let fields = vec![
+            (b'S', severity.to_owned()),
+            (b'V', severity.to_owned()),
+            (b'C', error.code.clone()),
+            (b'M', message.replace('\0', " ")),
+        ];
+        match severity {
+            "WARNING" => self.send(NoticeResponse::new(fields)),
+            _ => self.send(ErrorResponse::new(fields)),
+        }
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.transport.write_all_buf(&mut self.output).await?;
+        self.transport.flush().await
+    }
+
+    /// Bounds the buffer: a client that does not read stops its own statement and nothing else.
+    pub async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.output.len() >= FULL_BYTES {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn put_message(tag: u8, out: &mut BytesMut, write_body: impl FnOnce(&mut BytesMut)) {
+    out.put_u8(tag);
+    let start = out.len();
+    out.put_u32(0);
+    write_body(out);
+    let length = (out.len() - start) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_be_bytes());
+}

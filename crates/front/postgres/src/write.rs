@@ -1,0 +1,77 @@
+//! Runs the statements that write records. Each returns once reads see what it wrote.
+
+use std::sync::Arc;
+
+use skewproof_client::{Client, Writer};
+use skewproof_query::{SqlError, Stream, Type, Write, ast, copy_target, insert_rows};
+
+use crate::command::{CopyFormat, CopyFrom};
+use crate::engine::Engine;
+use crate::parameter;
+use crate::read::Reading;
+use crate::settings::Settings;
+
+/// A COPY FROM STDIN whose rows have yet to come.
+pub(crate) struct CopyIn {
+    pub stream: Arc<Stream>,
+    /// For each field of a row, the index of its column in the stream.
+    pub targets: Vec<usize>,
+    pub format: CopyFormat,
+    pub writer: Writer,
+}
+
+impl CopyIn {
+    pub async fn begin(client: &Client, copy: CopyFrom) -> Result<Self, SqlError> {
+        let catalog = client.fresh_catalog().await?;
+        let (stream, targets) = copy_target(&catalog, &copy.name, &copy.columns)?;
+        Ok(Self {
+            writer: client.writer(stream.id),
+            stream,
+            targets,
+            format: copy.format,
+        })
+    }
+}
+
+/// Runs an INSERT, UPDATE, DELETE or TRUNCATE, and returns its tag.
+pub(crate) async fn run(
+    statement: &ast::Statement,
+    reading: Reading,
+    settings: &Settings,
+    engine: &Engine,
+) -> Result<String, SqlError> {
+    let catalog = reading.client.fresh_catalog().await?;
+    let write = Write::new(&catalog, statement)?;
+    let mut writer = reading.client.writer(write.stream.id);
+    let (batches, tag) = match &write.query {
+        None => {
+            let (_, batch) = insert_rows(&catalog, statement)?;
+            let tag = format!("INSERT 0 {}", batch.num_rows());
+            (vec![batch], tag)
+        }
+        Some(query) => {
+            let found = reading.select(query, settings, engine).await?;
+            let convert = async move {
+                let found = found;
+                let (mut batches, tag) = write.records(&found.columns, found.rows)?;
+                Ok((batches.take()?, tag))
+            };
+            engine.apart(convert).await?
+        }
+    };
+    writer.save(batches).await?;
+    writer.finish().await.map(|()| tag)
+}
+
+/// The parameters whose types follow from their places, by position.
+pub(crate) async fn infer(
+    statement: &ast::Statement,
+    reading: Reading,
+    settings: &Settings,
+) -> Result<Vec<(usize, Type)>, SqlError> {
+    let catalog = reading.client.fresh_catalog().await?;
+    match Write::new(&catalog, statement).map(|write| write.query) {
+        Ok(Some(query)) => reading.infer(&query, settings).await,
+        _ => Ok(parameter::inserted_types(&catalog, statement).unwrap_or_default()),
+    }
+}

@@ -1,0 +1,180 @@
+//! One ingest request: which gateway gets it, and what its answer means.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::{Request, Response, StatusCode};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use skewproof_security::Connector;
+
+use crate::link::Link;
+use crate::{Error, lock};
+
+/// Producers whose numbers in this header are close share a partition of the log.
+const AFFINITY: &str = "skewproof-affinity";
+const MAX_AFFINITIES: usize = 1 << 20;
+
+/// Encoded records, numbered from `sequence` within (stream, producer).
+pub struct Batch<'a> {
+    /// The stream's name.
+    pub stream: &'a str,
+    /// The producer's name.
+    pub producer: &'a str,
+    /// The first record's number.
+    pub sequence: u64,
+    /// How `body` is encoded, such as `application/x-ndjson`.
+    pub media_type: &'a str,
+    /// The records.
+    pub body: Bytes,
+}
+
+/// What came of one attempt to save a [`Batch`].
+pub enum Answer {
+    /// Every record is saved, now or earlier.
+    Saved,
+    /// Nothing was saved. The cluster asks for a pause of this length.
+    Refused(Duration),
+    /// The records may or may not be saved, for this reason.
+    Unknown(String),
+}
+
+/// Pooled connections to every gateway.
+///
+/// Producers that share a partition of the log send to the same gateway, which makes the log's
+/// entries fewer and larger. A first request or a retry goes to each gateway in turn. One that has
+/// failed or fallen silent is passed over until it says that it is ready.
+pub struct Gateways {
+    links: Vec<Arc<Link>>,
+    authorization: Option<HeaderValue>,
+    turn: AtomicUsize,
+    /// Each producer's affinity, keyed by a hash of its stream and name. A wrong value affects only
+    /// speed.
+    affinities: Mutex<HashMap<u64, u16>>,
+}
+
+impl Gateways {
+    /// Takes addresses such as `http://host:6876`, and a bearer token if the cluster wants one.
+    pub fn new(urls: Vec<String>, token: Option<String>) -> Result<Self, Error> {
+        Self::trusting(None, urls, token)
+    }
+
+    /// The same, but with a secured cluster's `ca.pem` as `authority`, and addresses with `https`.
+    pub fn trusting(
+        authority: Option<&Path>,
+        urls: Vec<String>,
+        token: Option<String>,
+    ) -> Result<Self, Error> {
+        let tls = authority.map(Connector::trusting).transpose();
+        let tls = tls.map_err(|error| Error::Invalid(format!("{error:#}")))?;
+        let link = |url: &String| Link::new(url, tls.clone()).map(Arc::new);
+        let links: Option<Vec<_>> = urls.iter().map(link).collect();
+        let links = links.filter(|links| !links.is_empty()).ok_or_else(|| {
+            let scheme = if tls.is_some() { "https" } else { "http" };
+            Error::Invalid(format!(
+                "expected gateways such as {scheme}://host:6876, found {urls:?}"
+            ))
+        })?;
+        let authorization = token.map(|token| HeaderValue::try_from(format!("Bearer {token}")));
+        Ok(Self {
+            links,
+            authorization: authorization.transpose().map_err(invalid)?,
+            turn: AtomicUsize::new(0),
+            affinities: Mutex::default(),
+        })
+    }
+
+    /// Makes one attempt. Fails only if no retry could help.
+    pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
+        let (key, affinity) = {
+            let affinities = lock(&self.affinities);
+            let key = affinities.hasher().hash_one((batch.stream, batch.producer));
+            (key, affinities.get(&key).copied())
+        };
+        let link = self.choose(affinity);
+        let response = link.exchange(self.request(link, batch)?).await;
+        let told = (response.as_ref().ok()).and_then(|response| number(response, AFFINITY));
+        if told != affinity {
+            let mut affinities = lock(&self.affinities);
+            if affinities.len() >= MAX_AFFINITIES {
+                affinities.clear();
+            }
+            match told {
+                Some(told) => affinities.insert(key, told),
+                None => affinities.remove(&key),
+            };
+        }
+        match response {
+            Ok(response) => answer(batch, &response),
+            Err(why) => Ok(Answer::Unknown(format!(
+                "{} did not answer: {why}",
+                link.url
+            ))),
+        }
+    }
+
+    fn choose(&self, affinity: Option<u16>) -> &Link {
+        let usual =
+            affinity.map(|place| &self.links[(usize::from(place) * self.links.len()) >> 16]);
+        if let Some(link) = usual.filter(|link| !link.is_in_doubt()) {
+            return link;
+        }
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
+        let (doubted, trusted): (Vec<_>, Vec<_>) =
+            self.links.iter().partition(|link| link.is_in_doubt());
+        if trusted.is_empty() {
+            return doubted[turn % doubted.len()];
+        }
+        doubted.into_iter().for_each(Link::probe);
+        trusted[turn % trusted.len()]
+    }
+
+    fn request(&self, link: &Link, batch: &Batch) -> Result<Request<Full<Bytes>>, Error> {
+        let path = format!(
+            "{}/v1/streams/{}/records?producer={}&sequence={}",
+            link.prefix,
+            utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
+            utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),
+            batch.sequence
+        );
+        let mut request = Request::post(path).header(CONTENT_TYPE, batch.media_type);
+        if let Some(authorization) = &self.authorization {
+            request = request.header(AUTHORIZATION, authorization);
+        }
+        request.body(Full::new(batch.body.clone())).map_err(invalid)
+    }
+}
+
+fn invalid(error: impl ToString) -> Error {
+    Error::Invalid(error.to_string())
+}
+
+fn number(response: &Response<Bytes>, header: &str) -> Option<u16> {
+    response.headers().get(header)?.to_str().ok()?.parse().ok()
+}
+
+fn answer(batch: &Batch, response: &Response<Bytes>) -> Result<Answer, Error> {
+    let status = response.status();
+    let said = || format!("{status}: {}", String::from_utf8_lossy(response.body()));
+    match status {
+        StatusCode::OK => Ok(Answer::Saved),
+        StatusCode::TOO_MANY_REQUESTS => {
+            let seconds = number(response, RETRY_AFTER.as_str()).map_or(1, u64::from);
+            Ok(Answer::Refused(Duration::from_secs(seconds)))
+        }
+        _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
+            Ok(Answer::Unknown(said()))
+        }
+        _ => Err(Error::Rejected {
+            stream: batch.stream.into(),
+            sequence: batch.sequence,
+            reason: said(),
+        }),
+    }
+}

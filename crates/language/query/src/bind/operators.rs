@@ -1,0 +1,143 @@
+//! Operators, and the comparisons that SQL writes with words.
+
+use sqlparser::ast::BinaryOperator;
+
+use super::functions::{self, missing};
+use super::promotion::compared;
+use super::signatures::COMPARISONS;
+use super::term::{Term, unify};
+use crate::{ArrayFunction, Comparison, Expr, Operator, SqlError, Type, Value};
+
+/// The name under which the operator's signatures are found.
+pub(super) fn symbol(operator: &BinaryOperator) -> Result<String, SqlError> {
+    let symbol = match operator {
+        // As in `OPERATOR(pg_catalog.~)`.
+        BinaryOperator::PGCustomBinaryOperator(parts) => match &parts[..] {
+            [symbol] => symbol.clone(),
+            [schema, symbol] if schema.eq_ignore_ascii_case("pg_catalog") => symbol.clone(),
+            _ => String::new(),
+        },
+        other => other.to_string(),
+    };
+    match functions::is_operator(&symbol) {
+        true => Ok(symbol),
+        false => Err(SqlError::unsupported(format_args!("operator {operator}"))),
+    }
+}
+
+pub(super) fn comparison(symbol: &str) -> Option<Comparison> {
+    let found = COMPARISONS.iter().find(|(known, _)| *known == symbol);
+    found.map(|(_, comparison)| *comparison)
+}
+
+pub(super) fn binary(operator: &BinaryOperator, left: Term, right: Term) -> Result<Term, SqlError> {
+    let symbol = symbol(operator)?;
+    match comparison(&symbol) {
+        Some(_) => compare(&symbol, left, right).map(Term::from),
+        None => functions::call(&symbol, vec![left, right]),
+    }
+}
+
+pub(crate) fn equal(left: Term, right: Term) -> Result<Expr, SqlError> {
+    compare("=", left, right)
+}
+
+pub(super) fn compare(symbol: &str, left: Term, right: Term) -> Result<Expr, SqlError> {
+    let [left, right] = <[Term; 2]>::try_from(compared(vec![left, right])?)
+        .map_err(|terms| missing(symbol, &terms))?;
+    let (left_type, right_type) = (left.ty(), right.ty());
+    let left = narrowed(left.beside(right_type)?, right_type);
+    let right = narrowed(right.beside(left_type)?, left.ty());
+    match (left, right) {
+        // A constant that has been given its column's type keeps it, so that it can be looked up.
+        (Term::Typed(left), Term::Typed(right))
+            if left.ty() == right.ty()
+                && let Some(comparison) = comparison(symbol) =>
+        {
+            Ok(Expr::test(Operator::Compare(comparison), vec![left, right]))
+        }
+        (left, right) => functions::call(symbol, vec![left, right])?.settle(),
+    }
+}
+
+pub(super) fn is_distinct(left: Term, right: Term) -> Result<Expr, SqlError> {
+    let left = narrowed(left, right.ty());
+    let right = narrowed(right, left.ty());
+    Ok(Expr::test(
+        Operator::IsDistinctFrom,
+        comparable(vec![left, right])?,
+    ))
+}
+
+pub(super) fn is_in(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
+    let ty = sought.ty();
+    let list = list.into_iter().map(|item| narrowed(item, ty));
+    Ok(Expr::test(
+        Operator::In,
+        comparable(std::iter::once(sought).chain(list).collect())?,
+    ))
+}
+
+fn comparable(terms: Vec<Term>) -> Result<Vec<Expr>, SqlError> {
+    let of_type = |ty| Term::from(Expr::Literal(Value::Null, ty));
+    Ok(unify(compared(terms)?, |left, right| {
+        missing("=", &[left, right].map(of_type))
+    })?
+    .0)
+}
+
+/// `value operator ANY (array)`, or with ALL.
+pub(super) fn quantified(
+    operator: &BinaryOperator,
+    value: Term,
+    array: Term,
+    is_all: bool,
+) -> Result<Expr, SqlError> {
+    let symbol = symbol(operator)?;
+    let comparison = comparison(&symbol)
+        .ok_or_else(|| SqlError::unsupported(format_args!("{symbol} with ANY or ALL")))?;
+    let element = match array.ty() {
+        Some(ty) => ty
+            .element()
+            .ok_or_else(|| SqlError::new("42809", "ANY and ALL need an array on the right"))?,
+        None => value.ty().unwrap_or(Type::Text).bare(),
+    };
+    let array_of = |ty: Type| {
+        ty.array()
+            .ok_or_else(|| SqlError::unsupported(format_args!("an array of {ty}")))
+    };
+    let array = array.to(array_of(element)?)?;
+    // A constant list is an IN, which a read can answer by looking up each item.
+    if let (Comparison::Equal, false, Expr::Literal(Value::Array(items), _)) =
+        (comparison, is_all, &array)
+        && !items.is_empty()
+    {
+        let items = items
+            .iter()
+            .map(|item| Expr::Literal(item.clone(), element).into());
+        return is_in(value, items.collect());
+    }
+    let value = comparable(vec![value, Expr::Literal(Value::Null, element).into()])?.remove(0);
+    let array = array.cast(array_of(value.ty())?);
+    let function = if is_all {
+        ArrayFunction::All
+    } else {
+        ArrayFunction::Any
+    };
+    Ok(Expr::test(
+        Operator::Array(function(comparison)),
+        vec![value, array],
+    ))
+}
+
+/// Gives a constant the other operand's type if that loses nothing, so that the other needs no cast.
+fn narrowed(term: Term, other: Option<Type>) -> Term {
+    if let (Term::Typed(Expr::Literal(value, ty)), Some(other)) = (&term, other)
+        && ((ty.is_exact() && other.is_exact()) || (ty.is_time() && other.is_time()))
+        && let Ok(narrow) = value.cast(other)
+        && narrow.cast(*ty).as_ref() == Ok(value)
+    {
+        return Expr::Literal(narrow, other).into();
+    }
+    term
+}

@@ -1,0 +1,211 @@
+//! Calls of aggregate functions in a read. Those that views have too are typed by the same code.
+
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
+
+use super::expressions::positional;
+use super::{Clause, Planner};
+use crate::bind::AggregateCall;
+use crate::bind::composed::{
+    APPROX_PERCENTILE, ExtremeRow, approx_percentile, checked_fraction, is_composed, ordered_value,
+};
+use crate::bind::functions::missing;
+use crate::bind::term::Term;
+use crate::plan::{Measure, Reducer};
+use crate::{
+    Aggregate, Argument, Expr, Function, SortKey, SqlError, Type, Value, Variance, syntax,
+};
+
+pub(super) fn is_aggregate(name: &str) -> bool {
+    AggregateCall::function(name).is_some()
+        || is_composed(name)
+        || matches!(
+            name,
+            "string_agg" | "array_agg" | "percentile_disc" | "percentile_cont"
+        )
+}
+
+pub(super) fn array_of(element: Type) -> Result<Type, SqlError> {
+    (element.array()).ok_or_else(|| SqlError::unsupported(format_args!("an array of {element}")))
+}
+
+impl Planner<'_> {
+    /// The call's result in each group.
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        call: &ast::Function,
+    ) -> Result<Expr, SqlError> {
+        let clause = Clause::of_rows("an aggregate's argument");
+        let (measure, row) = self.measure(name, call, clause)?;
+        let result = |column| row.map_or(Expr::clone(column), |row| row.result(column));
+        let expressions = measure.expressions().into_iter();
+        let innermost = expressions.flat_map(|expr| self.reads(expr)).max();
+        // SQL gives such an aggregate to the enclosing query, which it makes a grouped one.
+        if innermost.is_some_and(|id| id < self.block.first_column) {
+            let construct = format_args!("{name} of only an enclosing query's columns");
+            return Err(SqlError::unsupported(construct));
+        }
+        let clause = self.block.clause;
+        if !clause.aggregates {
+            let message = format!("aggregate functions are not allowed in {}", clause.name);
+            return Err(SqlError::new("42803", message));
+        }
+        self.charge(self.block.measures.len() / 16)?;
+        let ty = measure.ty;
+        let mut known = self.block.measures.iter();
+        if let Some((id, _)) = known.find(|(_, known)| *known == measure) {
+            return Ok(result(&Expr::Column(*id, ty)));
+        }
+        let id = self.new_column()?;
+        self.block.measures.push((id, measure));
+        Ok(result(&Expr::Column(id, ty)))
+    }
+
+    /// The aggregate that `call` names, with its arguments bound in `clause`. For `arg_min` and
+    /// `arg_max` it gives a packed row, which is described too.
+    pub(super) fn measure(
+        &mut self,
+        name: &str,
+        call: &ast::Function,
+        clause: Clause,
+    ) -> Result<(Measure, Option<ExtremeRow>), SqlError> {
+        let ast::FunctionArguments::List(list) = &call.args else {
+            return Err(SqlError::unsupported(call));
+        };
+        let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        let order = match &list.clauses[..] {
+            [] => &[][..],
+            [FunctionArgumentClause::OrderBy(terms)] => terms,
+            _ => return Err(SqlError::unsupported(call)),
+        };
+        let mut order = self.sort_keys(clause, order)?;
+        let is_percentile = name.starts_with("percentile_");
+        let mut extreme_row = None;
+        let (reducer, args, ty) = match (&list.args[..], &call.within_group[..]) {
+            ([FunctionArg::Unnamed(FunctionArgExpr::Wildcard)], [])
+                if name == "count" && !distinct =>
+            {
+                reducer(name, vec![Value::Boolean(true).into()])?
+            }
+            (args, []) if ExtremeRow::is_named(name) && order.is_empty() => {
+                let row = ExtremeRow::new(name, self.terms_in(clause, &positional(args)?)?)?;
+                reducer("min", vec![extreme_row.insert(row).argument().into()])?
+            }
+            (args, ordered) if name == APPROX_PERCENTILE && !distinct && order.is_empty() => {
+                let value = ordered_value(name, call);
+                syntax::refuse([(value.is_none() != ordered.is_empty(), &call.to_string())])?;
+                let args = Vec::from_iter(value.into_iter().chain(positional(args)?));
+                let (value, fraction) = approx_percentile(self.terms_in(clause, &args)?)?;
+                order = vec![SortKey::ascending(value.clone())];
+                (Reducer::PercentileDisc(fraction), vec![value], Type::Double)
+            }
+            (args, []) if !is_percentile => {
+                reducer(name, self.terms_in(clause, &positional(args)?)?)?
+            }
+            (args @ [_], [term]) if is_percentile && !distinct && order.is_empty() => {
+                let fraction = self.fraction(positional(args)?[0])?;
+                let value = self.term_in(clause, &term.expr)?;
+                let (reducer, value) = match name {
+                    "percentile_disc" => (Reducer::PercentileDisc(fraction), value.settle()?),
+                    _ if value.ty() == Some(Type::Interval) => {
+                        return Err(SqlError::unsupported("percentile_cont of intervals"));
+                    }
+                    _ if !value.fits(Type::Double) => return Err(missing(name, &[value])),
+                    _ => (Reducer::PercentileCont(fraction), value.to(Type::Double)?),
+                };
+                let ty = value.ty();
+                order = vec![syntax::sort_key(term, value.clone())?];
+                (reducer, vec![value], ty)
+            }
+            _ => return Err(SqlError::unsupported(call)),
+        };
+        args.iter().try_for_each(Expr::check_constants)?;
+        (args.iter().filter(|_| distinct)).try_for_each(|arg| arg.ty().require_order())?;
+        if distinct && !order.iter().all(|key| args.contains(&key.expr)) {
+            let message =
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(SqlError::new("42P10", message));
+        }
+        match reducer {
+            Reducer::Exact(_) | Reducer::Total { .. } => order.clear(),
+            // PostgreSQL finds distinct values by sorting, and users rely on that order.
+            _ if distinct => order.extend(args.iter().cloned().map(SortKey::ascending)),
+            _ => {}
+        }
+        let filter = call.filter.as_ref().map(|filter| {
+            let name = "FILTER";
+            self.condition(Clause { name, ..clause }, filter)
+        });
+        let measure = Measure {
+            reducer,
+            args,
+            filter: filter.transpose()?,
+            distinct,
+            order,
+            ty,
+        };
+        Ok((measure, extreme_row))
+    }
+
+    pub(super) fn sort_keys(
+        &mut self,
+        clause: Clause,
+        terms: &[ast::OrderByExpr],
+    ) -> Result<Vec<SortKey>, SqlError> {
+        let keys = terms.iter();
+        keys.map(|term| syntax::sort_key(term, self.scalar(clause, &term.expr)?))
+            .collect()
+    }
+
+    fn fraction(&mut self, written: &ast::Expr) -> Result<Option<f64>, SqlError> {
+        checked_fraction(self.constant(written, Type::Double, "percentile")?)
+    }
+}
+
+/// What computes the aggregate `name`, its typed arguments, and the type of its result.
+fn reducer(name: &str, args: Vec<Term>) -> Result<(Reducer, Vec<Expr>, Type), SqlError> {
+    if let Some(function) = AggregateCall::function(name) {
+        let call = AggregateCall::new(function, name, args, false, None)?;
+        let argument =
+            (call.argument).unwrap_or(Expr::Literal(Value::Boolean(true), Type::Boolean));
+        if matches!(function, Function::Sum | Function::Avg)
+            && (!argument.ty().is_stored() || argument.ty() == Type::Real)
+        {
+            let average = function == Function::Avg;
+            return Ok((Reducer::Total { average }, vec![argument], call.ty));
+        }
+        let aggregate = Aggregate {
+            function,
+            // The states need only the argument's type; its values come from the measure.
+            argument: Argument::Across(Expr::Column(0, argument.ty())),
+            ty: call.ty,
+        };
+        return Ok((Reducer::Exact(aggregate), vec![argument], call.ty));
+    }
+    match (
+        name,
+        &args[..],
+        Variance::named(name).map(Reducer::Variance),
+    ) {
+        ("string_agg", [value, delimiter], _)
+            if value.fits(Type::Text) && delimiter.fits(Type::Text) =>
+        {
+            let args: Result<_, _> = args.into_iter().map(|arg| arg.to(Type::Text)).collect();
+            Ok((Reducer::StringAgg, args?, Type::Text))
+        }
+        ("array_agg", [Term::Typed(value)], _) => {
+            let ty = array_of(value.ty())?;
+            Ok((Reducer::ArrayAgg, vec![value.clone()], ty))
+        }
+        (_, [Term::Typed(value)], Some(reducer)) if value.ty().is_float() => Ok((
+            reducer,
+            vec![value.clone().cast(Type::Double)],
+            Type::Double,
+        )),
+        (_, [Term::Typed(value)], Some(reducer)) if value.ty().is_exact() => {
+            let value = value.clone().cast(Type::Numeric);
+            Ok((reducer, vec![value], Type::Numeric))
+        }
+        _ => Err(missing(name, &args)),
+    }
+}

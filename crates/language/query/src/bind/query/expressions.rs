@@ -1,0 +1,319 @@
+//! The expressions whose meaning depends on the query around them, or on the host.
+
+use std::collections::btree_map::Entry;
+
+use sqlparser::ast::{self, DataType, Expr as Written, FunctionArg, FunctionArgExpr};
+
+use super::{Clause, Planner};
+use crate::bind::functions::missing;
+use crate::bind::term::Term;
+use crate::bind::{Binder, Extension, Scope};
+use crate::plan::{Computation, Computed, HostFunction};
+use crate::{Expr, SqlError, Type, Value, syntax};
+
+impl Extension for Planner<'_> {
+    fn bind(&mut self, written: &Written, depth: usize) -> Result<Option<Term>, SqlError> {
+        let outer_depth = std::mem::replace(&mut self.depth, depth);
+        let mut repeats = self.block.repeats.iter();
+        let term = match repeats.find(|(known, _)| known == written) {
+            Some((_, term)) => Some(term.clone()),
+            None => self.form(written)?,
+        };
+        self.depth = outer_depth;
+        Ok(term)
+    }
+}
+
+impl Planner<'_> {
+    /// Any expression, in the current clause.
+    pub(super) fn term(&mut self, written: &Written) -> Result<Term, SqlError> {
+        let (scope, depth) = (Scope::default(), self.depth);
+        let mut binder = Binder {
+            extension: Some(self),
+            depth,
+            ..Binder::new(&scope)
+        };
+        let term = binder.term(written)?;
+        let work = binder.work;
+        self.charge(work + 1)?;
+        Ok(term)
+    }
+
+    pub(super) fn term_in(&mut self, clause: Clause, written: &Written) -> Result<Term, SqlError> {
+        let outer = std::mem::replace(&mut self.block.clause, clause);
+        let term = self.term(written);
+        self.block.clause = outer;
+        term
+    }
+
+    pub(super) fn terms_in(
+        &mut self,
+        clause: Clause,
+        written: &[&Written],
+    ) -> Result<Vec<Term>, SqlError> {
+        let terms = written.iter().map(|each| self.term_in(clause, each));
+        terms.collect()
+    }
+
+    pub(super) fn scalar(&mut self, clause: Clause, written: &Written) -> Result<Expr, SqlError> {
+        let expr = self.term_in(clause, written)?.settle()?;
+        expr.check_constants()?;
+        Ok(expr)
+    }
+
+    pub(super) fn condition(
+        &mut self,
+        clause: Clause,
+        written: &Written,
+    ) -> Result<Expr, SqlError> {
+        let expr = self.term_in(clause, written)?.condition(clause.name)?;
+        expr.check_constants()?;
+        Ok(expr)
+    }
+
+    /// The value of an expression that must not depend on any row.
+    pub(super) fn constant(
+        &mut self,
+        written: &Written,
+        ty: Type,
+        place: &'static str,
+    ) -> Result<Value, SqlError> {
+        let expr = (self.term_in(Clause::of_rows(place), written)?).assign(ty, place)?;
+        if !expr.is_constant() {
+            let construct = format_args!("a {place} that is not a constant");
+            return Err(SqlError::unsupported(construct));
+        }
+        expr.eval_constant()
+    }
+
+    /// `None` if the expression is an ordinary scalar one.
+    fn form(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
+        let first_new = self.next_column;
+        let term = match written {
+            Written::Identifier(name) => Some(self.bare_name(name)?),
+            Written::CompoundIdentifier(parts) => Some(self.qualified_name(parts)?.into()),
+            Written::Value(_) => self.parameter(written),
+            Written::Function(call) => self.call(call)?,
+            Written::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                array: false,
+                format: None,
+            } => self.host_cast(expr, data_type)?,
+            _ => self.subquery_form(written)?.map(Term::from),
+        };
+        // One that holds an aggregate or the like must be checked anew in each clause.
+        if let Some(Term::Typed(expr)) = &term
+            && self.computed.range(first_new..).next().is_some()
+            && self.block.is_of_rows(&self.reads(expr))
+        {
+            self.charge(self.block.repeats.len())?;
+            let repeat = (written.clone(), expr.clone().into());
+            self.block.repeats.push(repeat);
+        }
+        Ok(term)
+    }
+
+    fn parameter(&mut self, written: &Written) -> Option<Term> {
+        let position = syntax::parameter_position(written)?;
+        let inferred = self.parameters.as_mut()?.entry(position).or_default();
+        Some(match inferred.get() {
+            Some(&ty) => Expr::Literal(Value::Null, ty).into(),
+            None => Term::Parameter(inferred.clone()),
+        })
+    }
+
+    fn scopes(&self) -> impl Iterator<Item = &Scope> {
+        let blocks = std::iter::once(&self.block).chain(self.enclosing.iter().rev());
+        blocks.map(|block| &block.scope)
+    }
+
+    fn bare_name(&mut self, ident: &ast::Ident) -> Result<Term, SqlError> {
+        let name = syntax::name(ident);
+        if let Some(scope) = self.scopes().find(|scope| scope.has_column(&name)) {
+            return scope.column(None, &name).map(Term::from);
+        }
+        if self.scopes().any(|scope| scope.relation(&name).is_ok()) {
+            let construct = format_args!("the whole row \"{name}\" as a value");
+            return Err(SqlError::unsupported(construct));
+        }
+        // The parser does not know that these reserved words are calls.
+        if ident.quote_style.is_none()
+            && matches!(name.as_str(), "current_schema" | "current_role")
+            && let Some(term) = self.host_call(&name, &[])?
+        {
+            return Ok(term);
+        }
+        self.block.scope.column(None, &name).map(Term::from)
+    }
+
+    fn qualified_name(&self, parts: &[ast::Ident]) -> Result<Expr, SqlError> {
+        let names: Vec<_> = parts.iter().map(syntax::name).collect();
+        let (relation, column) = match &names[..] {
+            [relation, column] => (relation, column),
+            [schema, relation, column]
+                if self.environment.relation(Some(schema), relation)?.is_some() =>
+            {
+                (relation, column)
+            }
+            _ => {
+                let construct = format_args!("the qualified name {}", names.join("."));
+                return Err(SqlError::unsupported(construct));
+            }
+        };
+        self.scope_of(relation).column(Some(relation), column)
+    }
+
+    /// The innermost scope that has `relation`. If none does, using the result reports that.
+    pub(super) fn scope_of(&self, relation: &str) -> &Scope {
+        let found = self.scopes().find(|scope| scope.relation(relation).is_ok());
+        found.unwrap_or(&self.block.scope)
+    }
+
+    fn call(&mut self, call: &ast::Function) -> Result<Option<Term>, SqlError> {
+        let name = syntax::name_in("pg_catalog", &call.name)?;
+        syntax::refuse([
+            (call.uses_odbc_syntax, "an ODBC escape"),
+            (call.null_treatment.is_some(), "IGNORE or RESPECT NULLS"),
+            (
+                call.parameters != ast::FunctionArguments::None,
+                "a function with two lists of arguments",
+            ),
+        ])?;
+        if let Some(over) = &call.over {
+            return Ok(Some(self.window_call(&name, call, over)?.into()));
+        }
+        if super::aggregates::is_aggregate(&name) {
+            return Ok(Some(self.aggregate_call(&name, call)?.into()));
+        }
+        if super::windows::is_window_function(&name) {
+            let message = format!("window function {name} requires an OVER clause");
+            return Err(SqlError::new("42809", message));
+        }
+        if let ast::FunctionArguments::Subquery(query) = &call.args
+            && name == "array"
+        {
+            return Ok(Some(self.array_subquery(query)?.into()));
+        }
+        let Some(args) = plain_arguments(call) else {
+            return Ok(None);
+        };
+        if super::set_functions::returns_set(&name) {
+            return Ok(Some(self.set_call_in_expression(&name, &args)?.into()));
+        }
+        self.host_call(&name, &args)
+    }
+
+    fn host_call(&mut self, name: &str, args: &[&Written]) -> Result<Option<Term>, SqlError> {
+        let overloads = match self.host_functions.entry(name.to_owned()) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(self.environment.functions(name)?).clone(),
+        };
+        if overloads.is_empty() {
+            return Ok(None);
+        }
+        let args = self.terms_in(self.block.clause, args)?;
+        self.apply(name, overloads, args).map(Some)
+    }
+
+    /// A cast to a type that only the host knows, or from one to text.
+    fn host_cast(&mut self, value: &Written, to: &DataType) -> Result<Option<Term>, SqlError> {
+        if let Some(name) = type_name(to)
+            && let Some(term) = self.host_call(&format!("::{name}"), &[value])?
+        {
+            return Ok(Some(term));
+        }
+        match syntax::data_type(to) {
+            Ok(Type::Text) => self.printed(value),
+            _ => Ok(None),
+        }
+    }
+
+    /// The text of `written`, if it is a cast to a host's type that is printed in its own way.
+    pub(super) fn printed(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
+        let written = syntax::unnested(written);
+        match written {
+            Written::Cast { data_type, .. } if let Some(name) = type_name(data_type) => {
+                self.host_call(&format!("::{name}::text"), &[written])
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn apply(
+        &mut self,
+        name: &str,
+        overloads: Vec<HostFunction>,
+        args: Vec<Term>,
+    ) -> Result<Term, SqlError> {
+        let takes = |function: &HostFunction| {
+            function.takes.len() == args.len()
+                && (args.iter().zip(&function.takes)).all(|(arg, &ty)| arg.fits(ty))
+        };
+        let Some(function) = overloads.into_iter().find(takes) else {
+            return Err(missing(name, &args));
+        };
+        let args = (args.into_iter().zip(function.takes)).map(|(arg, ty)| arg.to(ty));
+        let args: Vec<_> = args.collect::<Result<_, _>>()?;
+        if args.iter().all(Expr::is_constant) {
+            let values: Result<Vec<_>, _> = args.iter().map(|arg| arg.eval_constant()).collect();
+            // A call that fails is left until a row reaches it.
+            if let Ok(value) = values.and_then(|values| function.body.0(&values)) {
+                return Ok(Expr::Literal(value, function.returns).into());
+            }
+        }
+        let args = args.into_iter().map(|arg| Ok((self.new_column()?, arg)));
+        let column = Computed {
+            args: args.collect::<Result<_, SqlError>>()?,
+            outer: Vec::new(),
+            kind: Computation::Call(function.body),
+        };
+        self.add_computed(column, function.returns).map(Term::from)
+    }
+
+    pub(super) fn add_computed(&mut self, column: Computed, ty: Type) -> Result<Expr, SqlError> {
+        let id = self.new_column()?;
+        self.computed.insert(id, column);
+        Ok(Expr::Column(id, ty))
+    }
+}
+
+/// The name of a type that the parser has no meaning for, or that PostgreSQL keeps for its catalog.
+fn type_name(written: &DataType) -> Option<String> {
+    match written {
+        DataType::Regclass => Some("regclass".to_owned()),
+        DataType::Custom(name, modifiers) if modifiers.is_empty() => {
+            syntax::name_in("pg_catalog", name).ok()
+        }
+        DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, None)) => {
+            type_name(element).map(|name| name + "[]")
+        }
+        _ => None,
+    }
+}
+
+/// The arguments of a call that has nothing but a list of them.
+fn plain_arguments(call: &ast::Function) -> Option<Vec<&Written>> {
+    if call.filter.is_some() || !call.within_group.is_empty() {
+        return None;
+    }
+    match &call.args {
+        ast::FunctionArguments::None => Some(Vec::new()),
+        ast::FunctionArguments::List(list)
+            if list.clauses.is_empty() && list.duplicate_treatment.is_none() =>
+        {
+            positional(&list.args).ok()
+        }
+        _ => None,
+    }
+}
+
+/// The expressions of arguments that have no names and no wildcards.
+pub(super) fn positional(args: &[FunctionArg]) -> Result<Vec<&Written>, SqlError> {
+    let expressions = args.iter().map(|arg| match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+        other => Err(SqlError::unsupported(format_args!("the argument {other}"))),
+    });
+    expressions.collect()
+}

@@ -1,0 +1,237 @@
+//! `generate_series` and `unnest`, in FROM or in the select list, and scalar functions in FROM.
+
+use sqlparser::ast::{self, BinaryOperator, TableFactor};
+
+use super::expressions::positional;
+use super::from::{aliased, is_plain_table};
+use super::{Clause, Planner};
+use crate::bind::functions::missing;
+use crate::bind::term::{Term, unify};
+use crate::bind::{Named, Scope, operators};
+use crate::expr::KEYWORDS;
+use crate::plan::{Plan, SetCall, SetFunction};
+use crate::{Expr, Operator, SqlError, Type, Value, syntax};
+
+const IN_FROM: &str = "functions in FROM";
+
+pub(super) fn returns_set(name: &str) -> bool {
+    matches!(name, "generate_series" | "generate_subscripts" | "unnest")
+}
+
+impl Planner<'_> {
+    pub(super) fn set_call_in_expression(
+        &mut self,
+        name: &str,
+        args: &[&ast::Expr],
+    ) -> Result<Expr, SqlError> {
+        let clause = self.block.clause;
+        if !clause.sets {
+            let construct = format_args!("the set-returning function {name} in {}", clause.name);
+            return Err(SqlError::unsupported(construct));
+        }
+        let inner = Clause {
+            name: "the arguments of another",
+            sets: false,
+            ..clause
+        };
+        let args = self.terms_in(inner, args)?;
+        let (call, ty) = self.set_call(name, args)?;
+        let mut calls = self.block.set_calls.iter();
+        let same =
+            calls.find(|known| (&known.function, &known.args) == (&call.function, &call.args));
+        let column = same.map_or(call.column, |known| known.column);
+        if column == call.column {
+            self.count_relation()?;
+            self.block.set_calls.push(call);
+        }
+        Ok(Expr::Column(column, ty))
+    }
+
+    /// Refuses a set inside a conditional, which would produce its rows whatever the condition.
+    pub(super) fn check_set_calls(&self, outputs: &[Named]) -> Result<(), SqlError> {
+        let calls = &self.block.set_calls;
+        let is_call = |id| calls.iter().any(|call| call.column == id);
+        let hides_call = |node: &Expr| {
+            matches!(node, Expr::Call(Operator::Case | Operator::Coalesce, ..))
+                && node.nodes().filter_map(Expr::as_column).any(is_call)
+        };
+        let mut nodes = outputs.iter().flat_map(|output| output.expr.nodes());
+        syntax::refuse([(
+            !calls.is_empty() && nodes.any(hides_call),
+            "a set-returning function in CASE or COALESCE",
+        )])
+    }
+
+    pub(super) fn function_in_from(
+        &mut self,
+        factor: &TableFactor,
+    ) -> Result<(Plan, Scope), SqlError> {
+        let unnest = ast::ObjectName::from(vec![ast::Ident::new("unnest")]);
+        let (function, args, alias, with_ordinality) = match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(args),
+                with_ordinality,
+                ..
+            } if is_plain_table(factor) => (name, positional(&args.args)?, alias, with_ordinality),
+            TableFactor::Function {
+                name,
+                args,
+                alias,
+                with_ordinality,
+                lateral: _,
+            } => (name, positional(args)?, alias, with_ordinality),
+            TableFactor::UNNEST {
+                alias,
+                array_exprs,
+                with_offset: false,
+                with_offset_alias: None,
+                with_ordinality,
+            } => (
+                &unnest,
+                array_exprs.iter().collect(),
+                alias,
+                with_ordinality,
+            ),
+            other => return Err(SqlError::unsupported(format_args!("{other} in FROM"))),
+        };
+        let name = syntax::name_in("pg_catalog", function)?;
+        if name == "pg_get_keywords" && args.is_empty() && !with_ordinality {
+            let (plan, word) = self.keywords()?;
+            return Ok((plan, aliased(name, alias.as_ref(), vec![word])?));
+        }
+        let (mut calls, mut scalars, mut columns) = (Vec::new(), Vec::new(), Vec::new());
+        if returns_set(&name) {
+            let args = self.terms_in(Clause::of_rows(IN_FROM), &args)?;
+            // In FROM alone, `unnest(a, b)` takes its arrays side by side.
+            let arguments = match name.as_str() {
+                "unnest" if args.len() > 1 => args.into_iter().map(|arg| vec![arg]).collect(),
+                _ => vec![args],
+            };
+            for args in arguments {
+                let (call, ty) = self.set_call(&name, args)?;
+                columns.push(Expr::Column(call.column, ty));
+                calls.push(call);
+            }
+        } else {
+            let value = self.scalar(Clause::of_rows(IN_FROM), &scalar_call(function, &args))?;
+            let id = self.new_column()?;
+            columns.push(Expr::Column(id, value.ty()));
+            scalars.push((id, value));
+        }
+        // A function with one column gives it the name of its alias.
+        let column_name = match alias {
+            Some(alias) if columns.len() == 1 => syntax::name(&alias.name),
+            _ => name.clone(),
+        };
+        let named = |name: &str, expr| Named {
+            name: name.to_owned(),
+            expr,
+        };
+        let mut columns: Vec<_> = (columns.into_iter())
+            .map(|expr| named(&column_name, expr))
+            .collect();
+        let ordinality = with_ordinality.then(|| self.new_column()).transpose()?;
+        columns.extend(ordinality.map(|id| named("ordinality", Expr::Column(id, Type::BigInt))));
+        let plan = if calls.is_empty() {
+            scalars.extend(ordinality.map(|id| (id, Expr::Literal(Value::Int(1), Type::BigInt))));
+            Plan::default().map(scalars)
+        } else {
+            Plan::Expand {
+                input: Box::default(),
+                calls,
+                ordinality,
+            }
+        };
+        Ok((plan, aliased(name, alias.as_ref(), columns)?))
+    }
+
+    /// The rows and the only column of `pg_get_keywords()`: the words that a name must not be
+    /// without quotes, which is what JDBC asks it for.
+    fn keywords(&mut self) -> Result<(Plan, Named), SqlError> {
+        let id = self.new_column()?;
+        let row = |word: &str| vec![Expr::Literal(word.into(), Type::Text)];
+        let plan = Plan::Values {
+            columns: vec![id],
+            rows: KEYWORDS.split(' ').map(row).collect(),
+        };
+        let (name, expr) = ("word".to_owned(), Expr::Column(id, Type::Text));
+        Ok((plan, Named { name, expr }))
+    }
+
+    /// A call, and the type of its values.
+    fn set_call(&mut self, name: &str, args: Vec<Term>) -> Result<(SetCall, Type), SqlError> {
+        let missing = missing(name, &args);
+        let resolved = match (name, &args[..]) {
+            ("unnest", [Term::Typed(array)]) => (array.ty().element())
+                .map(|element| (SetFunction::Unnest, vec![array.clone()], element)),
+            ("generate_series", [_, _] | [_, _, _]) => series(args, &missing)?,
+            ("generate_subscripts", [_, _]) => {
+                let bound = |name| crate::bind::functions::call(name, args.clone());
+                series(vec![bound("array_lower")?, bound("array_upper")?], &missing)?
+            }
+            _ => None,
+        };
+        let (function, args, ty) = resolved.ok_or(missing)?;
+        args.iter().try_for_each(Expr::check_constants)?;
+        let call = SetCall {
+            column: self.new_column()?,
+            function,
+            args,
+        };
+        Ok((call, ty))
+    }
+}
+
+/// `generate_series` of integers, decimals or times. `None` if it does not take such arguments.
+fn series(
+    mut args: Vec<Term>,
+    missing: &SqlError,
+) -> Result<Option<(SetFunction, Vec<Expr>, Type)>, SqlError> {
+    let is_of_times = args.iter().any(|arg| arg.ty().is_some_and(Type::is_time));
+    let (args, ty) = if is_of_times {
+        let step = args.pop().filter(|step| step.fits(Type::Interval));
+        let (Some(step), 2) = (step, args.len()) else {
+            return Ok(None);
+        };
+        let ty = match unify(args.clone(), |_, _| missing.clone())?.1 {
+            Type::Date => Type::TimestampTz,
+            other => other,
+        };
+        let ends = args.into_iter().map(|end| end.to(ty));
+        let args: Result<_, _> = ends.chain([step.to(Type::Interval)]).collect();
+        (args?, ty)
+    } else {
+        args.resize(3, Value::Int(1).into());
+        match unify(args, |_, _| missing.clone())? {
+            (args, ty) if ty.is_exact() => (args, ty),
+            _ => return Ok(None),
+        }
+    };
+    let step = args[2].ty();
+    let operands = [Expr::Column(0, ty), Expr::Column(1, step)].map(Term::from);
+    let [value, step_value] = operands;
+    let next = operators::binary(&BinaryOperator::Plus, value, step_value)?.to(ty)?;
+    let zero = Value::parse("0", step)?;
+    Ok(Some((SetFunction::Series { next, zero }, args, ty)))
+}
+
+/// The expression `name(args)`.
+fn scalar_call(name: &ast::ObjectName, args: &[&ast::Expr]) -> ast::Expr {
+    let unnamed = |&arg: &&ast::Expr| ast::FunctionArg::Unnamed(arg.clone().into());
+    ast::Expr::Function(ast::Function {
+        name: name.clone(),
+        uses_odbc_syntax: false,
+        parameters: ast::FunctionArguments::None,
+        args: ast::FunctionArguments::List(ast::FunctionArgumentList {
+            duplicate_treatment: None,
+            args: args.iter().map(unnamed).collect(),
+            clauses: Vec::new(),
+        }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}

@@ -1,0 +1,169 @@
+//! Views that are not materialized. Such a view is only a name for a query, which is written out in
+//! every read and every materialized view that uses it.
+//!
+//! Its text is bound again at each use, so what it reads must not change under it. Dropping any of
+//! that takes CASCADE, and replacing it must leave the view's columns as they are.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use sqlparser::ast;
+
+use super::names::Names;
+use super::{Catalog, Defined, name_columns, wrong_kind};
+use crate::bind::bind_query;
+use crate::definition::{Definition, Kind, ViewDefinition};
+use crate::{Column, SqlError, View, syntax, tokens};
+
+/// A `CREATE VIEW`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlainView {
+    /// Never given to another stream or view, nor to one that replaces it.
+    pub id: u64,
+    /// Lower case, unless it was quoted.
+    pub name: String,
+    /// The statement that created it.
+    pub sql: String,
+    /// What a reader sees.
+    pub columns: Vec<Column>,
+    /// The names of the relations that it reads, through other plain views too.
+    pub(super) reads: BTreeSet<String>,
+}
+
+impl PlainView {
+    /// Its query, whose columns may have other names than the view's.
+    pub(crate) fn query(&self) -> Result<Box<ast::Query>, SqlError> {
+        Ok(self.definition()?.query)
+    }
+
+    fn definition(&self) -> Result<ViewDefinition, SqlError> {
+        let source = tokens::split(&self.sql)?.into_iter().next();
+        match source.map(|source| source.parse(Definition::parse)) {
+            Some(Ok(Some(Definition::PlainView(view)))) => Ok(view),
+            _ => Err(SqlError::internal("a view's text does not define it")),
+        }
+    }
+}
+
+impl Catalog {
+    /// The view with this name, if it is not materialized.
+    pub fn plain_view(&self, name: &str) -> Option<&Arc<PlainView>> {
+        self.plain.get(name)
+    }
+
+    /// Every such view, by name. [`Catalog::views`] has none of them.
+    pub fn plain_views(&self) -> impl Iterator<Item = &Arc<PlainView>> {
+        self.plain.values()
+    }
+
+    pub(super) fn create_plain_view(
+        &mut self,
+        written: ViewDefinition,
+        sql: String,
+    ) -> Result<Defined, SqlError> {
+        syntax::refuse([(!written.options.is_empty(), "an option of CREATE VIEW")])?;
+        let name = &written.name;
+        let is_wanted = match self.find(name) {
+            Some((Kind::PlainView, _)) if written.or_replace => true,
+            Some(_) if written.or_replace => return Err(wrong_kind(name, Kind::PlainView)),
+            _ => self.is_free(name, written.if_not_exists)?,
+        };
+        if is_wanted {
+            let (columns, reads) = self.bind_plain(&written)?;
+            let view = PlainView {
+                id: self.last_id + 1,
+                name: name.clone(),
+                sql,
+                columns,
+                reads,
+            };
+            let mut grown = self.clone();
+            grown.last_id = view.id;
+            grown.plain.insert(name.clone(), Arc::new(view));
+            if let Some(old) = self.plain_view(name) {
+                grown.check_plain_replacement(old)?;
+            }
+            *self = grown;
+        }
+        Ok(Defined {
+            tag: "CREATE VIEW".into(),
+            ..Defined::default()
+        })
+    }
+
+    /// The columns of a view, and the names that it reads.
+    fn bind_plain(
+        &self,
+        view: &ViewDefinition,
+    ) -> Result<(Vec<Column>, BTreeSet<String>), SqlError> {
+        let names = Names::new(self);
+        let mut columns = bind_query(&names, &view.query)?.columns;
+        name_columns(&mut columns, view.column_names.clone())?;
+        Ok((columns, names.into_used()))
+    }
+
+    /// Checks the view that has just taken the place of `old`.
+    fn check_plain_replacement(&mut self, old: &PlainView) -> Result<(), SqlError> {
+        let (name, new) = (&old.name, &self.plain[&old.name]);
+        if new.reads.contains(name) {
+            let message = format!("view \"{name}\" would read itself");
+            return Err(SqlError::new("42P17", message));
+        }
+        if !new.columns.starts_with(&old.columns) {
+            let message = format!("cannot drop, rename or retype the columns of view \"{name}\"");
+            return Err(SqlError::new("42P16", message));
+        }
+        let uses_old = |view: &&Arc<View>| view.plain_views().contains(&old.id);
+        if let Some(reader) = self.views().chain(self.pending_views()).find(uses_old) {
+            let message = format!(
+                "cannot replace view {name}, which materialized view {} was built from",
+                reader.name
+            );
+            return Err(SqlError::new("2BP01", message));
+        }
+        self.rebind_plain_readers(name)
+    }
+
+    /// Binds the plain views that read `name` again, now that it has a new definition. Refuses that
+    /// if it changes their columns.
+    pub(super) fn rebind_plain_readers(&mut self, name: &str) -> Result<(), SqlError> {
+        let readers = self.plain_views().filter(|view| view.reads.contains(name));
+        for mut reader in Vec::from_iter(readers.cloned()) {
+            let why = match self.bind_plain(&reader.definition()?) {
+                Ok((columns, reads)) if columns == reader.columns => {
+                    Arc::make_mut(&mut reader).reads = reads;
+                    self.plain.insert(reader.name.clone(), reader);
+                    continue;
+                }
+                Ok(_) => "its columns would change".into(),
+                Err(error) => error.message,
+            };
+            let message = format!(
+                "cannot replace view {name}, which view {} reads: {why}",
+                reader.name
+            );
+            return Err(SqlError::new("2BP01", message));
+        }
+        Ok(())
+    }
+
+    /// Each view that reads a plain view or is one, with its id and a name that it reads.
+    pub(super) fn plain_dependencies(&self) -> impl Iterator<Item = (&String, u64, &String)> {
+        let of_plain = (self.plain_views())
+            .flat_map(|view| view.reads.iter().map(|read| (&view.name, view.id, read)));
+        let of_materialized = self.views().flat_map(|view| {
+            let read = (view.plain_views().iter())
+                .filter_map(|id| self.plain_views().find(|plain| plain.id == *id));
+            read.map(|read| (&view.name, view.id, &read.name))
+        });
+        of_plain.chain(of_materialized)
+    }
+}
+
+impl View {
+    /// The ids of the plain views that were written out in it.
+    pub fn plain_views(&self) -> &[u64] {
+        self.lowered.as_ref().map_or(&[], |it| &it.plain_views)
+    }
+}

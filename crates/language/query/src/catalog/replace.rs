@@ -1,0 +1,192 @@
+//! `CREATE OR REPLACE MATERIALIZED VIEW`.
+//!
+//! The statement changes no name at once. It adds a [`Replacement`], whose views have ids of their
+//! own and are built beside the old ones. The cluster completes it when they can be read, or cancels
+//! it if they cannot be built. The views that read the replaced one are compiled again and replaced
+//! with it, so that all of them change at the same version.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Defined, Kind, view_definition, wrong_kind};
+use crate::{Expr, Selection, SqlError, View};
+
+/// For each name, this many earlier ids are remembered, for readers that are still bound to them.
+const FORMER_IDS_KEPT: usize = 16;
+
+/// New definitions that will take the place of the views with the same names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// The view that the statement named, and then those that read it, in order of id. Each is
+    /// given with the id of the view that it replaces.
+    pub views: Vec<(u64, Arc<View>)>,
+}
+
+impl Replacement {
+    /// The id of the new view that the statement named, which identifies the replacement.
+    pub fn id(&self) -> u64 {
+        self.views.first().map_or(0, |(_, view)| view.id)
+    }
+}
+
+impl Catalog {
+    /// The replacements that are being built, oldest first.
+    pub fn replacements(&self) -> &[Replacement] {
+        &self.replacements
+    }
+
+    /// The new views of all those replacements. No name leads to them yet.
+    pub fn pending_views(&self) -> impl Iterator<Item = &Arc<View>> {
+        (self.replacements.iter()).flat_map(|it| it.views.iter().map(|(_, view)| view))
+    }
+
+    /// The view that has taken the place of `view`, if one has.
+    pub fn successor(&self, view: &View) -> Option<&Arc<View>> {
+        let was_replaced = self.former_ids.get(&view.name)?.contains(&view.id);
+        self.view(&view.name).filter(|_| was_replaced)
+    }
+
+    /// Has the views of the replacement with this id take over their names.
+    pub fn complete_replacement(&mut self, id: u64) {
+        let replacement = self.replacements.extract_if(.., |it| it.id() == id).next();
+        for (old, view) in replacement.into_iter().flat_map(|it| it.views) {
+            let former = self.former_ids.entry(view.name.clone()).or_default();
+            former.insert(0, old);
+            former.truncate(FORMER_IDS_KEPT);
+            self.views.insert(view.name.clone(), view);
+        }
+        self.tidy_replacements();
+    }
+
+    /// Gives up the replacement with this id.
+    pub fn cancel_replacement(&mut self, id: u64) {
+        self.replacements.retain(|it| it.id() != id);
+        self.tidy_replacements();
+    }
+
+    /// Cancels the replacements that no longer fit the catalog, and forgets what was kept for views
+    /// that are gone.
+    pub(super) fn tidy_replacements(&mut self) {
+        let mut replacements = std::mem::take(&mut self.replacements);
+        replacements.retain(|it| self.fits(it));
+        self.replacements = replacements;
+        let views = self.views().chain(self.pending_views());
+        let mut ids = Vec::from_iter(views.map(|view| view.id));
+        ids.sort_unstable();
+        self.options.retain(|id, _| ids.binary_search(id).is_ok());
+        (self.former_ids).retain(|name, _| self.views.contains_key(name));
+    }
+
+    /// Whether `replacement` replaces current views, and would leave every view with its sources.
+    pub(super) fn fits(&self, replacement: &Replacement) -> bool {
+        let mut after = self.clone();
+        let replaces = |(old, view): &(u64, Arc<View>)| {
+            let replaced = after.views.insert(view.name.clone(), view.clone());
+            replaced.is_some_and(|it| it.id == *old)
+        };
+        replacement.views.iter().all(replaces) && after.views().all(|it| after.has_sources_of(it))
+    }
+
+    /// Applies a CREATE OR REPLACE of a name that is taken.
+    pub(super) fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError> {
+        let old = match (self.find(name), self.view(name)) {
+            (Some((Kind::View, _)), Some(old)) => old.clone(),
+            (Some((Kind::View, _)), None) => return Err(self.missing(name)),
+            _ => return Err(wrong_kind(name, Kind::View)),
+        };
+        // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
+        if !self.keeps_inner_views(&old, sql)? {
+            let what = "CREATE OR REPLACE that adds, changes or removes an inner view";
+            return Err(SqlError::unsupported(what));
+        }
+        let mut staged = self.clone();
+        let mut dependents = Vec::from_iter(self.views().filter(|view| view.id >= old.id));
+        dependents.sort_unstable_by_key(|view| view.id);
+        let mut ids = vec![old.id];
+        dependents.retain(|view| {
+            let is_dependent = view.sources().iter().any(|source| ids.contains(source));
+            ids.extend(is_dependent.then_some(view.id));
+            is_dependent
+        });
+        // None of them is left for the new definition to read, which would make a cycle.
+        staged.views.retain(|_, view| !ids.contains(&view.id));
+        let mut defined = staged.create_view_from(sql)?;
+        let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
+        for dependent in dependents {
+            let again = staged.create_view_from(&dependent.sql).map_err(|error| {
+                let (reader, why) = (&dependent.name, error.message);
+                let message =
+                    format!("cannot replace view {name}, which view {reader} reads: {why}");
+                SqlError::new("2BP01", message)
+            })?;
+            let view = again
+                .view
+                .ok_or_else(|| SqlError::internal("a name is taken"))?;
+            if view.plain_views() != dependent.plain_views() {
+                let message = format!(
+                    "cannot replace view {name}: view {} reads it, and a view that has been renamed",
+                    view.name
+                );
+                return Err(SqlError::new("2BP01", message));
+            }
+            staged.options.insert(view.id, self.options(dependent.id));
+            views.push((dependent.id, view));
+        }
+        (views.iter()).try_for_each(|(_, view)| staged.rebind_plain_readers(&view.name))?;
+        (self.last_id, self.options) = (staged.last_id, staged.options);
+        let overlaps = |it: &Replacement| it.views.iter().any(|(old, _)| ids.contains(old));
+        self.replacements.retain(|earlier| !overlaps(earlier));
+        let replacement = Replacement { views };
+        defined.replacement = Some(replacement.id());
+        self.replacements.push(replacement);
+        Ok(defined)
+    }
+
+    fn create_view_from(&mut self, sql: &str) -> Result<Defined, SqlError> {
+        self.create_view(view_definition(sql)?, sql.into())
+    }
+
+    /// The statements of the inner views of `view`.
+    fn inner_definitions(&self, view: &View) -> Vec<&str> {
+        let inner = view.inner_views().iter().filter_map(|name| self.view(name));
+        inner.map(|view| view.sql.as_str()).collect()
+    }
+
+    /// Whether `sql`, in place of the definition of `old`, would have the same inner views.
+    fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError> {
+        let mut trial = self.clone();
+        (trial.views).retain(|name, _| *name != old.name && !old.inner_views().contains(name));
+        let new = trial.create_view_from(sql)?.view;
+        Ok(new.is_some_and(|new| trial.inner_definitions(&new) == self.inner_definitions(old)))
+    }
+
+    /// `selection`, rewritten to read the successor of its view, or `None` if that view has none.
+    /// It fails unless each column that it uses is still there, with the same type.
+    pub fn rebind(&self, selection: &Selection) -> Result<Option<Selection>, SqlError> {
+        let Some(view) = self.successor(&selection.view) else {
+            return Ok(None);
+        };
+        let (mut rebound, mut missing) = (selection.clone(), None);
+        let mut find = |index: usize, ty| {
+            let old = &selection.view.columns[index];
+            let mut columns = view.columns.iter();
+            let found = columns.position(|new| (&new.name, new.ty) == (&old.name, old.ty));
+            missing = missing.or(found.is_none().then_some(old));
+            Expr::Column(found.unwrap_or_default(), ty)
+        };
+        let order = rebound.order.iter_mut().map(|key| &mut key.expr);
+        for expr in (rebound.filter.iter_mut().chain(&mut rebound.outputs)).chain(order) {
+            *expr = expr.substitute(&mut find);
+        }
+        if let Some(column) = missing {
+            let (view, column, ty) = (&view.name, &column.name, column.ty);
+            let message = format!(
+                "view \"{view}\" has been replaced, and has no column \"{column}\" of type {ty}"
+            );
+            return Err(SqlError::new("42703", message));
+        }
+        rebound.view = view.clone();
+        Ok(Some(rebound))
+    }
+}

@@ -1,0 +1,146 @@
+//! Removes WITH and plain views, by writing each named query out wherever it is used.
+//!
+//! The copies of one that needs an inner view share it, since they have the same text.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, TableAlias, TableFactor, VisitMut, VisitorMut};
+
+use super::quoted;
+use crate::{Catalog, Column, PlainView, SqlError, position_or_push, syntax, time_windows};
+
+/// A WITH query is copied at each use, so a short statement could stand for a huge or a deep one.
+const MAX_WRITTEN_BYTES: usize = 1 << 20;
+
+/// Returns the ids of the plain views that were written out.
+pub(super) fn expand(catalog: &Catalog, query: &mut ast::Query) -> Result<Vec<u64>, SqlError> {
+    let mut expansion = Expansion {
+        catalog,
+        plain_views: Vec::new(),
+        scope: Vec::new(),
+        outer: Vec::new(),
+        written_bytes: 0,
+    };
+    let outcome = query.visit(&mut expansion);
+    outcome.break_value().map_or(Ok(expansion.plain_views), Err)
+}
+
+struct Expansion<'a> {
+    catalog: &'a Catalog,
+    plain_views: Vec<u64>,
+    /// The WITH queries that are in scope, innermost last.
+    scope: Vec<ast::Cte>,
+    /// For each query that is being visited, how many of those were defined outside it.
+    outer: Vec<usize>,
+    written_bytes: usize,
+}
+
+impl Expansion<'_> {
+    fn find(&self, name: &str) -> Option<usize> {
+        (self.scope.iter()).rposition(|named| syntax::name(&named.alias.name) == name)
+    }
+
+    fn define(&mut self, with: ast::With) -> Result<(), SqlError> {
+        syntax::refuse([(with.recursive, "WITH RECURSIVE")])?;
+        let outer = self.scope.len();
+        for mut named in with.cte_tables {
+            let name = syntax::name(&named.alias.name);
+            if self.find(&name).is_some_and(|at| at >= outer) {
+                let why = format!("WITH query name \"{name}\" specified more than once");
+                return Err(SqlError::new("42712", why));
+            }
+            if let ControlFlow::Break(error) = named.query.visit(self) {
+                return Err(error);
+            }
+            self.scope.push(named);
+        }
+        Ok(())
+    }
+
+    /// A plain view's alias and query. No WITH query around its use is in scope there.
+    fn plain(&mut self, view: &PlainView) -> Result<(TableAlias, Box<ast::Query>), SqlError> {
+        position_or_push(&mut self.plain_views, view.id);
+        let (mut query, scope) = (view.query()?, std::mem::take(&mut self.scope));
+        if let ControlFlow::Break(error) = query.visit(self) {
+            return Err(error);
+        }
+        self.scope = scope;
+        let column = |column: &Column| ast::TableAliasColumnDef {
+            name: quoted(&column.name),
+            data_type: None,
+        };
+        let alias = TableAlias {
+            explicit: true,
+            name: quoted(&view.name),
+            at: None,
+            columns: view.columns.iter().map(column).collect(),
+        };
+        Ok((alias, query))
+    }
+
+    /// If `factor` uses a named query, which it may give another name and column names, writes that out.
+    fn write_out(&mut self, factor: &mut TableFactor) -> Result<(), SqlError> {
+        let TableFactor::Table {
+            name: written,
+            args: None,
+            ..
+        } = &*factor
+        else {
+            return Ok(());
+        };
+        let (name, used) = syntax::table(factor)?;
+        // A qualified name never means a WITH query.
+        let named = self.find(&name).filter(|_| written.0.len() == 1);
+        let (defined, query) = match (named, self.catalog.plain_view(&name)) {
+            (Some(at), _) => (self.scope[at].alias.clone(), self.scope[at].query.clone()),
+            (None, Some(view)) => self.plain(view)?,
+            (None, None) => return Ok(()),
+        };
+        let mut alias = TableAlias {
+            explicit: true,
+            ..used.unwrap_or(&defined).clone()
+        };
+        let unnamed = defined.columns.iter().skip(alias.columns.len());
+        alias.columns.extend(unnamed.cloned());
+        self.written_bytes += query.to_string().len();
+        let is_too_long = self.written_bytes > MAX_WRITTEN_BYTES;
+        syntax::refuse([(
+            is_too_long,
+            "using WITH queries or plain views this many times",
+        )])?;
+        *factor = TableFactor::Derived {
+            lateral: false,
+            subquery: query,
+            alias: Some(alias),
+            sample: None,
+        };
+        Ok(())
+    }
+}
+
+impl VisitorMut for Expansion<'_> {
+    type Break = SqlError;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
+        self.outer.push(self.scope.len());
+        flow(query.with.take().map_or(Ok(()), |with| self.define(with)))
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<SqlError> {
+        self.scope.truncate(self.outer.pop().unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        let windows = time_windows::as_subquery(factor);
+        flow(windows.map(|subquery| subquery.into_iter().for_each(|it| *factor = it)))
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        flow(self.write_out(factor))
+    }
+}
+
+fn flow(outcome: Result<(), SqlError>) -> ControlFlow<SqlError> {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}

@@ -1,0 +1,74 @@
+//! Lays out a row that is to be kept as one [packed](crate::Operator::Pack) text.
+
+use crate::expr::direction;
+use crate::{Expr, Operator, SortKey, SqlError, Type, Value, syntax};
+
+/// The fields of a packed row, most significant first. No expression has two.
+#[derive(Default)]
+pub(crate) struct Packing {
+    fields: Vec<SortKey>,
+}
+
+impl Packing {
+    /// How many fields there are so far.
+    pub fn len(&self) -> usize {
+        self.fields.len()
+    }
+
+    /// Orders by `key` the rows that tie on the fields so far.
+    pub fn order_by(&mut self, key: SortKey) -> Result<(), SqlError> {
+        let is_array = key.expr.ty().element().is_some();
+        syntax::refuse([(is_array, "ranking by an array")])?;
+        self.add(key);
+        Ok(())
+    }
+
+    /// Keeps together the rows that have equal values of `expr`. Unless those are arrays, they ascend.
+    pub fn separate_by(&mut self, expr: &Expr) {
+        self.add(SortKey::ascending(expr.clone()));
+    }
+
+    /// Makes these values readable, and breaks ties by them. Of values that are equal but print
+    /// differently, the least text comes first.
+    pub fn carry(&mut self, values: &[Expr]) {
+        values.iter().for_each(|value| self.separate_by(value));
+        (values.iter()).for_each(|value| self.separate_by(&as_stored(value)));
+    }
+
+    fn add(&mut self, mut key: SortKey) {
+        if !key.expr.ty().is_stored() {
+            key.expr = Expr::call(Operator::SortKey, vec![key.expr], Type::Text);
+        }
+        if self.position(&key.expr).is_none() {
+            self.fields.push(key);
+        }
+    }
+
+    fn position(&self, expr: &Expr) -> Option<usize> {
+        self.fields.iter().position(|field| field.expr == *expr)
+    }
+
+    /// The packed row.
+    pub fn pack(&self) -> Expr {
+        let directions = String::from_iter(self.fields.iter().map(direction));
+        let directions = Expr::Literal(directions.as_str().into(), Type::Text);
+        let values = self.fields.iter().map(|field| field.expr.clone());
+        let args = std::iter::once(directions).chain(values).collect();
+        Expr::Call(Operator::Pack, args, Type::Text)
+    }
+
+    /// Reads from `packed` a value that has been [carried](Self::carry).
+    pub fn unpack(&self, packed: &Expr, value: &Expr) -> Expr {
+        let stored = as_stored(value);
+        let index = self.position(&stored).unwrap_or(self.len());
+        let index = Expr::Literal(Value::Int(index as i64), Type::Int);
+        Expr::Call(Operator::Unpack, vec![packed.clone(), index], stored.ty()).cast(value.ty())
+    }
+}
+
+fn as_stored(value: &Expr) -> Expr {
+    match value.ty().is_stored() {
+        true => value.clone(),
+        false => value.clone().cast(Type::Text),
+    }
+}

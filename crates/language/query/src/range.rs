@@ -1,0 +1,105 @@
+//! Recent ranges: conditions that keep a stream's records only until `now()` has moved on.
+//!
+//! A range's lower bound moves in steps, and a plain `now()` is a step of one microsecond. Each
+//! record carries the start of its own step as one more variable, from which follows the time at
+//! which it [expires](RecentRange::expiry).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Arithmetic, Expr, Input, Operator, TimeFunction, Type, Value, Variable, View};
+
+/// Keeps the records whose time is at least `date_bin(step, now(), origin) + shift`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecentRange {
+    /// An index into [`View::aliases`].
+    pub alias: usize,
+    /// A record's time, rounded down to a value that the bound takes. Nothing else reads it.
+    pub variable: Variable,
+    /// In microseconds, like the next two. Positive.
+    pub step: i64,
+    /// A time at which a step starts.
+    pub origin: i64,
+    /// From the start of the current step to the bound; negative for a range that reaches back.
+    pub shift: i64,
+}
+
+impl RecentRange {
+    /// The first time at which a record is out of range, given the value of its variable.
+    pub fn expiry(&self, rounded: i64) -> i64 {
+        rounded.saturating_add(self.step - self.shift)
+    }
+
+    /// The inverse of [`Self::expiry`].
+    pub fn rounded_time(&self, expiry: i64) -> i64 {
+        expiry.saturating_sub(self.step - self.shift)
+    }
+
+    /// Whether the bound follows `now()` without steps, so that each record leaves by itself.
+    pub fn is_continuous(&self) -> bool {
+        self.step == 1
+    }
+}
+
+impl View {
+    /// The ranges of one alias, in the order of their variables.
+    pub fn ranges_of(&self, alias: usize) -> impl Iterator<Item = &RecentRange> + Clone {
+        self.ranges.iter().filter(move |range| range.alias == alias)
+    }
+
+    /// Whether `input` surely keeps, from `now` on, no record whose columns are at most `greatest`.
+    /// A NULL there stands for a column of which nothing is known.
+    pub fn has_outlived(&self, input: Input<'_>, greatest: &[Value], now: i64) -> bool {
+        let bindings = &self.aliases[input.alias].bindings;
+        self.ranges_of(input.alias).any(|range| {
+            let step = bindings.iter().find(|(bound, _)| *bound == range.variable);
+            let step = step.map(|(_, step)| match input.branch {
+                Some(branch) => step.substitute(&mut |at, _| branch.outputs[at].clone()),
+                None => step.clone(),
+            });
+            step.filter(Expr::never_falls).is_some_and(
+                |step| matches!(step.eval(greatest), Ok(Value::Timestamp(at)) if range.expiry(at) <= now),
+            )
+        })
+    }
+}
+
+impl Expr {
+    /// Whether it reads one column, and is known not to fall when that rises. If it fails, it does
+    /// so only below or above all the values for which it does not.
+    pub fn never_falls(&self) -> bool {
+        never_falls(self)
+    }
+}
+
+fn never_falls(expr: &Expr) -> bool {
+    use Arithmetic::{Add, Divide, Multiply, Subtract};
+    let Expr::Call(operator, args, ty) = expr else {
+        return expr.as_column().is_some();
+    };
+    let is_positive = |value: &Value| match value {
+        Value::Interval(step) => step.months == 0 && step.days >= 0 && step.micros >= 0,
+        _ => matches!(value.cast(Type::Double), Ok(Value::Double(x)) if x > 0.0),
+    };
+    match (operator, &args[..]) {
+        // A month after 30 January at night is later than a month after 31 January in the morning.
+        (_, [_, Expr::Literal(Value::Interval(step), _)]) if step.months != 0 => false,
+        (Operator::Cast, [inner]) => {
+            !(ty.is_string() || *ty == Type::Boolean) && never_falls(inner)
+        }
+        (Operator::Arithmetic(Multiply | Divide), [inner, Expr::Literal(factor, _)])
+        | (Operator::Arithmetic(Multiply), [Expr::Literal(factor, _), inner]) => {
+            is_positive(factor) && never_falls(inner)
+        }
+        (Operator::Time(TimeFunction::FromEpoch | TimeFunction::Truncate(_)), [inner])
+        | (Operator::Time(TimeFunction::Bin), [Expr::Literal(..), inner, Expr::Literal(..)])
+        | (
+            Operator::Arithmetic(Add) | Operator::Time(TimeFunction::Add),
+            [Expr::Literal(..), inner],
+        )
+        | (
+            Operator::Arithmetic(Add | Subtract) | Operator::Time(TimeFunction::Add),
+            [inner, Expr::Literal(..)],
+        ) => never_falls(inner),
+        _ => false,
+    }
+}

@@ -1,0 +1,172 @@
+//! PostgreSQL's text format for values, in the session time zone, which is always UTC.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use chrono::{Datelike, NaiveDate};
+use num_bigint::BigInt;
+
+use crate::interval::{DAY, SECOND};
+use crate::{Type, Value};
+
+impl fmt::Display for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => f.write_str("NULL"),
+            Self::Boolean(value) => f.write_str(if *value { "t" } else { "f" }),
+            Self::Int(value) => write!(f, "{value}"),
+            Self::Double(value) => write_double(f, *value),
+            Self::Decimal { digits, scale } => {
+                write_decimal(f, *digits < 0, digits.unsigned_abs(), usize::from(*scale))
+            }
+            Self::LongDecimal(number) => number.fmt(f),
+            Self::Text(text) => f.write_str(text),
+            Self::Date(days) => write_day(f, *days, |_| Ok(())),
+            Self::Timestamp(micros) => write_timestamp(f, *micros, ""),
+            Self::TimestampTz(micros) => write_timestamp(f, *micros, "+00"),
+            Self::Interval(interval) => interval.fmt(f),
+            Self::Array(items) => write_array(f, items),
+        }
+    }
+}
+
+impl Value {
+    /// A value that displays as this one does when its type is `ty`. Only a REAL needs another.
+    pub fn printed_as(&self, ty: Type) -> Cow<'_, Self> {
+        match (self, ty) {
+            (&Self::Double(real), Type::Real) if real.is_finite() => {
+                Cow::Owned(real_text(real as f32).as_str().into())
+            }
+            _ => Cow::Borrowed(self),
+        }
+    }
+}
+
+/// The shortest digits that are nearer to a finite REAL than to any other.
+fn real_text(value: f32) -> String {
+    if value == 0.0 || (1e-4..1e6).contains(&value.abs()) {
+        let mut buffer = ryu::Buffer::new();
+        let shortest = buffer.format(value);
+        return shortest.strip_suffix(".0").unwrap_or(shortest).into();
+    }
+    let midpoint = |next: f32| f64::from(value).midpoint(next.into());
+    let is_nearest = |text: &String| {
+        let is_tie = |next| text.parse() == Ok(midpoint(next));
+        text.parse() == Ok(value) && !is_tie(value.next_down()) && !is_tie(value.next_up())
+    };
+    let mut candidates = (0..9).map(|places| format!("{value:.places$e}"));
+    let scientific = candidates
+        .find(is_nearest)
+        .unwrap_or_else(|| format!("{value:e}"));
+    let (mantissa, exponent) = scientific.split_once('e').unwrap_or_default();
+    format!(
+        "{mantissa}e{:+03}",
+        exponent.parse::<i32>().unwrap_or_default()
+    )
+}
+
+/// The shortest digits that are nearer to the double than to any other.
+fn write_double(f: &mut fmt::Formatter<'_>, value: f64) -> fmt::Result {
+    if value.is_infinite() {
+        return f.write_str(if value < 0.0 { "-Infinity" } else { "Infinity" });
+    }
+    let mut buffer = ryu::Buffer::new();
+    let shortest = buffer.format(value);
+    if value == 0.0 || value.is_nan() || (1e-4..1e15).contains(&value.abs()) {
+        return f.write_str(shortest.strip_suffix(".0").unwrap_or(shortest));
+    }
+    let mantissa = shortest.split('e').next().unwrap_or_default();
+    let length = mantissa.replace(['-', '.'], "").trim_matches('0').len();
+    let exact = (length - 1..16).map(|places| format!("{value:.places$e}"));
+    let scientific = std::iter::once(format!("{value:e}"))
+        .filter(|_| length < 16)
+        .chain(exact)
+        .find(|text| text.parse() == Ok(value) && !is_halfway(text, value))
+        .unwrap_or_else(|| format!("{value:.16e}"));
+    let (mantissa, exponent) = scientific.split_once('e').ok_or(fmt::Error)?;
+    let exponent: i32 = exponent.parse().map_err(|_| fmt::Error)?;
+    write!(f, "{mantissa}e{exponent:+03}")
+}
+
+/// Whether `text` is exactly halfway from `value` to the next double. Such digits read back as
+/// `value` only by the rule for ties, and PostgreSQL does not print them. Only integers can be.
+fn is_halfway(text: &str, value: f64) -> bool {
+    let integer = |double: f64| format!("{double:.0}").parse::<BigInt>().ok();
+    let is_midpoint = |next: f64| {
+        let written = crate::Numeric::parse(text).ok()?;
+        Some(written.scale == 0 && written.digits * 2 == integer(value)? + integer(next)?)
+    };
+    value.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64
+        && [value.next_down(), value.next_up()]
+            .into_iter()
+            .any(|next| is_midpoint(next) == Some(true))
+}
+
+pub(crate) fn write_decimal(
+    f: &mut fmt::Formatter<'_>,
+    is_negative: bool,
+    magnitude: impl fmt::Display,
+    scale: usize,
+) -> fmt::Result {
+    let padded = format!("{magnitude:0width$}", width = scale + 1);
+    let (whole, fraction) = padded.split_at(padded.len() - scale);
+    let sign = if is_negative { "-" } else { "" };
+    let point = if scale > 0 { "." } else { "" };
+    write!(f, "{sign}{whole}{point}{fraction}")
+}
+
+/// `hours:minutes:seconds`, with as much of the fraction as is not zero.
+pub(crate) fn write_clock(f: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Result {
+    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
+    write!(
+        f,
+        "{:02}:{:02}:{:02}",
+        seconds / 3600,
+        seconds / 60 % 60,
+        seconds % 60
+    )?;
+    if fraction == 0 {
+        return Ok(());
+    }
+    f.write_str(format!(".{fraction:06}").trim_end_matches('0'))
+}
+
+fn write_timestamp(f: &mut fmt::Formatter<'_>, micros: i64, zone: &str) -> fmt::Result {
+    write_day(f, micros.div_euclid(DAY) as i32, |f| {
+        f.write_str(" ")?;
+        write_clock(f, micros.rem_euclid(DAY).cast_unsigned())?;
+        f.write_str(zone)
+    })
+}
+
+fn write_day(
+    f: &mut fmt::Formatter<'_>,
+    days: i32,
+    time: impl FnOnce(&mut fmt::Formatter<'_>) -> fmt::Result,
+) -> fmt::Result {
+    // Arrow can carry days beyond the calendar's 262,000 years.
+    let Some(date) = NaiveDate::from_epoch_days(days) else {
+        return f.write_str(if days < 0 { "-infinity" } else { "infinity" });
+    };
+    let (common_era, year) = date.year_ce();
+    write!(f, "{year:04}-{:02}-{:02}", date.month(), date.day())?;
+    time(f)?;
+    f.write_str(if common_era { "" } else { " BC" })
+}
+
+fn write_array(f: &mut fmt::Formatter<'_>, items: &[Value]) -> fmt::Result {
+    f.write_str("{")?;
+    for (index, item) in items.iter().enumerate() {
+        f.write_str(if index == 0 { "" } else { "," })?;
+        let text = item.to_string();
+        let needs_quotes = text.is_empty()
+            || (text.eq_ignore_ascii_case("null") && !item.is_null())
+            || text.contains(|c| "{},\"\\ \t\n\r\x0b\x0c".contains(c));
+        if needs_quotes {
+            write!(f, "\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""))?;
+        } else {
+            f.write_str(&text)?;
+        }
+    }
+    f.write_str("}")
+}

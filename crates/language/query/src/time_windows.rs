@@ -1,0 +1,142 @@
+//! `TUMBLE(t, time, size)` and `HOP(t, time, slide, size)` in FROM, which give each row of `t` once
+//! for every window that holds its time, with the columns `window_start` and `window_end`.
+//!
+//! A tumbling window is a `date_bin`. A row's hopping windows start with the slide that it lies in and
+//! with those just before, so they are a UNION ALL with a branch for each. Neither stores anything.
+
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
+
+use crate::bind::Binder;
+use crate::lower::parse;
+use crate::{SqlError, Type, Value, syntax};
+
+/// Every record is handled once for each window that it is in.
+const MAX_WINDOWS_OF_A_ROW: i128 = 64;
+
+/// The subquery that `factor` stands for, if it is one of these functions.
+pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
+    let (name, args, alias) = match factor {
+        TableFactor::Table {
+            name,
+            args: Some(args),
+            alias,
+            with_ordinality: false,
+            ..
+        } => (name, &args.args, alias),
+        TableFactor::TableFunction {
+            expr: ast::Expr::Function(call),
+            alias,
+        } if let ast::FunctionArguments::List(list) = &call.args => (&call.name, &list.args, alias),
+        _ => return Ok(None),
+    };
+    let function = syntax::relation_name(name).unwrap_or_default();
+    let usage = match function.as_str() {
+        "tumble" => "TUMBLE takes a relation, its time column, a size and perhaps an offset",
+        "hop" => "HOP takes a relation, its time column, a slide, a size and perhaps an offset",
+        _ => return Ok(None),
+    };
+    let misused = || SqlError::new("42883", usage);
+    let args = Option::<Vec<_>>::from_iter(args.iter().map(argument)).ok_or_else(misused)?;
+    let [table, time, lengths @ ..] = &args[..] else {
+        return Err(misused());
+    };
+    let lengths: Vec<_> = lengths
+        .iter()
+        .map(|it| micros(it))
+        .collect::<Result<_, _>>()?;
+    let (slide, size, offset) = match (function.as_str(), &lengths[..]) {
+        ("tumble", &[size]) => (size, size, 0),
+        ("tumble", &[size, offset]) => (size, size, offset),
+        ("hop", &[slide, size]) => (slide, size, 0),
+        ("hop", &[slide, size, offset]) => (slide, size, offset),
+        _ => return Err(misused()),
+    };
+    let own_name = match table {
+        ast::Expr::Identifier(name) => Some(name),
+        ast::Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
+    };
+    let (own_name, time) = own_name.zip(column(time)).ok_or_else(misused)?;
+    let alias = alias.clone().unwrap_or_else(|| TableAlias {
+        explicit: true,
+        name: own_name.clone(),
+        columns: Vec::new(),
+        at: None,
+    });
+    Ok(Some(TableFactor::Derived {
+        lateral: false,
+        subquery: Box::new(parse(&windows(table, time, slide, size, offset)?)?),
+        alias: Some(alias),
+        sample: None,
+    }))
+}
+
+/// The query for windows of these lengths, in microseconds.
+fn windows(
+    table: &ast::Expr,
+    time: &ast::Ident,
+    slide: i128,
+    size: i128,
+    offset: i128,
+) -> Result<String, SqlError> {
+    if slide <= 0 || size <= 0 {
+        return Err(SqlError::new(
+            "22023",
+            "a window's size and slide must be above zero",
+        ));
+    }
+    let too_many = format!("a window that is more than {MAX_WINDOWS_OF_A_ROW} slides long");
+    syntax::refuse([(size > slide * MAX_WINDOWS_OF_A_ROW, too_many.as_str())])?;
+    let origin = Value::Timestamp((offset % slide) as i64);
+    let interval = |micros: i128| {
+        let (sign, length) = (if micros < 0 { '-' } else { '+' }, micros.abs());
+        let (seconds, fraction) = (length / 1_000_000, length % 1_000_000);
+        format!("{sign} INTERVAL '{seconds}.{fraction:06} seconds'")
+    };
+    let latest = format!("date_bin({}, {time}, '{origin}')", &interval(slide)[2..]);
+    let branch = |earlier: i128| {
+        let start = match earlier {
+            0 => latest.clone(),
+            _ => format!("{latest} {}", interval(-earlier * slide)),
+        };
+        let end = format!("{latest} {}", interval(size - earlier * slide));
+        let is_within = match (earlier + 1) * slide <= size {
+            true => format!("{time} IS NOT NULL"),
+            false => format!("{time} < {end}"),
+        };
+        format!(
+            "SELECT *, {start} AS window_start, {end} AS window_end FROM {table} WHERE {is_within}"
+        )
+    };
+    let branches = (0..(size + slide - 1) / slide).map(branch);
+    Ok(Vec::from_iter(branches).join(" UNION ALL "))
+}
+
+fn argument(arg: &FunctionArg) -> Option<&ast::Expr> {
+    match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    }
+}
+
+/// A column's name, which may be written as `DESCRIPTOR(name)`.
+fn column(written: &ast::Expr) -> Option<&ast::Ident> {
+    match written {
+        ast::Expr::Identifier(name) => Some(name),
+        ast::Expr::Function(call)
+            if syntax::relation_name(&call.name).is_ok_and(|name| name == "descriptor")
+                && let ast::FunctionArguments::List(list) = &call.args
+                && let [only] = &list.args[..] =>
+        {
+            column(argument(only)?)
+        }
+        _ => None,
+    }
+}
+
+fn micros(length: &ast::Expr) -> Result<i128, SqlError> {
+    match Binder::constant(length, Type::Interval, "a window's length")? {
+        Value::Interval(interval) if interval.months == 0 => Ok(interval.span()),
+        _ => Err(SqlError::unsupported(format_args!("a window of {length}"))),
+    }
+}

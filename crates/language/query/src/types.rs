@@ -1,0 +1,383 @@
+//! Column types and streams, and how each looks in Arrow.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use serde::{Deserialize, Serialize};
+
+use crate::input::within;
+use crate::{MAX_PRECISION, SqlError};
+
+/// The type of a column or an expression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Type {
+    /// True or false.
+    Boolean,
+    /// A 16-bit integer.
+    SmallInt,
+    /// A 32-bit integer.
+    Int,
+    /// A 64-bit integer.
+    BigInt,
+    /// A 64-bit float.
+    Double,
+    /// An exact number. Every value of the type has exactly its scale.
+    Decimal {
+        /// Digits in all, at most 38.
+        precision: u8,
+        /// Digits after the point.
+        scale: u8,
+    },
+    /// An exact number of any length. Each value has its own scale, so 1.0 equals 1.00 but prints
+    /// differently.
+    Numeric,
+    /// UTF-8, ordered by bytes.
+    Text,
+    /// A calendar day.
+    Date,
+    /// A time to the microsecond, without a zone.
+    Timestamp,
+    /// An instant, to the microsecond. It is shown in UTC.
+    TimestampTz,
+    /// A length of time.
+    Interval,
+    /// A list, whose first index is 1.
+    Array(Element),
+    /// A 32-bit float, held as the double that is equal to it.
+    Real,
+    /// A text of exactly this many characters, padded with spaces.
+    Char(u16),
+    /// Held as its text.
+    Uuid,
+    /// Held as its text. Two cannot be compared.
+    Jsonb,
+}
+
+/// The type of an array's items: any but an array, a REAL, a CHAR and a JSONB.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each is the `Type` of the same name")]
+pub enum Element {
+    Boolean,
+    SmallInt,
+    Int,
+    BigInt,
+    Double,
+    Numeric,
+    Text,
+    Date,
+    Timestamp,
+    TimestampTz,
+    Interval,
+    Uuid,
+}
+
+impl Element {
+    /// Every variant.
+    pub const ALL: [Self; 12] = [
+        Self::Boolean,
+        Self::SmallInt,
+        Self::Int,
+        Self::BigInt,
+        Self::Double,
+        Self::Numeric,
+        Self::Text,
+        Self::Date,
+        Self::Timestamp,
+        Self::TimestampTz,
+        Self::Interval,
+        Self::Uuid,
+    ];
+
+    /// The type of one item.
+    pub fn ty(self) -> Type {
+        match self {
+            Self::Boolean => Type::Boolean,
+            Self::SmallInt => Type::SmallInt,
+            Self::Int => Type::Int,
+            Self::BigInt => Type::BigInt,
+            Self::Double => Type::Double,
+            Self::Numeric => Type::Numeric,
+            Self::Text => Type::Text,
+            Self::Date => Type::Date,
+            Self::Timestamp => Type::Timestamp,
+            Self::TimestampTz => Type::TimestampTz,
+            Self::Interval => Type::Interval,
+            Self::Uuid => Type::Uuid,
+        }
+    }
+}
+
+impl Type {
+    /// The Arrow type of a column of these values. What is not [stored](Self::is_stored) is serialized.
+    pub fn arrow(self) -> DataType {
+        match self {
+            Self::Boolean => DataType::Boolean,
+            Self::SmallInt | Self::Int => DataType::Int32,
+            Self::BigInt => DataType::Int64,
+            Self::Double | Self::Real => DataType::Float64,
+            Self::Decimal { precision, scale } => {
+                DataType::Decimal128(precision, scale.cast_signed())
+            }
+            Self::Text | Self::Char(_) | Self::Uuid | Self::Jsonb => DataType::Utf8,
+            Self::Date => DataType::Date32,
+            Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+            Self::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
+            Self::Numeric | Self::Interval | Self::Array(_) => DataType::Binary,
+        }
+    }
+
+    /// Whether the state of a join can hold it. Values of the other types can be equal
+    /// and yet print differently, so a view keeps them as text.
+    pub fn is_stored(self) -> bool {
+        !matches!(self, Self::Numeric | Self::Interval | Self::Array(_))
+    }
+
+    /// The type of an array of these values. There are no arrays of arrays.
+    pub fn array(self) -> Option<Self> {
+        let mut elements = Element::ALL.into_iter();
+        elements
+            .find(|element| element.ty() == self.bare())
+            .map(Self::Array)
+    }
+
+    /// The type of the items, if this is an array.
+    pub fn element(self) -> Option<Self> {
+        match self {
+            Self::Array(element) => Some(element.ty()),
+            _ => None,
+        }
+    }
+
+    /// Without a decimal's precision and scale.
+    pub fn bare(self) -> Self {
+        match self {
+            Self::Decimal { .. } => Self::Numeric,
+            other => other,
+        }
+    }
+
+    /// The name in `pg_type`.
+    pub fn internal_name(self) -> String {
+        match self {
+            Self::Boolean => "bool".into(),
+            Self::SmallInt => "int2".into(),
+            Self::Int => "int4".into(),
+            Self::BigInt => "int8".into(),
+            Self::Double => "float8".into(),
+            Self::Real => "float4".into(),
+            Self::Char(_) => "bpchar".into(),
+            Self::TimestampTz => "timestamptz".into(),
+            Self::Array(element) => format!("_{}", element.ty().internal_name()),
+            other => other.bare().to_string(),
+        }
+    }
+
+    /// The type's name in PostgreSQL's `information_schema` and `format_type`.
+    pub fn full_name(self) -> String {
+        match self {
+            Self::Timestamp => "timestamp without time zone".into(),
+            Self::Char(_) => "character".into(),
+            Self::Array(element) => format!("{}[]", element.ty().full_name()),
+            other => other.bare().to_string(),
+        }
+    }
+
+    /// Digits after the point: zero for anything but a decimal.
+    pub fn scale(self) -> u8 {
+        match self {
+            Self::Decimal { scale, .. } => scale,
+            _ => 0,
+        }
+    }
+
+    /// The most digits before the point, if this is an integer or a decimal.
+    pub(crate) fn whole_digits(self) -> Option<u8> {
+        match self {
+            Self::SmallInt => Some(5),
+            Self::Int => Some(10),
+            Self::BigInt => Some(19),
+            Self::Decimal { precision, scale } => Some(precision.saturating_sub(scale)),
+            _ => None,
+        }
+    }
+
+    /// A decimal with as many of `whole_digits` as there is room for.
+    pub(crate) fn decimal(whole_digits: u8, scale: u8) -> Self {
+        Self::Decimal {
+            precision: whole_digits.saturating_add(scale).clamp(1, MAX_PRECISION),
+            scale,
+        }
+    }
+
+    pub(crate) fn is_integer(self) -> bool {
+        matches!(self, Self::SmallInt | Self::Int | Self::BigInt)
+    }
+
+    pub(crate) fn is_exact(self) -> bool {
+        self.is_integer() || self.bare() == Self::Numeric
+    }
+
+    /// Whether arithmetic takes it.
+    pub fn is_number(self) -> bool {
+        self.is_exact() || self.is_float()
+    }
+
+    /// Whether it is REAL or DOUBLE PRECISION.
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Real | Self::Double)
+    }
+
+    /// Whether it is TEXT or CHAR, to which every type can be cast or assigned.
+    pub(crate) fn is_string(self) -> bool {
+        matches!(self, Self::Text | Self::Char(_))
+    }
+
+    /// Refuses a type whose values cannot be compared, sorted or grouped.
+    pub(crate) fn require_order(self) -> Result<(), SqlError> {
+        let what = "comparing, sorting or grouping jsonb values";
+        crate::syntax::refuse([(self == Self::Jsonb, what)])
+    }
+
+    pub(crate) fn is_time(self) -> bool {
+        self == Self::Date || self.is_timestamp()
+    }
+
+    /// Whether it is TIMESTAMP, with or without a time zone.
+    pub fn is_timestamp(self) -> bool {
+        matches!(self, Self::Timestamp | Self::TimestampTz)
+    }
+
+    /// The type that both convert to without being asked, and without changing how they print.
+    pub fn common(self, other: Self) -> Option<Self> {
+        if self == other {
+            Some(self)
+        } else if self.is_integer() && other.is_integer() {
+            Some(self.max(other))
+        } else if self.scale() == other.scale()
+            && let Some(both) = self.covering(other)
+        {
+            Some(both)
+        } else if self.is_exact() && other.is_exact() {
+            Some(Self::Numeric)
+        } else if let (Some(left), Some(right)) = (self.element(), other.element()) {
+            left.common(right)?.array()
+        } else if self.is_number() && other.is_number() {
+            let has_double = self == Self::Double || other == Self::Double;
+            Some(if has_double { Self::Double } else { Self::Real })
+        } else if self.is_string() && other.is_string() {
+            Some(Self::Text)
+        } else {
+            (self.is_time() && other.is_time()).then_some(self.max(other))
+        }
+    }
+
+    /// The decimal with a fixed scale that holds every number of both types, if there is one.
+    pub(crate) fn covering(self, other: Self) -> Option<Self> {
+        let whole = self.whole_digits()?.max(other.whole_digits()?);
+        let scale = self.scale().max(other.scale());
+        (whole + scale <= MAX_PRECISION).then(|| Self::decimal(whole, scale))
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Boolean => "boolean",
+            Self::SmallInt => "smallint",
+            Self::Int => "integer",
+            Self::BigInt => "bigint",
+            Self::Double => "double precision",
+            Self::Decimal { precision, scale } => return write!(f, "numeric({precision},{scale})"),
+            Self::Numeric => "numeric",
+            Self::Text => "text",
+            Self::Date => "date",
+            Self::Timestamp => "timestamp",
+            Self::TimestampTz => "timestamp with time zone",
+            Self::Interval => "interval",
+            Self::Real => "real",
+            Self::Char(length) => return write!(f, "character({length})"),
+            Self::Uuid => "uuid",
+            Self::Jsonb => "jsonb",
+            Self::Array(element) => return write!(f, "{}[]", element.ty()),
+        })
+    }
+}
+
+/// A column of a stream, a view or a result.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    /// Lower case, unless it was quoted.
+    pub name: String,
+    /// The type of its values.
+    pub ty: Type,
+    /// Whether it may hold NULL.
+    pub nullable: bool,
+}
+
+impl Column {
+    /// The column as an Arrow field.
+    pub fn field(&self) -> Field {
+        Field::new(&self.name, self.ty.arrow(), self.nullable)
+    }
+}
+
+/// A source of records for views. Unless it [is signed](Stream::is_signed), records only arrive.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stream {
+    /// Never given to another stream or view, even after a drop.
+    pub id: u64,
+    /// Lower case, unless it was quoted.
+    pub name: String,
+    /// In the order declared.
+    pub columns: Vec<Column>,
+    /// Each VARCHAR column that has a length, with that length. Its type is TEXT.
+    pub lengths: Vec<(usize, u32)>,
+    /// The Kafka topic that it copies, if any.
+    pub topic: Option<crate::Topic>,
+    /// For how many microseconds, at least, the log keeps its records; `None` is for ever. It
+    /// is zero for a table, whose records are needed only until checkpoints hold its rows.
+    pub retention_micros: Option<i64>,
+    /// Whether its rows can leave. Each record then has a signed weight: how many copies of it
+    /// arrive, or leave if the weight is negative.
+    pub is_signed: bool,
+    /// Present if its records are the puts and deletions of a table.
+    pub table: Option<crate::Table>,
+    /// The statement that created it.
+    pub sql: String,
+    /// Empty unless it is a [union](crate::Branch), which has the id 0 and is in no catalog.
+    pub branches: Vec<crate::Branch>,
+}
+
+impl Stream {
+    /// The schema of every batch of the stream's records.
+    pub fn schema(&self) -> SchemaRef {
+        Arc::new(Schema::new(
+            self.columns.iter().map(Column::field).collect::<Vec<_>>(),
+        ))
+    }
+
+    /// Cuts the spaces by which values exceed their [lengths](Self::lengths). `arrays` are the columns
+    /// of some records. A value that exceeds its length by more is an error, given with its row.
+    pub fn fit_lengths(&self, arrays: &mut [ArrayRef]) -> Result<(), (&Column, usize, SqlError)> {
+        for &(column, length) in &self.lengths {
+            let texts = arrays.get(column).and_then(|it| it.as_string_opt::<i32>());
+            let is_long =
+                |texts: &&StringArray| texts.offsets().lengths().any(|it| it > length as usize);
+            let Some(texts) = texts.filter(is_long) else {
+                continue;
+            };
+            let fitted = texts.iter().enumerate().map(|(row, text)| {
+                let fitted = text.map(|text| within(text, length as usize).ok_or(row));
+                fitted.transpose()
+            });
+            let fitted = fitted.collect::<Result<StringArray, _>>().map_err(|row| {
+                let message = format!("value too long for type character varying({length})");
+                (&self.columns[column], row, SqlError::new("22001", message))
+            })?;
+            arrays[column] = Arc::new(fitted);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! A standing query in the form that the engine runs: aliases that bind shared variables.
+//!
+//! A *combination* is one record from each alias such that every filter holds, records agree on the
+//! variables they share, and every condition holds. The view groups combinations by its keys.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_hash::Seed;
+
+use crate::{Column, Expr, Lowered, MAX_PRECISION, Ranking, RecentRange, Stream, Type};
+
+/// An index into [`View::variables`].
+pub type Variable = usize;
+
+/// A compiled `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    /// Never given to another stream or view, even after a drop.
+    pub id: u64,
+    /// Lower case, unless it was quoted.
+    pub name: String,
+    /// The statement that created it.
+    pub sql: String,
+    /// What was compiled in place of that statement's query, if it had to be rewritten.
+    pub lowered: Option<Lowered>,
+    /// Its catalog's secret, which keys the [fingerprints](crate::Value::fingerprint) of its values.
+    pub seed: Seed,
+    /// The joined variables, then each value of one alias that a key, a condition or an aggregate
+    /// across aliases needs, then one for each range. Nothing else.
+    pub variables: Vec<VariableInfo>,
+    /// The streams of the FROM clause, in order.
+    pub aliases: Vec<Alias>,
+    /// Conditions across aliases, over variables. All must be true; evaluate them in order.
+    pub conditions: Vec<Expr>,
+    /// The conditions on `now()`. They are in no filter: whoever feeds the view must apply them.
+    pub ranges: Vec<RecentRange>,
+    /// Over variables, and a bare column unless it spans aliases or is constant. First the GROUP BY
+    /// keys (the outputs, if nothing is aggregated), then the arguments of DISTINCT aggregates.
+    pub keys: Vec<Expr>,
+    /// How many of `keys` are GROUP BY keys.
+    pub group_keys: usize,
+    /// Each distinct aggregate of the outputs and HAVING. Then, in a view of any shape, a COUNT of
+    /// each key that can fail, which makes its group fail.
+    pub aggregates: Vec<Aggregate>,
+    /// Over the group keys followed by the aggregates.
+    pub having: Option<Expr>,
+    /// One for each column, over the group keys followed by the aggregates.
+    pub outputs: Vec<Expr>,
+    /// What a reader sees.
+    pub columns: Vec<Column>,
+    /// How groups become rows.
+    pub shape: Shape,
+    /// The numbers of the parameters of `sql` that it groups by instead of testing. Only a
+    /// [shared](Self::shared) view has any.
+    pub lifted: Vec<usize>,
+}
+
+impl View {
+    /// Whether records that an alias has been given can later leave it.
+    pub fn can_lose_rows(&self, alias: usize) -> bool {
+        let stream = &self.aliases[alias].stream;
+        stream.is_signed || stream.table.is_some() || self.ranges_of(alias).next().is_some()
+    }
+
+    /// Whether any of its aggregates can move either way, and a group can vanish.
+    pub fn rows_can_leave(&self) -> bool {
+        self.ranking().is_some() || (0..self.aliases.len()).any(|alias| self.can_lose_rows(alias))
+    }
+
+    /// How it chooses the rows of a group, if it is [ranked](Shape::Ranked).
+    pub fn ranking(&self) -> Option<Ranking> {
+        match self.shape {
+            Shape::Ranked(ranking) => Some(ranking),
+            _ => None,
+        }
+    }
+}
+
+/// A value that the records of a combination carry into the join.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VariableInfo {
+    /// Its column's name if it has one. Unique in the view.
+    pub name: String,
+    /// The type of every binding of it.
+    pub ty: Type,
+    /// Whether several aliases bind it.
+    pub joined: bool,
+    /// Whether a record with NULL in it joins nothing. Under `IS NOT DISTINCT FROM`, NULL joins NULL.
+    pub rejects_null: bool,
+}
+
+/// One use of a stream in a view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Alias {
+    /// Unique in the view.
+    pub name: String,
+    /// Where its records come from.
+    pub stream: Arc<Stream>,
+    /// Over the stream's columns: records for which it is not true are ignored.
+    pub filter: Option<Expr>,
+    /// Over the stream's columns, in ascending order of variable, each variable once.
+    pub bindings: Vec<(Variable, Expr)>,
+}
+
+/// One aggregate of a view.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// What is computed.
+    pub function: Function,
+    /// What it is computed from. NULLs are skipped.
+    pub argument: Argument,
+    /// The result's type. A sum of decimals keeps their scale, and their average is a NUMERIC.
+    pub ty: Type,
+}
+
+/// An aggregate function.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    /// How many values.
+    Count,
+    /// Their exact sum. If its type is TEXT, it is neither rounded nor limited: see
+    /// [`Statistic::Variance`](crate::Statistic::Variance).
+    Sum,
+    /// Their sum over their count.
+    Avg,
+    /// The least.
+    Min,
+    /// The greatest.
+    Max,
+    /// The value in the group's greatest record, NULL included. Records are compared by the
+    /// arguments of all the view's `Latest` aggregates in order, with NULL least. Only a
+    /// [table's view](View::table) has these, and they are its first aggregates.
+    Latest,
+    /// The first value at or beyond a fraction of the way through them. These are the bits of that
+    /// fraction as a double. Its argument is [`Argument::Distinct`].
+    Percentile(u64),
+}
+
+impl Function {
+    /// The type of the result, if the function takes values of type `input`.
+    pub fn result_type(self, input: Type) -> Option<Type> {
+        match (self, input) {
+            (Self::Count, _) | (Self::Sum, Type::SmallInt | Type::Int) => Some(Type::BigInt),
+            (Self::Min | Self::Max | Self::Latest | Self::Percentile(_), _)
+            | (_, Type::Double | Type::Real | Type::Numeric | Type::Interval) => Some(input),
+            _ if !input.is_exact() => None,
+            (Self::Sum, _) => Some(Type::decimal(MAX_PRECISION, input.scale())),
+            (Self::Avg, _) => Some(Type::Numeric),
+        }
+    }
+}
+
+/// Where an aggregate's values come from.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Argument {
+    /// `COUNT(*)`.
+    Star,
+    /// One alias's records, so it can be aggregated before the join.
+    Local {
+        /// An index into [`View::aliases`].
+        alias: usize,
+        /// Over the stream's columns.
+        expr: Expr,
+    },
+    /// An expression over the variables of several aliases.
+    Across(Expr),
+    /// The distinct values of the key with this index in [`View::keys`], each with the number
+    /// of its combinations. COUNT counts the values alone.
+    Distinct(usize),
+}
+
+/// How a view's groups become rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Shape {
+    /// A row for each group.
+    Grouped,
+    /// Always one row (unless HAVING removes it), even with no input.
+    Total,
+    /// A row for each combination: a group's row is repeated by its count.
+    Bag,
+    /// A row for each of a group's first combinations. Only other views can read such a view.
+    Ranked(Ranking),
+}

@@ -1,0 +1,219 @@
+//! `UPDATE`, `DELETE` and `TRUNCATE`: the query that finds their rows, and the records that change
+//! those rows.
+//!
+//! The query gives each whole row, followed by its hidden key if the table was declared without one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sqlparser::ast::{self, AssignmentTarget, FromTable, Statement, UpdateTableFromKind};
+
+use super::{Action, Batches, insert, parser, type_for};
+use crate::table::WITH_ROW_ID;
+use crate::{Row, SqlError, Stream, Table, Value, syntax};
+
+/// The name and the alias of the table that a statement changes.
+pub(super) fn target(statement: &Statement) -> Result<(String, Option<ast::Ident>), SqlError> {
+    let tables = match statement {
+        Statement::Update(update) => std::slice::from_ref(&update.table),
+        Statement::Delete(ast::Delete {
+            from: FromTable::WithFromKeyword(tables),
+            ..
+        }) => tables,
+        Statement::Truncate(truncate) if let [table] = &truncate.table_names[..] => {
+            return Ok((syntax::relation_name(&table.name)?, None));
+        }
+        _ => &[],
+    };
+    match tables {
+        [table] if table.joins.is_empty() => {
+            let (name, alias) = syntax::table(&table.relation)?;
+            Ok((name, alias.map(|alias| alias.name.clone())))
+        }
+        _ => Err(SqlError::unsupported("writing to anything but one table")),
+    }
+}
+
+pub(super) fn query(
+    stream: &Stream,
+    statement: &Statement,
+) -> Result<(Box<ast::Query>, Action), SqlError> {
+    let table = table_of(stream)?;
+    let (name, alias) = target(statement)?;
+    let alias = alias.unwrap_or_else(|| ast::Ident::with_quote('"', &name));
+    let mut query = parser("SELECT t.* FROM t AS t")?.parse_query()?;
+    let ast::SetExpr::Select(select) = &mut *query.body else {
+        unreachable!("it was parsed from a SELECT");
+    };
+    if let ast::SelectItem::QualifiedWildcard(kind, _) = &mut select.projection[0] {
+        *kind = ast::SelectItemQualifiedWildcardKind::ObjectName(alias.clone().into());
+    }
+    if let ast::TableFactor::Table {
+        name: written,
+        alias: Some(written_alias),
+        ..
+    } = &mut select.from[0].relation
+    {
+        let parts = [WITH_ROW_ID, &name].map(|part| ast::Ident::with_quote('"', part));
+        (*written, written_alias.name) = (parts.to_vec().into(), alias);
+    }
+    let action = match statement {
+        Statement::Update(update) => {
+            syntax::refuse([
+                (
+                    update.returning.is_some() || update.output.is_some(),
+                    "RETURNING",
+                ),
+                (
+                    update.limit.is_some() || !update.order_by.is_empty(),
+                    "LIMIT in UPDATE",
+                ),
+                (update.or.is_some(), "UPDATE OR"),
+            ])?;
+            if let Some(
+                UpdateTableFromKind::AfterSet(more) | UpdateTableFromKind::BeforeSet(more),
+            ) = &update.from
+            {
+                select.from.extend_from_slice(more);
+            }
+            select.selection.clone_from(&update.selection);
+            let (targets, values) = assignments(stream, &update.assignments)?;
+            if table
+                .version
+                .is_some_and(|version| !targets.contains(&version))
+            {
+                return Err(version_not_raised(table));
+            }
+            (select.projection).extend(values.into_iter().map(ast::SelectItem::UnnamedExpr));
+            Action::Update(targets)
+        }
+        Statement::Delete(delete) => {
+            syntax::refuse([
+                (
+                    delete.returning.is_some() || delete.output.is_some(),
+                    "RETURNING",
+                ),
+                (
+                    delete.limit.is_some() || !delete.order_by.is_empty(),
+                    "LIMIT in DELETE",
+                ),
+                (!delete.tables.is_empty(), "a list of tables after DELETE"),
+            ])?;
+            select.from.extend(delete.using.iter().flatten().cloned());
+            select.selection.clone_from(&delete.selection);
+            Action::Delete
+        }
+        _ => Action::Truncate,
+    };
+    Ok((query, action))
+}
+
+/// The columns that a SET clause assigns, and their values.
+fn assignments(
+    stream: &Stream,
+    written: &[ast::Assignment],
+) -> Result<(Vec<usize>, Vec<ast::Expr>), SqlError> {
+    let (mut names, mut values) = (Vec::new(), Vec::new());
+    for ast::Assignment { target, value } in written {
+        match (target, value) {
+            (AssignmentTarget::ColumnName(name), _) => {
+                names.push(name.clone());
+                values.push(value.clone());
+            }
+            (AssignmentTarget::Tuple(list), ast::Expr::Tuple(row)) if list.len() == row.len() => {
+                names.extend_from_slice(list);
+                values.extend_from_slice(row);
+            }
+            _ => {
+                return Err(SqlError::unsupported(format_args!(
+                    "SET {target} = {value}"
+                )));
+            }
+        }
+    }
+    let targets = insert::targets(stream, &names, values.len())?;
+    for (&target, value) in targets.iter().zip(&mut values) {
+        type_for(&stream.columns[target], value)?;
+    }
+    Ok((targets, values))
+}
+
+/// The records of an UPDATE, and how many rows it changes. Each of `rows` ends with the new values
+/// of `targets`. A row whose key changes is deleted first, unless another row takes that key.
+pub(super) fn update(
+    stream: &Arc<Stream>,
+    targets: &[usize],
+    rows: Vec<Row>,
+) -> Result<(Batches, usize), SqlError> {
+    let table = table_of(stream)?;
+    let (mut seen, mut changes) = (BTreeSet::new(), Vec::new());
+    for mut row in rows {
+        let values = row.split_off(row.len() - targets.len());
+        let old = record(table, row, false);
+        // A row that joins several rows of FROM is changed only once.
+        if !seen.insert(key(table, &old)) {
+            continue;
+        }
+        let mut new = old.clone();
+        for (&target, value) in targets.iter().zip(values) {
+            new[target] = value.cast(stream.columns[target].ty)?;
+        }
+        if (table.version).is_some_and(|at| !new[at].is_null() && new[at] <= old[at]) {
+            return Err(version_not_raised(table));
+        }
+        let moves = key(table, &new) != key(table, &old);
+        changes.push((moves.then_some(old), new));
+    }
+    let taken = BTreeSet::from_iter(changes.iter().map(|(_, new)| key(table, new)));
+    let (mut batches, count) = (Batches::new(stream.clone()), changes.len());
+    for (old, new) in changes {
+        if let Some(mut old) = old.filter(|old| !taken.contains(&key(table, old))) {
+            old[table.deleted_column()] = Value::Boolean(true);
+            batches.push(old)?;
+        }
+        batches.push(new)?;
+    }
+    Ok((batches, count))
+}
+
+/// The deletions of these rows, each with the row's own version, and how many there are.
+pub(super) fn delete(stream: &Arc<Stream>, rows: Vec<Row>) -> Result<(Batches, usize), SqlError> {
+    let table = table_of(stream)?;
+    let (mut seen, mut batches) = (BTreeSet::new(), Batches::new(stream.clone()));
+    for mut row in rows {
+        let unneeded = (0..table.columns.len()).filter(|&at| !table.is_needed_to_delete(at));
+        unneeded.for_each(|at| row[at] = Value::Null);
+        let deletion = record(table, row, true);
+        if seen.insert(key(table, &deletion)) {
+            batches.push(deletion)?;
+        }
+    }
+    Ok((batches, seen.len()))
+}
+
+/// A row of the query as a record, whose hidden key, if any, comes after `_deleted`.
+fn record(table: &Table, mut row: Row, is_deletion: bool) -> Row {
+    row.insert(table.deleted_column(), Value::Boolean(is_deletion));
+    row
+}
+
+fn key(table: &Table, record: &[Value]) -> Row {
+    let hidden = &record[table.deleted_column() + 1..];
+    let declared = table.key.iter().map(|&at| &record[at]);
+    declared.chain(hidden).cloned().collect()
+}
+
+fn table_of(stream: &Stream) -> Result<&Table, SqlError> {
+    stream.table.as_ref().ok_or_else(|| {
+        let name = &stream.name;
+        let message =
+            format!("\"{name}\" is a stream, which is append-only: only a table's rows can change");
+        SqlError::new("0A000", message)
+    })
+}
+
+fn version_not_raised(table: &Table) -> SqlError {
+    let name = table.version.map_or("", |at| &table.columns[at].name);
+    let message = format!("an UPDATE must raise the version column \"{name}\" of each row");
+    SqlError::new("23514", message)
+}

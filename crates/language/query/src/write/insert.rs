@@ -1,0 +1,215 @@
+//! `INSERT`: a batch of records if its values are constants, and otherwise the query that gives them.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use sqlparser::ast;
+
+use super::batches::checked_batch;
+use super::{Write, type_for};
+use crate::bind::Binder;
+use crate::{Catalog, Column, SqlError, Stream, Value, contain, syntax, to_array};
+
+/// A few calls of `repeat` could otherwise fill the memory. No statement has this much as written.
+const MAX_TEXT_BYTES: usize = 20 << 20;
+
+/// The stream and records of an `INSERT ... VALUES`. A column that is left out is NULL.
+pub fn insert_rows(
+    catalog: &Catalog,
+    statement: &ast::Statement,
+) -> Result<(Arc<Stream>, RecordBatch), SqlError> {
+    contain(|| records(catalog, statement))
+}
+
+fn records(
+    catalog: &Catalog,
+    statement: &ast::Statement,
+) -> Result<(Arc<Stream>, RecordBatch), SqlError> {
+    let ast::Statement::Insert(insert) = statement else {
+        return Err(SqlError::syntax("expected INSERT"));
+    };
+    let stream = catalog.require_stream(&Write::target(statement)?)?;
+    refuse_clauses(insert)?;
+    let rows = rows(insert).ok_or_else(|| SqlError::unsupported("INSERT ... SELECT"))?;
+    let width = rows.first().map_or(0, |row| row.len());
+    if rows.iter().any(|row| row.len() != width) {
+        return Err(SqlError::syntax("VALUES lists must all be the same length"));
+    }
+    let targets = targets(stream, &insert.columns, width)?;
+    let mut text_bytes = 0;
+    let arrays = stream.columns.iter().enumerate().map(|(index, column)| {
+        let position = targets.iter().position(|&target| target == index);
+        array(
+            column,
+            rows.iter().map(|row| row.get(position?)),
+            &mut text_bytes,
+        )
+    });
+    let batch = checked_batch(stream, arrays.collect::<Result<_, _>>()?)?;
+    Ok((stream.clone(), batch))
+}
+
+/// Whether [`insert_rows`] can find the values: they use no stored row and no clock.
+pub(super) fn is_plain(insert: &ast::Insert) -> bool {
+    const CLOCKS: [&str; 5] = [
+        "now",
+        "current_timestamp",
+        "transaction_timestamp",
+        "localtimestamp",
+        "current_date",
+    ];
+    let needs_query = |expr: &ast::Expr| match expr {
+        ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => true,
+        ast::Expr::Function(call) => {
+            syntax::name_in("pg_catalog", &call.name).is_ok_and(|name| CLOCKS.contains(&&*name))
+        }
+        _ => false,
+    };
+    let search = ast::visit_expressions(&insert.source, |expr| match needs_query(expr) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    });
+    rows(insert).is_some() && search.is_continue()
+}
+
+/// The query that gives the values, unless the statement [is plain](is_plain).
+pub(super) fn query(
+    stream: &Stream,
+    insert: &ast::Insert,
+) -> Result<Option<Box<ast::Query>>, SqlError> {
+    refuse_clauses(insert)?;
+    let Some(mut query) = insert.source.clone().filter(|_| !is_plain(insert)) else {
+        return Ok(None);
+    };
+    let mut lists: Vec<Vec<Option<&mut ast::Expr>>> = Vec::new();
+    match &mut *query.body {
+        ast::SetExpr::Values(values) => {
+            let rows = values.rows.iter_mut();
+            lists.extend(rows.map(|row| row.content.iter_mut().map(Some).collect()));
+        }
+        ast::SetExpr::Select(select) => {
+            lists.push(Vec::from_iter(select.projection.iter_mut().map(
+                |item| match item {
+                    ast::SelectItem::UnnamedExpr(expr)
+                    | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+                    _ => None,
+                },
+            )));
+        }
+        _ => {}
+    }
+    let width = match insert.columns.len() {
+        0 => stream.declared_columns().len(),
+        named => named,
+    };
+    let targets = targets(stream, &insert.columns, width)?;
+    for list in lists {
+        // The values after a `*` are taken to fill the last columns.
+        let (length, mut place) = (list.len(), 0);
+        for (index, value) in list.into_iter().enumerate() {
+            match (value, targets.get(place)) {
+                (Some(value), Some(&target)) => type_for(&stream.columns[target], value)?,
+                _ => place = (width + index).saturating_sub(length).max(place),
+            }
+            place += 1;
+        }
+    }
+    Ok(Some(query))
+}
+
+fn refuse_clauses(insert: &ast::Insert) -> Result<(), SqlError> {
+    syntax::refuse([
+        (insert.on.is_some() || insert.or.is_some(), "ON CONFLICT"),
+        (
+            insert.returning.is_some() || insert.output.is_some(),
+            "RETURNING",
+        ),
+        (
+            insert.overwrite || insert.replace_into,
+            "overwriting a stream",
+        ),
+    ])
+}
+
+/// The lists of VALUES, unless the statement has another query.
+fn rows(insert: &ast::Insert) -> Option<Vec<&[ast::Expr]>> {
+    let Some(source) = &insert.source else {
+        return Some(vec![&[]]);
+    };
+    match &*source.body {
+        ast::SetExpr::Values(values) if !syntax::is_limited(source) => {
+            Some(values.rows.iter().map(|row| &row.content[..]).collect())
+        }
+        _ => None,
+    }
+}
+
+/// The index of the column that each of a row's `width` values is for.
+pub(super) fn targets(
+    stream: &Stream,
+    names: &[ast::ObjectName],
+    width: usize,
+) -> Result<Vec<usize>, SqlError> {
+    let mut targets = Vec::new();
+    for name in names {
+        let name = syntax::name_in(&stream.name, name)?;
+        let index = stream
+            .declared_columns()
+            .iter()
+            .position(|column| column.name == name)
+            .ok_or_else(|| {
+                SqlError::new(
+                    "42703",
+                    format!(
+                        "column \"{name}\" of relation \"{}\" does not exist",
+                        stream.name
+                    ),
+                )
+            })?;
+        if targets.contains(&index) {
+            return Err(SqlError::repeated_column(&name));
+        }
+        targets.push(index);
+    }
+    if names.is_empty() {
+        targets.extend(0..width.min(stream.declared_columns().len()));
+    }
+    if targets.len() != width {
+        return Err(SqlError::syntax(format_args!(
+            "INSERT has {width} expressions for {} target columns",
+            targets.len()
+        )));
+    }
+    Ok(targets)
+}
+
+fn array<'a>(
+    column: &Column,
+    cells: impl Iterator<Item = Option<&'a ast::Expr>>,
+    text_bytes: &mut usize,
+) -> Result<ArrayRef, SqlError> {
+    let place = format!("column \"{}\"", column.name);
+    let values = cells.map(|cell| match cell.filter(|cell| !is_default(cell)) {
+        Some(cell) => {
+            let value = Binder::constant(cell, column.ty, &place)?;
+            if let Value::Text(text) = &value {
+                *text_bytes += text.len();
+            }
+            if *text_bytes > MAX_TEXT_BYTES {
+                let why = format!(
+                    "an INSERT may have at most {} MiB of text",
+                    MAX_TEXT_BYTES >> 20
+                );
+                return Err(SqlError::new("54000", why));
+            }
+            Ok(value)
+        }
+        None => Ok(Value::Null),
+    });
+    to_array(column.ty, values.collect::<Result<Vec<_>, _>>()?)
+}
+
+pub(super) fn is_default(cell: &ast::Expr) -> bool {
+    matches!(cell, ast::Expr::Identifier(word) if word.quote_style.is_none() && syntax::name(word) == "default")
+}

@@ -1,0 +1,176 @@
+//! How a value becomes objects, and objects become a value again. No I/O happens here.
+//!
+//! A value is encoded with postcard and compressed as an LZ4 frame. Those bytes are cut into *data
+//! shards* of equal length, the last padded with zeros. Each run of up to [`STRIPE_WIDTH`] data
+//! shards is followed by a *parity shard*, their XOR, and together they are a *stripe*. Any one
+//! shard of a stripe is the XOR of the others. A small blob has one data shard, so its parity is
+//! simply a second copy; a large blob pays an eighth.
+//!
+//! Parity never spans blobs. Successive checkpoints share blobs, and each can be deleted alone.
+//!
+//! Every shard is one object, named `VERSION-ID.STRIPE.PLACE`:
+//!
+//! ```text
+//! format    1 byte
+//! payload   the shard
+//! checksum  4 bytes, little-endian: the CRC-32 of the object's name, format and payload
+//! ```
+//!
+//! The checksum covers the name, so an object that holds another's bytes counts as damaged. It
+//! covers the format, so damage to that byte is not mistaken for the work of another release.
+
+use std::io::{Error, Read};
+
+use bytes::Bytes;
+use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// Raised whenever the meaning of stored bytes changes, including the encoding of any value that
+/// is saved. It has nothing to do with the format of messages or of the log.
+pub(crate) const FORMAT: u8 = 1;
+/// The most data shards that share one parity shard.
+const STRIPE_WIDTH: u32 = 8;
+
+/// The address of a saved value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Blob {
+    /// The version of the checkpoint that wrote it. Later checkpoints may refer to it too.
+    pub version: u64,
+    /// Tells it from all other blobs of that version.
+    pub(crate) id: u64,
+    length: u64,
+    data_shards: u32,
+    /// The CRC-32 of all its compressed bytes.
+    checksum: u32,
+}
+
+/// What an object turned out to hold.
+pub(crate) enum Shard {
+    Intact(Bytes),
+    Damaged,
+    /// An intact shard that another release wrote.
+    OtherFormat(u8),
+}
+
+impl Blob {
+    /// Its compressed size, without parity.
+    pub fn bytes(&self) -> u64 {
+        self.length
+    }
+
+    /// The names of each stripe's objects. The last of a stripe is its parity.
+    pub(crate) fn stripes(self) -> impl Iterator<Item = Vec<String>> + Send {
+        (0..self.data_shards.div_ceil(STRIPE_WIDTH)).map(move |stripe| {
+            let width = STRIPE_WIDTH.min(self.data_shards - stripe * STRIPE_WIDTH);
+            let name = |place| format!("{}-{:016x}.{stripe}.{place}", self.version, self.id);
+            (0..=width).map(name).collect()
+        })
+    }
+
+    fn shard_length(&self) -> u64 {
+        self.length.div_ceil(self.data_shards.max(1).into())
+    }
+}
+
+/// The version and id of the blob that an object belongs to, if its name is a shard's.
+pub(crate) fn blob_of(name: &str) -> Option<(u64, u64)> {
+    let (version, id) = name.split_once('.')?.0.split_once('-')?;
+    Some((version.parse().ok()?, u64::from_str_radix(id, 16).ok()?))
+}
+
+/// A value's address, and the name and content of each of its objects.
+pub(crate) fn encode(
+    (version, id): (u64, u64),
+    value: &impl Serialize,
+    most_shard_bytes: usize,
+) -> (Blob, Vec<(String, Bytes)>) {
+    let mut bytes =
+        compress(value).expect("the value has known lengths, and a Vec takes any write");
+    let data_shards = bytes.len().div_ceil(most_shard_bytes);
+    let blob = Blob {
+        version,
+        id,
+        length: bytes.len() as u64,
+        data_shards: u32::try_from(data_shards).expect("no value in memory is that large"),
+        checksum: crc32fast::hash(&bytes),
+    };
+    let shard_length = blob.shard_length() as usize;
+    bytes.resize(data_shards * shard_length, 0);
+    let mut objects = Vec::new();
+    let stripes = bytes.chunks(STRIPE_WIDTH as usize * shard_length);
+    for (names, data) in blob.stripes().zip(stripes) {
+        let parity = xor(data.chunks(shard_length));
+        for (name, shard) in names
+            .into_iter()
+            .zip(data.chunks(shard_length).chain([&parity[..]]))
+        {
+            let object = seal(&name, shard);
+            objects.push((name, object));
+        }
+    }
+    (blob, objects)
+}
+
+fn compress(value: &impl Serialize) -> std::io::Result<Vec<u8>> {
+    // Every worker does this at each checkpoint, and fresh memory is dear. So the value is encoded
+    // straight into small blocks, and the output does not grow by doubling.
+    let length = postcard::serialize_with_flavor(value, Size::default()).map_err(Error::other)?;
+    let output = Vec::with_capacity(length + length / 64 + 64);
+    let blocks = FrameInfo::new().block_size(BlockSize::Max64KB);
+    let frame = postcard::to_io(value, FrameEncoder::with_frame_info(blocks, output));
+    Ok(frame.map_err(Error::other)?.finish()?)
+}
+
+/// The value whose data shards these are, in order.
+pub(crate) fn decode<T: DeserializeOwned>(blob: Blob, shards: &[Bytes]) -> Result<T, String> {
+    let mut bytes = shards.concat();
+    bytes.truncate(usize::try_from(blob.length).unwrap_or(usize::MAX));
+    if crc32fast::hash(&bytes) != blob.checksum {
+        return Err("its objects do not add up to its checksum".into());
+    }
+    let mut encoded = Vec::new();
+    let mut frame = FrameDecoder::new(&bytes[..]);
+    (frame.read_to_end(&mut encoded)).map_err(|error| error.to_string())?;
+    postcard::from_bytes(&encoded).map_err(|error| error.to_string())
+}
+
+/// The XOR of shards of equal length: a stripe's parity, or the one shard that it lacks.
+pub(crate) fn xor<'a>(mut shards: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
+    let mut sum = shards.next().unwrap_or_default().to_vec();
+    for shard in shards {
+        sum.iter_mut()
+            .zip(shard)
+            .for_each(|(sum, byte)| *sum ^= byte);
+    }
+    sum
+}
+
+/// The object that holds a shard.
+pub(crate) fn seal(name: &str, shard: &[u8]) -> Bytes {
+    let mut object = Vec::with_capacity(1 + shard.len() + 4);
+    object.push(FORMAT);
+    object.extend_from_slice(shard);
+    object.extend(checksum(name, &object).to_le_bytes());
+    object.into()
+}
+
+/// Checks the object that was found under `name`.
+pub(crate) fn unseal(name: &str, object: &Bytes) -> Shard {
+    match object.split_last_chunk() {
+        Some((body @ [format, ..], sum)) if checksum(name, body) == u32::from_le_bytes(*sum) => {
+            match *format {
+                FORMAT => Shard::Intact(object.slice(1..body.len())),
+                other => Shard::OtherFormat(other),
+            }
+        }
+        _ => Shard::Damaged,
+    }
+}
+
+fn checksum(name: &str, body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(name.as_bytes());
+    hasher.update(body);
+    hasher.finalize()
+}

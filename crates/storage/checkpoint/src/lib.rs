@@ -1,0 +1,34 @@
+//! Checkpoint data in object storage: a folder, an S3 bucket, or anything else that is [`Objects`].
+//!
+//! A [`Store`] saves any value as an immutable *blob* and returns its address, a [`Blob`]. Whoever
+//! keeps that address (in Skewproof, the control log) decides what counts as saved, so the storage
+//! needs no conditional writes and no locks.
+//!
+//! Once input has been trimmed, a checkpoint is its only copy. So the store promises:
+//!
+//! 1. A blob of any size can be saved. It is split into objects of a bounded size.
+//! 2. An address is returned only after every object has been written durably and read back.
+//! 3. A read returns what was saved or fails. It never returns anything else.
+//! 4. One damaged, unreadable or missing object costs nothing. It is rebuilt from parity, and
+//!    written again.
+//! 5. A blob is called [damaged](Error::Damaged) only on proof. A store that is down, or that is
+//!    not the one that the cluster wrote to, is [unavailable](Error::Unavailable).
+//!
+//! This crate knows nothing of views, cells or the log.
+//!
+//! Start with `store.rs` for the operations, and `format.rs` for the stored bytes. The `transfer`
+//! crate decides what to save, and the coordinator decides what to delete.
+
+mod backend;
+mod format;
+mod listing;
+mod objects;
+mod s3;
+mod spread;
+mod store;
+
+pub use backend::{Location, open};
+pub use format::Blob;
+pub use listing::Listing;
+pub use objects::{MemoryObjects, Objects, Unavailable};
+pub use store::{Error, Store};

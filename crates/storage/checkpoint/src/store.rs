@@ -1,0 +1,298 @@
+//! Saves, reads, repairs and deletes blobs.
+//!
+//! Objects never change their meaning: a name stands for the same bytes for ever. So any number of
+//! nodes may repair one object at once, and a write that lands late is harmless. At worst it brings
+//! back garbage, which the next collection removes.
+//!
+//! A missing object proves nothing by itself, because a disk that is not mounted and a mistyped
+//! bucket look the same as a loss. Each cluster therefore keeps a *marker* among its objects, and
+//! only a store that has the marker can show that a blob is damaged.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::Handle;
+
+use crate::format::{self, Blob, FORMAT, Shard};
+use crate::{Listing, Objects, Unavailable};
+
+pub(crate) const MARKER: &str = "cluster";
+const DEFAULT_SHARD_BYTES: usize = 512 << 10;
+/// A request for one object that takes longer than this has failed.
+const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same for a request about all of a cluster's objects.
+const BULK_TIMEOUT: Duration = Duration::from_secs(300);
+const WRITES_AT_ONCE: usize = 4;
+
+/// Why a blob could not be read.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Nothing is known to be lost, so try again.
+    #[error("{0}")]
+    Unavailable(#[from] Unavailable),
+    /// More of it is lost than its parity can make up for.
+    #[error("{0}")]
+    Damaged(String),
+}
+
+/// A shard, or why it could not be had.
+type Found = Result<Bytes, Gap>;
+
+enum Gap {
+    /// Its object is missing, or fails its checksum.
+    Lost,
+    /// The store gives an error for its object, as it does for a bad sector or during an outage.
+    Unreadable(Unavailable),
+}
+
+/// One cluster's blobs. Clones share everything.
+#[derive(Clone)]
+pub struct Store {
+    objects: Arc<dyn Objects>,
+    folder: Arc<str>,
+    shard_bytes: usize,
+    /// Where encoding and decoding run, if not on the caller's thread.
+    threads: Option<Handle>,
+    repairs: Arc<AtomicU64>,
+}
+
+impl Store {
+    /// A store that does all its work on its caller's thread, so it adds no randomness to a run.
+    pub fn new(objects: Arc<dyn Objects>) -> Self {
+        Self {
+            objects,
+            folder: "default".into(),
+            shard_bytes: DEFAULT_SHARD_BYTES,
+            threads: None,
+            repairs: Arc::default(),
+        }
+    }
+
+    /// Encodes and decodes on this runtime's blocking threads, so that a large value stalls nobody.
+    #[must_use]
+    pub(crate) fn with_threads(mut self, runtime: Handle) -> Self {
+        self.threads = Some(runtime);
+        self
+    }
+
+    /// Sets the largest shard of the blobs that it writes. Any store can read them.
+    #[must_use]
+    pub fn with_shard_bytes(mut self, bytes: usize) -> Self {
+        self.shard_bytes = bytes.max(1);
+        self
+    }
+
+    /// The part of the storage that belongs to one cluster. Clusters never touch each other's.
+    #[must_use]
+    pub fn of_cluster(&self, cluster: u32) -> Self {
+        Self {
+            folder: format!("{cluster:08x}").into(),
+            ..self.clone()
+        }
+    }
+
+    /// How many damaged or missing objects this store and its clones have written again.
+    pub fn repairs(&self) -> u64 {
+        self.repairs.load(Ordering::Relaxed)
+    }
+
+    /// Saves `value` for the checkpoint at `version`. No other blob of that version may have this `id`.
+    pub async fn put<T: Serialize + Send + 'static>(
+        &self,
+        version: u64,
+        id: u64,
+        value: T,
+    ) -> Result<Blob, Unavailable> {
+        let shard_bytes = self.shard_bytes;
+        let encode = move || format::encode((version, id), &value, shard_bytes);
+        let (blob, objects) = self.compute(encode).await?;
+        stream::iter(objects)
+            .map(|(name, object)| async move { self.write_verified(&name, object).await })
+            .buffer_unordered(WRITES_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+        Ok(blob)
+    }
+
+    /// Reads a value, and repairs any damage that it meets on the way.
+    pub async fn get<T: DeserializeOwned + Send + 'static>(&self, blob: Blob) -> Result<T, Error> {
+        let mut shards = Vec::new();
+        for names in blob.stripes() {
+            let (data, parity) = names.split_at(names.len() - 1);
+            let mut found = self.read_shards(data).await;
+            if found.iter().any(Result::is_err) {
+                found.extend(self.read_shards(parity).await);
+                // The read succeeds even if the store is too full to accept the repaired object.
+                if let Some((name, object)) = self.rebuild(&names, &mut found).await? {
+                    let _logged = self.repair(name, object).await;
+                }
+            }
+            shards.extend(found.into_iter().take(data.len()).flatten());
+        }
+        let decoded = self.compute(move || format::decode(blob, &shards)).await?;
+        decoded.map_err(|why| Error::Damaged(format!("a blob of version {}: {why}", blob.version)))
+    }
+
+    /// Reads every object of a blob, parity included, and repairs those that need it.
+    pub async fn scrub(&self, blob: Blob) -> Result<(), Error> {
+        for names in blob.stripes() {
+            let mut found = self.read_shards(&names).await;
+            if let Some((name, object)) = self.rebuild(&names, &mut found).await? {
+                self.repair(name, object).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes in the store that it is the one that holds this cluster's checkpoints.
+    pub async fn mark(&self) -> Result<(), Unavailable> {
+        let text = "This folder holds the checkpoints of one Skewproof cluster.\n";
+        self.write_verified(MARKER, text.into()).await
+    }
+
+    /// The cluster's objects.
+    pub async fn list(&self) -> Result<Listing, Unavailable> {
+        let keys = within(BULK_TIMEOUT, self.objects.list(&self.folder)).await?;
+        let prefix = self.key("");
+        let names = keys.iter().filter_map(|key| key.strip_prefix(&prefix));
+        Ok(Listing(names.map(String::from).collect()))
+    }
+
+    /// Deletes the listed blobs that were written for versions before `horizon` and are not `live`.
+    pub async fn collect(
+        &self,
+        listing: &Listing,
+        live: &BTreeSet<Blob>,
+        horizon: u64,
+    ) -> Result<(), Unavailable> {
+        let garbage = listing.garbage(live, horizon);
+        if garbage.is_empty() {
+            return Ok(());
+        }
+        let keys = garbage.into_iter().map(|name| self.key(name)).collect();
+        within(BULK_TIMEOUT, self.objects.delete(keys)).await
+    }
+
+    /// Fills the gap in a whole stripe, if it has one, and returns the object that belongs there.
+    async fn rebuild<'a>(
+        &self,
+        names: &'a [String],
+        stripe: &mut [Found],
+    ) -> Result<Option<(&'a str, Bytes)>, Error> {
+        let gaps = Vec::from_iter((0..stripe.len()).filter(|place| stripe[*place].is_err()));
+        match gaps[..] {
+            [] => Ok(None),
+            [gap] => {
+                let shard = format::xor(stripe.iter().flatten().map(|shard| &shard[..]));
+                let object = format::seal(&names[gap], &shard);
+                stripe[gap] = Ok(shard.into());
+                Ok(Some((&names[gap], object)))
+            }
+            _ => Err(self.diagnose(names, stripe).await),
+        }
+    }
+
+    /// Whether a stripe with several gaps is beyond repair, or only out of reach.
+    async fn diagnose(&self, names: &[String], stripe: &[Found]) -> Error {
+        let lost = |stripe: &[Found]| {
+            let shards = names.iter().zip(stripe);
+            let lost = shards.filter(|(_, found)| matches!(found, Err(Gap::Lost)));
+            Vec::from_iter(lost.map(|(name, _)| self.key(name)))
+        };
+        let mut gaps = stripe.iter().filter_map(|found| found.as_ref().err());
+        if lost(stripe).len() < 2
+            && let Some(Gap::Unreadable(why)) = gaps.find(|gap| !matches!(gap, Gap::Lost))
+        {
+            return why.clone().into();
+        }
+        let why = format!("{} are damaged or missing", lost(stripe).join(" and "));
+        let doubt = match self.read(MARKER).await {
+            // The right store may have come back only just now, so it is asked again.
+            Ok(Some(_)) if lost(&self.read_shards(names).await).len() >= 2 => {
+                return Error::Damaged(why);
+            }
+            Ok(Some(_)) => Unavailable(format!("{why} at times")),
+            Ok(None) => Unavailable(format!(
+                "{why}, and so is {}: is this the store that the cluster wrote to?",
+                self.key(MARKER)
+            )),
+            Err(error) => error,
+        };
+        doubt.into()
+    }
+
+    async fn repair(&self, name: &str, object: Bytes) -> Result<(), Unavailable> {
+        let (key, written) = (self.key(name), self.write_verified(name, object).await);
+        match &written {
+            Ok(()) => tracing::warn!("repaired the checkpoint object {key} from its parity"),
+            Err(error) => tracing::warn!("cannot repair the checkpoint object {key}: {error}"),
+        }
+        (self.repairs).fetch_add(written.is_ok().into(), Ordering::Relaxed);
+        written
+    }
+
+    async fn read_shards(&self, names: &[String]) -> Vec<Found> {
+        join_all(names.iter().map(|name| self.read_shard(name))).await
+    }
+
+    /// Reads one shard. It retries once after an error, so that a transient error causes no repair.
+    async fn read_shard(&self, name: &str) -> Found {
+        let object = match self.read(name).await {
+            Ok(object) => object,
+            Err(_) => self.read(name).await.map_err(Gap::Unreadable)?,
+        };
+        match format::unseal(name, &object.ok_or(Gap::Lost)?) {
+            Shard::Intact(shard) => Ok(shard),
+            Shard::Damaged => Err(Gap::Lost),
+            Shard::OtherFormat(found) => Err(Gap::Unreadable(Unavailable(format!(
+                "{} has checkpoint format {found}, and this build reads format {FORMAT}",
+                self.key(name)
+            )))),
+        }
+    }
+
+    async fn write_verified(&self, name: &str, object: Bytes) -> Result<(), Unavailable> {
+        let key = self.key(name);
+        within(OBJECT_TIMEOUT, self.objects.put(&key, object.clone())).await?;
+        match self.read(name).await? {
+            Some(found) if found == object => Ok(()),
+            _ => Err(Unavailable(format!(
+                "{key} did not read back as it was written"
+            ))),
+        }
+    }
+
+    async fn read(&self, name: &str) -> Result<Option<Bytes>, Unavailable> {
+        within(OBJECT_TIMEOUT, self.objects.get(&self.key(name))).await
+    }
+
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unavailable> {
+        match &self.threads {
+            Some(runtime) => {
+                (runtime.spawn_blocking(work).await).map_err(|error| Unavailable(error.to_string()))
+            }
+            None => Ok(work()),
+        }
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.folder)
+    }
+}
+
+async fn within<T>(
+    limit: Duration,
+    request: impl Future<Output = Result<T, Unavailable>>,
+) -> Result<T, Unavailable> {
+    let late = |_| Unavailable(format!("the checkpoint store did not answer in {limit:?}"));
+    tokio::time::timeout(limit, request).await.map_err(late)?
+}

@@ -1,0 +1,252 @@
+//! Saves requests to the input log, many to an entry.
+//!
+//! A request is refused as overload only while it has never been handed to the log. Once it has,
+//! every failure is "unknown", because a failed append may still appear.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::join_all;
+use skewproof_hash::Seed;
+use skewproof_log::{Log, Partition, Topic};
+use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{MAX_RECORDS_BYTES, Producer, Records, Stamp, pack_stamped, partition_of};
+
+/// The records that may be waiting or on their way, over all partitions.
+const MAX_HELD_BYTES: usize = 256 << 20;
+/// What a request costs besides its values, so that tiny ones are bounded too.
+const REQUEST_OVERHEAD_BYTES: usize = 2048;
+/// An entry is full once it holds this many bytes before compression.
+const FULL_ENTRY_BYTES: usize = 4 << 20;
+/// Packing this much takes less than a millisecond, and is not worth waking another thread for.
+const INLINE_BYTES: usize = 512 << 10;
+/// The most appends in flight for one partition.
+const MAX_APPENDS: usize = 4;
+/// The least time between a partition's entries, unless they are full. It bounds the fsyncs that
+/// a gateway causes, and gives compression enough rows to work on.
+const MIN_SPACING: Duration = Duration::from_millis(5);
+/// Each entry costs the log and its readers some hundreds of microseconds, whatever its size. So a
+/// busy partition gathers requests for longer: one more millisecond for each this many bytes in its
+/// previous entry, up to [`MAX_SPACING`].
+const BYTES_A_MILLISECOND: usize = 64 << 10;
+const MAX_SPACING: Duration = Duration::from_millis(20);
+/// A request that has queued for longer than this is refused: the log is not keeping up.
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+/// Why records were not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Nothing was saved (HTTP 429).
+    #[error("{0}")]
+    Overloaded(String),
+    /// The records may or may not have been saved (HTTP 503).
+    #[error("{0}")]
+    Unknown(String),
+}
+
+/// Where saved records are in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// Their input partition.
+    pub partition: u32,
+    /// The offset of their entry. Kafka may confirm an append that it retried without giving one.
+    pub offset: Option<u64>,
+}
+
+type Outcome = Result<Receipt, Refusal>;
+
+/// A handle for saving records.
+#[derive(Clone)]
+pub struct Appender {
+    /// A queue for each partition. The semaphore `room` bounds their total size.
+    queues: Arc<[mpsc::UnboundedSender<Waiting>]>,
+    room: Arc<Semaphore>,
+}
+
+struct Waiting {
+    /// They go in one entry.
+    records: Vec<Records>,
+    since: Instant,
+    ticket: Ticket,
+}
+
+/// What is kept of a request until it is answered.
+struct Ticket {
+    answer: oneshot::Sender<Outcome>,
+    room: OwnedSemaphorePermit,
+}
+
+impl Ticket {
+    fn answer(self, outcome: Outcome) {
+        // The producer may have hung up.
+        let _ = self.answer.send(outcome);
+    }
+}
+
+impl Appender {
+    /// The handle, and the future that does its work until every handle is dropped. `stamp` is
+    /// called for each entry, and must return a different id every time.
+    ///
+    /// On a multi-threaded runtime the future packs large entries on blocking threads.
+    pub fn new(
+        log: Arc<dyn Log>,
+        stamp: impl Fn() -> Stamp + Clone + Send + Sync + 'static,
+    ) -> (Self, impl Future<Output = ()> + Send + 'static) {
+        let (queues, writers): (Vec<_>, Vec<_>) = (0..log.partitions(Topic::Input))
+            .map(|index| {
+                let (queue, waiting) = mpsc::unbounded_channel();
+                let partition = Partition {
+                    topic: Topic::Input,
+                    index,
+                };
+                (
+                    queue,
+                    write_partition(log.clone(), partition, waiting, stamp.clone()),
+                )
+            })
+            .unzip();
+        let room = Arc::new(Semaphore::new(MAX_HELD_BYTES));
+        (
+            Self {
+                queues: queues.into(),
+                room,
+            },
+            async move {
+                join_all(writers).await;
+            },
+        )
+    }
+
+    /// Returns once the records are durable. Dropping the future leaves the outcome unknown.
+    pub async fn save(&self, records: Records, seed: &Seed) -> Result<Receipt, Refusal> {
+        let partition = self.partition_of(seed, records.stream, &records.producer);
+        self.save_in(partition, vec![records]).await
+    }
+
+    /// The partition for a producer's records.
+    pub fn partition_of(&self, seed: &Seed, stream: u64, producer: &Producer) -> u32 {
+        partition_of(seed, stream, producer, self.queues.len() as u32)
+    }
+
+    /// Saves some requests in one entry of a partition, so that they keep their order. A producer's
+    /// records for a stream must always go to the same partition.
+    pub async fn save_in(&self, partition: u32, records: Vec<Records>) -> Result<Receipt, Refusal> {
+        let bytes = records.iter().map(Records::bytes).sum::<usize>();
+        if bytes > MAX_RECORDS_BYTES {
+            let reason =
+                format!("{bytes} bytes of records are over the limit of {MAX_RECORDS_BYTES}");
+            return Err(Refusal::Overloaded(reason));
+        }
+        let room = self
+            .room
+            .clone()
+            .try_acquire_many_owned((bytes + REQUEST_OVERHEAD_BYTES) as u32);
+        let room = room.map_err(|_| behind())?;
+        let stopped = || Refusal::Unknown("the gateway is stopping".into());
+        let queue = self.queues.get(partition as usize).ok_or_else(stopped)?;
+        let (answer, outcome) = oneshot::channel();
+        let waiting = Waiting {
+            records,
+            since: Instant::now(),
+            ticket: Ticket { answer, room },
+        };
+        queue.send(waiting).map_err(|_| stopped())?;
+        outcome.await.map_err(|_| stopped())?
+    }
+}
+
+fn behind() -> Refusal {
+    Refusal::Overloaded("the log is not keeping up with the input".into())
+}
+
+async fn write_partition(
+    log: Arc<dyn Log>,
+    partition: Partition,
+    queue: mpsc::UnboundedReceiver<Waiting>,
+    stamp: impl Fn() -> Stamp,
+) {
+    let entries = futures::stream::unfold((queue, Instant::now()), |(mut queue, due)| async move {
+        let (records, tickets) = gather(&mut queue, due).await?;
+        let bytes = tickets.iter().map(|ticket| ticket.room.num_permits());
+        let due = Instant::now() + spacing(bytes.sum());
+        Some(((records, tickets), (queue, due)))
+    });
+    let (log, stamp) = (&log, &stamp);
+    let write = |(records, tickets): (Vec<Records>, Vec<Ticket>)| async move {
+        let outcome = append(log.as_ref(), partition, records, stamp()).await;
+        for ticket in tickets {
+            ticket.answer(outcome.clone());
+        }
+    };
+    entries.for_each_concurrent(MAX_APPENDS, write).await;
+}
+
+/// How long to gather after an entry of this many bytes.
+fn spacing(bytes: usize) -> Duration {
+    if bytes >= FULL_ENTRY_BYTES {
+        return Duration::ZERO;
+    }
+    let extra = Duration::from_millis((bytes / BYTES_A_MILLISECOND) as u64);
+    MAX_SPACING.min(MIN_SPACING + extra)
+}
+
+/// The requests for the next entry, taken no sooner than `due`. `None` once the queue has closed.
+async fn gather(
+    queue: &mut mpsc::UnboundedReceiver<Waiting>,
+    due: Instant,
+) -> Option<(Vec<Records>, Vec<Ticket>)> {
+    let (mut records, mut tickets, mut bytes) = (Vec::new(), Vec::new(), 0);
+    while tickets.is_empty() {
+        let mut next = Some(queue.recv().await?);
+        if Instant::now() < due {
+            sleep_until(due).await;
+        }
+        let now = Instant::now();
+        while let Some(waiting) = next {
+            if now - waiting.since > MAX_WAIT {
+                waiting.ticket.answer(Err(behind()));
+            } else {
+                bytes += waiting.ticket.room.num_permits();
+                records.extend(waiting.records);
+                tickets.push(waiting.ticket);
+            }
+            next = (bytes < FULL_ENTRY_BYTES)
+                .then(|| queue.try_recv().ok())
+                .flatten();
+        }
+    }
+    Some((records, tickets))
+}
+
+async fn append(
+    log: &dyn Log,
+    partition: Partition,
+    records: Vec<Records>,
+    stamp: Stamp,
+) -> Outcome {
+    let entry = compress(records, stamp).await.map_err(Refusal::Unknown)?;
+    match log.append(partition, entry).await {
+        Ok(offset) => Ok(Receipt {
+            partition: partition.index,
+            offset,
+        }),
+        Err(error) => Err(Refusal::Unknown(error.to_string())),
+    }
+}
+
+async fn compress(records: Vec<Records>, stamp: Stamp) -> Result<Bytes, String> {
+    let is_large = records.iter().map(Records::bytes).sum::<usize>() > INLINE_BYTES;
+    let work = move || pack_stamped(&records, stamp).map_err(|error| error.to_string());
+    if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        tokio::task::spawn_blocking(work)
+            .await
+            .map_err(|error| error.to_string())?
+    } else {
+        work()
+    }
+}

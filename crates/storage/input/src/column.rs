@@ -1,0 +1,312 @@
+//! One column of an entry. Every length is checked before Arrow sees it.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder,
+    Decimal128Array, NullArray, PrimitiveArray, StringArray,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Field, Float64Type, Int32Type, Int64Type, TimeUnit,
+    TimestampMicrosecondType,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Malformed;
+use crate::block::{Allowance, Block};
+use crate::words::Words;
+
+/// One encoded column. `B` is an owned buffer when the column is written, and a slice of the entry
+/// when it is read.
+#[derive(Serialize, Deserialize)]
+pub struct Column<'a, B> {
+    name: &'a str,
+    nullable: bool,
+    /// A bit for each row, clear where it is NULL. Absent if none is.
+    validity: Option<Block<B>>,
+    values: Values<B>,
+}
+
+/// Booleans and texts have a value for every row, and the others only for rows that are not NULL.
+#[derive(Serialize, Deserialize)]
+enum Values<B> {
+    Boolean(Block<B>),
+    Text {
+        lengths: Words<B>,
+        text: Block<B>,
+    },
+    Int(Words<B>),
+    BigInt(Words<B>),
+    Double(Words<B>),
+    Date(Words<B>),
+    Timestamp(Words<B>),
+    /// The digits are `low + (high << 64)`, both signed, so `high` is mostly zero.
+    Decimal {
+        precision: u8,
+        scale: i8,
+        low: Words<B>,
+        high: Words<B>,
+    },
+    TimestampTz(Words<B>),
+    /// The serialized values of a NUMERIC without a precision.
+    Binary {
+        lengths: Words<B>,
+        bytes: Block<B>,
+    },
+}
+
+/// The bytes that `array` takes before compression.
+pub fn bytes(array: &dyn Array) -> usize {
+    let rows = array.len();
+    let values = match array.as_string_opt::<i32>() {
+        Some(strings) => 4 * rows + text_of(strings).len(),
+        None if let Some(values) = array.as_binary_opt::<i32>() => {
+            4 * rows + values.offsets().lengths().sum::<usize>()
+        }
+        None => array
+            .data_type()
+            .primitive_width()
+            .map_or(rows.div_ceil(8), |width| width * rows),
+    };
+    values + rows.div_ceil(8)
+}
+
+fn text_of(strings: &StringArray) -> &[u8] {
+    let offsets = strings.offsets();
+    &strings.values()[offsets[0] as usize..offsets[strings.len()] as usize]
+}
+
+impl<'a> Column<'a, Bytes> {
+    /// Encodes `parts`, which all have the type of `field`, one after another.
+    pub fn encode(field: &'a Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
+        let validity = parts.iter().any(|part| part.null_count() > 0).then(|| {
+            let mut bits = BooleanBufferBuilder::new(0);
+            for part in parts {
+                match part.nulls() {
+                    Some(nulls) => bits.append_buffer(nulls.inner()),
+                    None => bits.append_n(part.len(), true),
+                }
+            }
+            Block::new(bits.as_slice())
+        });
+        let values = Values::encode(field.data_type(), parts)?;
+        Ok(Self {
+            name: field.name(),
+            nullable: field.is_nullable(),
+            validity,
+            values,
+        })
+    }
+}
+
+impl Column<'_, &[u8]> {
+    /// Skips decoding, and returns a placeholder so that later columns keep their indexes.
+    pub fn pass_over(self, rows: usize) -> (Field, ArrayRef) {
+        let field = Field::new(self.name, DataType::Null, true);
+        (field, Arc::new(NullArray::new(rows)))
+    }
+
+    pub fn decode(
+        self,
+        rows: usize,
+        allowance: &mut Allowance,
+    ) -> Result<(Field, ArrayRef), Malformed> {
+        let validity = self.validity.map(|block| bits(&block, rows, allowance));
+        let nulls = validity.transpose()?.map(NullBuffer::new);
+        let array = self.values.decode(Rows {
+            count: rows,
+            nulls,
+            allowance,
+        })?;
+        Ok((
+            Field::new(self.name, array.data_type().clone(), self.nullable),
+            array,
+        ))
+    }
+}
+
+impl Values<Bytes> {
+    fn encode(data_type: &DataType, parts: &[&dyn Array]) -> Result<Self, Malformed> {
+        Ok(match *data_type {
+            DataType::Boolean => {
+                let mut bits = BooleanBufferBuilder::new(0);
+                for part in parts {
+                    bits.append_buffer(part.as_boolean().values());
+                }
+                Self::Boolean(Block::new(bits.as_slice()))
+            }
+            DataType::Utf8 => {
+                let (mut lengths, mut text) = (Vec::new(), Vec::new());
+                for strings in parts.iter().map(|part| part.as_string::<i32>()) {
+                    lengths.extend(strings.offsets().lengths().map(|length| length as i64));
+                    text.extend_from_slice(text_of(strings));
+                }
+                Self::Text {
+                    lengths: Words::encode(&lengths),
+                    text: Block::new(&text),
+                }
+            }
+            DataType::Binary => {
+                let values = (parts.iter()).flat_map(|part| part.as_binary::<i32>());
+                let values = Vec::from_iter(values.map(Option::unwrap_or_default));
+                let lengths = Vec::from_iter(values.iter().map(|value| value.len() as i64));
+                Self::Binary {
+                    lengths: Words::encode(&lengths),
+                    bytes: Block::new(&values.concat()),
+                }
+            }
+            DataType::Int32 => Self::Int(words::<Int32Type>(parts, i64::from)),
+            DataType::Int64 => Self::BigInt(words::<Int64Type>(parts, |value| value)),
+            DataType::Float64 => {
+                Self::Double(words::<Float64Type>(parts, |value| value.to_bits() as i64))
+            }
+            DataType::Date32 => Self::Date(words::<Date32Type>(parts, i64::from)),
+            DataType::Timestamp(TimeUnit::Microsecond, None) => {
+                Self::Timestamp(words::<TimestampMicrosecondType>(parts, |micros| micros))
+            }
+            DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => {
+                Self::TimestampTz(words::<TimestampMicrosecondType>(parts, |micros| micros))
+            }
+            DataType::Decimal128(precision, scale) => {
+                let high =
+                    |digits: i128| (digits.wrapping_sub((digits as i64).into()) >> 64) as i64;
+                let low = words::<Decimal128Type>(parts, |digits| digits as i64);
+                Self::Decimal {
+                    precision,
+                    scale,
+                    low,
+                    high: words::<Decimal128Type>(parts, high),
+                }
+            }
+            _ => return Err(Malformed(format!("no stream has a column of {data_type}"))),
+        })
+    }
+}
+
+impl Values<&[u8]> {
+    fn decode(&self, mut rows: Rows) -> Result<ArrayRef, Malformed> {
+        match self {
+            Self::Boolean(block) => Ok(Arc::new(BooleanArray::new(
+                bits(block, rows.count, rows.allowance)?,
+                rows.nulls,
+            ))),
+            Self::Text { lengths, text }
+            | Self::Binary {
+                lengths,
+                bytes: text,
+            } => {
+                let lengths = lengths.decode(rows.count, rows.allowance)?;
+                let lengths = lengths.iter().map(|&length| length as u32 as usize);
+                let text = text.expand(rows.allowance)?;
+                expect_length(text.len(), lengths.clone().sum())?;
+                let offsets = OffsetBuffer::from_lengths(lengths);
+                let array =
+                    match self {
+                        Self::Text { .. } => StringArray::try_new(offsets, text, rows.nulls)
+                            .map(|it| Arc::new(it) as _),
+                        _ => BinaryArray::try_new(offsets, text, rows.nulls)
+                            .map(|it| Arc::new(it) as _),
+                    };
+                array.map_err(Malformed::new)
+            }
+            Self::Int(words) => rows.array::<Int32Type>(words, |word| word as i32),
+            Self::BigInt(words) => rows.array::<Int64Type>(words, |word| word),
+            Self::Double(words) => {
+                rows.array::<Float64Type>(words, |word| f64::from_bits(word as u64))
+            }
+            Self::Date(words) => rows.array::<Date32Type>(words, |word| word as i32),
+            Self::Timestamp(words) => rows.array::<TimestampMicrosecondType>(words, |word| word),
+            Self::TimestampTz(words) => {
+                let micros = rows.words(words)?.into();
+                let array = PrimitiveArray::<TimestampMicrosecondType>::new(micros, rows.nulls);
+                Ok(Arc::new(array.with_timezone_utc()))
+            }
+            Self::Decimal {
+                precision,
+                scale,
+                low,
+                high,
+            } => {
+                let halves = rows.words(low)?.into_iter().zip(rows.words(high)?);
+                let digits =
+                    halves.map(|(low, high)| i128::from(low).wrapping_add(i128::from(high) << 64));
+                let array = Decimal128Array::new(digits.collect(), rows.nulls);
+                Ok(Arc::new(
+                    array.with_data_type(DataType::Decimal128(*precision, *scale)),
+                ))
+            }
+        }
+    }
+}
+
+/// The values that are not NULL.
+fn words<T: ArrowPrimitiveType>(
+    parts: &[&dyn Array],
+    word: impl Fn(T::Native) -> i64,
+) -> Words<Bytes> {
+    let mut words = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
+    for part in parts {
+        let values = part.as_primitive::<T>().values();
+        match part.nulls() {
+            Some(nulls) => words.extend(nulls.valid_indices().map(|row| word(values[row]))),
+            None => words.extend(values.iter().map(|&value| word(value))),
+        }
+    }
+    Words::encode(&words)
+}
+
+/// The rows of a column that is being decoded.
+struct Rows<'a> {
+    count: usize,
+    nulls: Option<NullBuffer>,
+    allowance: &'a mut Allowance,
+}
+
+impl Rows<'_> {
+    /// A word for every row, zero where it is NULL.
+    fn words(&mut self, words: &Words<&[u8]>) -> Result<Vec<i64>, Malformed> {
+        let Some(nulls) = &self.nulls else {
+            return words.decode(self.count, self.allowance);
+        };
+        self.allowance.spend(8 * nulls.null_count())?;
+        let present = words.decode(self.count - nulls.null_count(), self.allowance)?;
+        let mut spread = vec![0; self.count];
+        for (row, word) in nulls.valid_indices().zip(present) {
+            spread[row] = word;
+        }
+        Ok(spread)
+    }
+
+    fn array<T: ArrowPrimitiveType>(
+        mut self,
+        words: &Words<&[u8]>,
+        value: impl Fn(i64) -> T::Native,
+    ) -> Result<ArrayRef, Malformed> {
+        let values: Vec<_> = self.words(words)?.into_iter().map(value).collect();
+        Ok(Arc::new(PrimitiveArray::<T>::new(
+            values.into(),
+            self.nulls,
+        )))
+    }
+}
+
+fn bits(
+    block: &Block<&[u8]>,
+    rows: usize,
+    allowance: &mut Allowance,
+) -> Result<BooleanBuffer, Malformed> {
+    let bytes = block.expand(allowance)?;
+    expect_length(bytes.len(), rows.div_ceil(8))?;
+    Ok(BooleanBuffer::new(bytes, 0, rows))
+}
+
+fn expect_length(found: usize, expected: usize) -> Result<(), Malformed> {
+    if found == expected {
+        return Ok(());
+    }
+    Err(Malformed(format!(
+        "a column has {found} bytes where {expected} belong"
+    )))
+}

@@ -1,0 +1,237 @@
+//! The layout of an input entry.
+//!
+//! ```text
+//! format version   one byte
+//! stamp            the entry's id, and when it was written
+//! manifest         a block: for each section, who sent which numbers, in the order of the rows
+//! columns          for each section of the manifest, its columns
+//! ```
+//!
+//! All parts are serialised with the `postcard` crate. The manifest comes before the columns so that
+//! duplicates can be tracked without reading any record. An entry names its own columns, so reading
+//! it needs no catalog.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use postcard::experimental::serialized_size;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Allowance, Block};
+use crate::column::Column;
+use crate::{Malformed, Producer, Records, SEQUENCE_LIMIT};
+
+const FORMAT_VERSION: u8 = 3;
+/// More than fit in an entry, and few enough that no size computed from it overflows.
+const MAX_ROWS: usize = 1 << 28;
+/// A section takes no further request once it has this many rows, so that it is packed and
+/// unpacked within a core's own cache.
+const FULL_SECTION_ROWS: usize = 12 << 10;
+
+/// What a gateway writes on each entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Distinguishes the entry from others with the same records, so that an entry that the log
+    /// repeats can be recognised.
+    pub id: u64,
+    /// The gateway's clock, in microseconds since the Unix epoch. Only statistics use it.
+    pub time_micros: i64,
+}
+
+impl Stamp {
+    /// The stamp on an entry.
+    pub fn of(entry: &[u8]) -> Result<Self, Malformed> {
+        let (_version, stamp): (u8, _) = postcard::from_bytes(entry).map_err(Malformed::new)?;
+        Ok(stamp)
+    }
+}
+
+/// Some of an entry's requests for one stream.
+#[derive(Serialize, Deserialize)]
+pub struct Section {
+    pub stream: u64,
+    pub runs: Vec<Run>,
+}
+
+/// The rows that came from one request.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub producer: Producer,
+    pub sequence: u64,
+    /// See [`Records::skipped`].
+    pub skipped: u64,
+    pub rows: u32,
+}
+
+impl Section {
+    pub fn rows(&self) -> usize {
+        self.runs.iter().map(|run| run.rows as usize).sum()
+    }
+
+    fn check(&self) -> Result<(), Malformed> {
+        if self.rows() > MAX_ROWS {
+            return Err(Malformed::new("too many rows"));
+        }
+        if self
+            .runs
+            .iter()
+            .any(|run| run.sequence > SEQUENCE_LIMIT - u64::from(run.rows))
+        {
+            return Err(Malformed::new("a sequence number is too large"));
+        }
+        if self.runs.iter().any(|run| run.skipped > run.sequence) {
+            return Err(Malformed::new("numbers below zero are skipped"));
+        }
+        Ok(())
+    }
+}
+
+/// Like [`pack_stamped`], with a blank stamp. Only unnumbered records need a real one.
+pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
+    pack_stamped(requests, Stamp::default())
+}
+
+/// Packs requests into one compressed entry. Those for one stream keep their order.
+pub fn pack_stamped(requests: &[Records], stamp: Stamp) -> Result<Bytes, Malformed> {
+    let (mut manifest, mut columns) = (Vec::new(), Vec::new());
+    for requests in sections(requests) {
+        let runs = requests.iter().map(|request| Run {
+            producer: request.producer.clone(),
+            sequence: request.sequence,
+            skipped: request.skipped,
+            rows: request.batch.num_rows().try_into().unwrap_or(u32::MAX),
+        });
+        let section = Section {
+            stream: requests[0].stream,
+            runs: runs.collect(),
+        };
+        section.check()?;
+        manifest.push(section);
+        columns.push(encode_columns(&requests)?);
+    }
+    let manifest = Block::new(&postcard::to_stdvec(&manifest).map_err(Malformed::new)?);
+    let entry = (FORMAT_VERSION, stamp, manifest, columns);
+    let bytes = Vec::with_capacity(serialized_size(&entry).map_err(Malformed::new)?);
+    Ok(postcard::to_io(&entry, bytes)
+        .map_err(Malformed::new)?
+        .into())
+}
+
+/// The requests of each section. None is empty.
+fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
+    let mut sorted = Vec::from_iter(requests);
+    sorted.sort_by_key(|request| request.stream);
+    let (mut sections, mut rows) = (Vec::<Vec<&Records>>::new(), 0);
+    for request in sorted {
+        match sections.last_mut() {
+            Some(open) if open[0].stream == request.stream && rows < FULL_SECTION_ROWS => {
+                open.push(request)
+            }
+            _ => {
+                sections.push(vec![request]);
+                rows = 0;
+            }
+        }
+        rows += request.batch.num_rows();
+    }
+    sections
+}
+
+/// The requests that an entry was packed from, duplicates and all.
+pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
+    let entry = Entry::open(Bytes::copy_from_slice(entry))?;
+    let mut requests = Vec::new();
+    for (section, batch) in entry.sections.iter().zip(entry.batches(|_, _| true)?) {
+        let (batch, mut first_row) = (batch?, 0);
+        for run in &section.runs {
+            requests.push(Records {
+                stream: section.stream,
+                producer: run.producer.clone(),
+                sequence: run.sequence,
+                skipped: run.skipped,
+                batch: batch.slice(first_row, run.rows as usize),
+            });
+            first_row += run.rows as usize;
+        }
+    }
+    Ok(requests)
+}
+
+fn encode_columns<'a>(requests: &[&'a Records]) -> Result<Vec<Column<'a, Bytes>>, Malformed> {
+    let schema = requests[0].batch.schema_ref();
+    if requests
+        .iter()
+        .any(|request| request.batch.schema_ref() != schema)
+    {
+        return Err(Malformed::new(
+            "one stream's batches differ in their columns",
+        ));
+    }
+    let encode = |(index, field): (usize, &'a Arc<_>)| {
+        let parts = requests
+            .iter()
+            .map(|request| request.batch.column(index).as_ref());
+        Column::encode(field, &parts.collect::<Vec<_>>())
+    };
+    schema.fields().iter().enumerate().map(encode).collect()
+}
+
+/// An entry whose manifest has been read and checked.
+pub struct Entry {
+    pub stamp: Stamp,
+    pub sections: Vec<Section>,
+    columns: Bytes,
+}
+
+impl Entry {
+    pub fn open(entry: Bytes) -> Result<Self, Malformed> {
+        let Some((&FORMAT_VERSION, bytes)) = entry.split_first() else {
+            return Err(Malformed::new("unknown format version"));
+        };
+        let ((stamp, manifest), columns) =
+            postcard::take_from_bytes::<(Stamp, Block<&[u8]>)>(bytes).map_err(Malformed::new)?;
+        let manifest = manifest.expand(&mut Allowance::new())?;
+        let sections: Vec<Section> = postcard::from_bytes(&manifest).map_err(Malformed::new)?;
+        sections.iter().try_for_each(Section::check)?;
+        let columns = entry.slice_ref(columns);
+        Ok(Self {
+            stamp,
+            sections,
+            columns,
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.columns.len()
+    }
+
+    /// Each section's records, decoded when they are asked for. A column that `is_wanted` refuses,
+    /// by stream and index, has no values.
+    pub fn batches(
+        &self,
+        is_wanted: impl Fn(u64, usize) -> bool,
+    ) -> Result<impl Iterator<Item = Result<RecordBatch, Malformed>>, Malformed> {
+        let columns: Vec<Vec<Column<&[u8]>>> =
+            postcard::from_bytes(&self.columns).map_err(Malformed::new)?;
+        if columns.len() != self.sections.len() {
+            return Err(Malformed::new("the manifest does not match the columns"));
+        }
+        let mut allowance = Allowance::new();
+        let decode = move |(section, columns): (&Section, Vec<Column<&[u8]>>)| {
+            let rows = section.rows();
+            let decoded = columns.into_iter().enumerate().map(|(index, column)| {
+                match is_wanted(section.stream, index) {
+                    true => column.decode(rows, &mut allowance),
+                    false => Ok(column.pass_over(rows)),
+                }
+            });
+            let (fields, arrays): (Vec<_>, Vec<_>) = decoded.collect::<Result<_, _>>()?;
+            let options = RecordBatchOptions::new().with_row_count(Some(rows));
+            RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
+                .map_err(Malformed::new)
+        };
+        Ok(self.sections.iter().zip(columns).map(decode))
+    }
+}

@@ -1,0 +1,79 @@
+//! The records of an entry that are not duplicates.
+//!
+//! They stay packed until they are used. That halves the memory that waits for a cut, and whoever
+//! uses them decodes only the columns that it reads, and finds those still in the processor's cache.
+
+use std::ops::Range;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+
+use crate::Malformed;
+use crate::entry::Entry;
+
+/// The records of one entry that are not duplicates, as [`Seen::admit`](crate::Seen::admit) found.
+pub struct Fresh {
+    pub(crate) entry: Entry,
+    /// For each of the entry's sections, the ranges of rows that are not duplicates.
+    pub(crate) rows: Vec<Vec<Range<usize>>>,
+    /// For each section, how many records its stream already had in this partition.
+    pub(crate) positions: Vec<u64>,
+}
+
+impl Fresh {
+    /// A stream's id and a number of fresh records, for each part of the entry. A stream may have several.
+    pub fn streams(&self) -> impl Iterator<Item = (u64, usize)> {
+        let sections = self.entry.sections.iter().zip(&self.rows);
+        sections.map(|(section, rows)| (section.stream, rows.iter().map(Range::len).sum()))
+    }
+
+    /// How many fresh records there are.
+    pub fn records(&self) -> usize {
+        self.streams().map(|(_, records)| records).sum()
+    }
+
+    /// The memory that they take while packed.
+    pub fn bytes(&self) -> usize {
+        self.entry.bytes()
+    }
+
+    /// Gives `take` the records, a batch at a time with its stream's id. `is_wanted` is given a stream's
+    /// id and a column's index. A column that it refuses keeps its place, and has Arrow's type `Null`.
+    pub fn decode(
+        &self,
+        is_wanted: impl Fn(u64, usize) -> bool,
+        mut take: impl FnMut(u64, RecordBatch),
+    ) -> Result<(), Malformed> {
+        self.decode_with_positions(is_wanted, |stream, _, batch| {
+            take(stream, batch);
+            Ok(())
+        })
+    }
+
+    /// The same, but `take` is also told how many of the stream's records come before the batch in
+    /// this partition. Duplicates do not count, so every reader finds the same positions.
+    pub fn decode_with_positions(
+        &self,
+        is_wanted: impl Fn(u64, usize) -> bool,
+        mut take: impl FnMut(u64, u64, RecordBatch) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let sections = self
+            .entry
+            .sections
+            .iter()
+            .zip(&self.rows)
+            .zip(&self.positions);
+        for (((section, rows), position), batch) in sections.zip(self.entry.batches(is_wanted)?) {
+            let batch = batch?;
+            let slice = |rows: &Range<usize>| batch.slice(rows.start, rows.len());
+            let fresh = match &rows[..] {
+                [] => continue,
+                [all] if all.len() == batch.num_rows() => batch,
+                _ => concat_batches(batch.schema_ref(), &Vec::from_iter(rows.iter().map(slice)))
+                    .map_err(Malformed::new)?,
+            };
+            take(section.stream, *position, fresh)?;
+        }
+        Ok(())
+    }
+}

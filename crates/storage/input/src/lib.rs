@@ -1,0 +1,71 @@
+//! The format of the input log, which gateways write and routers read, and the removal of duplicate
+//! records.
+//!
+//! An [`Appender`] packs many requests into one log entry. All the records of one producer for one
+//! stream go to the same partition. That partition's duplicate filter, [`Seen`], can therefore
+//! discard every repeat by itself. All producers of an ordered table share one partition.
+//!
+//! The crate depends on `log` for storage, and on `hash` for choosing partitions. Start with
+//! `entry.rs` for the format, `appender.rs` for writing, and `seen.rs` for reading.
+
+mod appender;
+mod block;
+mod column;
+mod entry;
+mod fresh;
+mod meter;
+mod packed;
+mod producer;
+mod seen;
+mod vectors;
+mod words;
+
+use arrow::array::RecordBatch;
+
+pub use appender::{Appender, Receipt, Refusal};
+pub use entry::{Stamp, pack, pack_stamped, unpack};
+pub use fresh::Fresh;
+pub use meter::{Meter, Tally};
+pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
+pub use seen::{Progress, Seen};
+
+/// The largest [`Records::bytes`] that is sure to fit in one entry of the log.
+pub const MAX_RECORDS_BYTES: usize = 24 << 20;
+
+/// Sequence numbers stay below this, so that the next one is always a BIGINT.
+pub const SEQUENCE_LIMIT: u64 = i64::MAX as u64;
+
+/// One request's records, numbered from `sequence` within (stream, producer).
+#[derive(Clone, Debug)]
+pub struct Records {
+    /// The stream's id.
+    pub stream: u64,
+    /// Whose numbers they use.
+    pub producer: Producer,
+    /// The first record's number, or 0 if the producer is unnumbered.
+    pub sequence: u64,
+    /// How many numbers just before `sequence` hold no record, and count as seen from now on.
+    pub skipped: u64,
+    /// The records, in exactly the stream's schema.
+    pub batch: RecordBatch,
+}
+
+impl Records {
+    /// The size before compression.
+    pub fn bytes(&self) -> usize {
+        let columns = self.batch.columns().iter();
+        let values: usize = columns.map(|array| column::bytes(array.as_ref())).sum();
+        values + self.producer.bytes() + self.batch.num_rows().div_ceil(8)
+    }
+}
+
+/// An entry that cannot be read, or records that cannot be written as one.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed input entry: {0}")]
+pub struct Malformed(pub String);
+
+impl Malformed {
+    fn new(reason: impl ToString) -> Self {
+        Self(reason.to_string())
+    }
+}

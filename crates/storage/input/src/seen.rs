@@ -1,0 +1,223 @@
+//! The duplicate filter of one input partition.
+//!
+//! For each producer it keeps the ranges of sequence numbers that it has seen. A high-water mark
+//! would not be enough, because requests can be saved out of order, and the retry that fills a gap
+//! may come at any time.
+//!
+//! Its contents for a stream depend only on the entries that it has been given, until it is told to
+//! forget that stream. Every router that reads the same prefix therefore discards the same records,
+//! and so does a replay that starts from a saved filter.
+//!
+//! Records without sequence numbers cannot be deduplicated when their sender retries. But an append
+//! that reported failure may also land in the log twice, so the filter remembers the ids of the
+//! latest entries that had such records.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Entry, Section};
+use crate::{Fresh, Malformed, Producer, Tally};
+
+/// How many entry ids are remembered. A gateway takes at least 20 s to write that many small
+/// entries to a partition, and an append is abandoned after 5 s.
+const ENTRY_IDS_KEPT: usize = 4096;
+
+/// The sequence numbers that a partition has held so far. Cloning it is O(1).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seen {
+    streams: OrdMap<u64, StreamSeen>,
+    /// The ids of the latest entries with unnumbered records, oldest first. Repeats are listed too,
+    /// so that a reader that started later drops the same ids.
+    unnumbered_entries: Vector<u64>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct StreamSeen {
+    producers: OrdMap<Producer, ProducerSeen>,
+    tally: Tally,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct ProducerSeen {
+    numbers: Numbers,
+    duplicates: u64,
+}
+
+/// Which of one producer's records a stream holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The stream's id.
+    pub stream: u64,
+    /// Whose records they are.
+    pub producer: Producer,
+    /// Every number below this is held, and this one is not.
+    pub next_sequence: u64,
+    /// The numbers held beyond the first gap, ascending. No two ranges touch.
+    pub beyond: Vec<Range<u64>>,
+    /// How many of its records have been discarded as repeats.
+    pub duplicates: u64,
+}
+
+impl Seen {
+    /// The entry's records that have not been seen before. An error changes nothing.
+    pub fn admit(&mut self, entry: Bytes) -> Result<Fresh, Malformed> {
+        let entry = Entry::open(entry)?;
+        let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
+        let is_repeat =
+            runs.any(|run| run.producer.is_unnumbered()) && self.note_entry(entry.stamp.id);
+        let note = |section: &Section| {
+            let stream = self.streams.entry(section.stream).or_default();
+            let position = stream.tally.records.total();
+            let rows = stream.note(section, entry.stamp.time_micros, is_repeat);
+            (rows, position)
+        };
+        let (rows, positions) = entry.sections.iter().map(note).unzip();
+        Ok(Fresh {
+            entry,
+            rows,
+            positions,
+        })
+    }
+
+    /// The ids of the streams that it holds anything for.
+    pub fn streams(&self) -> impl Iterator<Item = u64> {
+        self.streams.keys().copied()
+    }
+
+    /// How many records of a stream it has admitted.
+    pub fn records(&self, stream: u64) -> u64 {
+        (self.streams.get(&stream)).map_or(0, |stream| stream.tally.records.total())
+    }
+
+    /// Frees all that it holds for a stream that has been dropped.
+    pub fn forget(&mut self, stream: u64) {
+        self.streams.remove(&stream);
+    }
+
+    /// Each stream's id and counts.
+    pub fn tallies(&self) -> Vec<(u64, Tally)> {
+        let streams = self.streams.iter();
+        Vec::from_iter(streams.map(|(id, stream)| (*id, stream.tally.clone())))
+    }
+
+    /// Every producer's progress, ordered by stream and producer.
+    pub fn producers(&self) -> Vec<Progress> {
+        self.producers_since(&Self::default())
+    }
+
+    /// The progress of those that have changed since this filter was `earlier`.
+    pub fn producers_since(&self, earlier: &Self) -> Vec<Progress> {
+        let mut changed = Vec::new();
+        for (id, stream) in &self.streams {
+            // A producer is removed only with its stream, so all the earlier producers are still
+            // here, in the same order.
+            let before = earlier.streams.get(id).into_iter();
+            let mut before = before.flat_map(|stream| &stream.producers).peekable();
+            for (producer, seen) in &stream.producers {
+                let old = before.next_if(|(old, _)| *old == producer);
+                if old.is_none_or(|(_, old)| old != seen) {
+                    let beyond = seen.numbers.beyond.iter();
+                    changed.push(Progress {
+                        stream: *id,
+                        producer: producer.clone(),
+                        next_sequence: seen.numbers.next,
+                        beyond: beyond.map(|(&start, &end)| start..end).collect(),
+                        duplicates: seen.duplicates,
+                    });
+                }
+            }
+        }
+        changed
+    }
+
+    /// Remembers an entry's id, and returns whether it was known.
+    fn note_entry(&mut self, id: u64) -> bool {
+        let was_known = self.unnumbered_entries.contains(&id);
+        if self.unnumbered_entries.len() >= ENTRY_IDS_KEPT {
+            self.unnumbered_entries.pop_front();
+        }
+        self.unnumbered_entries.push_back(id);
+        was_known
+    }
+}
+
+impl StreamSeen {
+    /// Marks a section's numbers as seen, and returns the rows of those that were new. `is_repeat`
+    /// says that the log has repeated the whole entry.
+    fn note(&mut self, section: &Section, time_micros: i64, is_repeat: bool) -> Vec<Range<usize>> {
+        let mut fresh: Vec<Range<usize>> = Vec::new();
+        let mut first_row = 0;
+        let runs = section.runs.iter();
+        for run in runs.filter(|run| run.rows > 0 || run.skipped > 0) {
+            let seen = self.producers.entry(run.producer.clone()).or_default();
+            let rows = u64::from(run.rows);
+            let numbers = match (run.producer.is_unnumbered(), is_repeat) {
+                (true, true) => 0..0,
+                (true, false) => seen.numbers.next..seen.numbers.next + rows,
+                (false, _) => {
+                    (seen.numbers).insert(run.sequence - run.skipped..run.sequence, drop);
+                    run.sequence..run.sequence + rows
+                }
+            };
+            let row = |number: u64| first_row + (number - numbers.start) as usize;
+            let mut admitted = 0;
+            seen.numbers.insert(numbers.clone(), |new| {
+                admitted += new.end - new.start;
+                match fresh.last_mut() {
+                    Some(last) if last.end == row(new.start) => last.end = row(new.end),
+                    _ => fresh.push(row(new.start)..row(new.end)),
+                }
+            });
+            seen.duplicates += rows - admitted;
+            self.tally.records.add(admitted, time_micros);
+            self.tally.duplicates.add(rows - admitted, time_micros);
+            first_row += run.rows as usize;
+        }
+        fresh
+    }
+}
+
+/// A set of sequence numbers: all below `next`, and ranges above it that touch nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Numbers {
+    next: u64,
+    /// Each range's end, by its start.
+    beyond: OrdMap<u64, u64>,
+}
+
+impl Numbers {
+    /// Adds `range`, and reports in ascending order the parts of it that were missing.
+    fn insert(&mut self, range: Range<u64>, mut report: impl FnMut(Range<u64>)) {
+        let mut start = range.start.max(self.next);
+        if start >= range.end {
+            return;
+        }
+        // Numbers below `covered` are known to be held or have been reported.
+        let mut covered = start;
+        if let Some((&before, &end)) = self.beyond.get_prev(&start)
+            && end >= start
+        {
+            self.beyond.remove(&before);
+            (start, covered) = (before, end);
+        }
+        while let Some((&after, &end)) = self.beyond.get_next(&covered)
+            && after <= range.end
+        {
+            self.beyond.remove(&after);
+            report(covered..after);
+            covered = end;
+        }
+        if covered < range.end {
+            report(covered..range.end);
+        }
+        let end = covered.max(range.end);
+        if start == self.next {
+            self.next = end;
+        } else {
+            self.beyond.insert(start, end);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The log in Kafka: two topics, with no transactions and no consumer groups.
+//!
+//! A broker serves one request at a time on each connection, so the topics share no client, and a
+//! control entry never queues behind a bulk one. Each client costs a thread and a connection for
+//! every broker, so none is made before it is needed.
+
+mod admin;
+mod consumers;
+mod producers;
+mod reader;
+mod security_errors;
+mod settings;
+mod topics;
+
+use std::{fmt::Display, ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use crate::{
+    Brokers, Damage, Log, LogError, Partition, Partitions, Reader, Topic, check_size,
+    damage::DamageList,
+};
+use consumers::Consumers;
+use producers::Producers;
+use reader::Copies;
+use topics::Topics;
+
+struct KafkaLog {
+    counts: Partitions,
+    producers: [Producers; Topic::ALL.len()],
+    copies: Arc<Copies>,
+}
+
+/// Checks the topics, first making them if they are absent and `create` gives their sizes.
+pub async fn open(
+    brokers: &Brokers,
+    prefix: &str,
+    create: Option<Partitions>,
+) -> Result<Arc<dyn Log>, LogError> {
+    let topics = Topics::connect(brokers, prefix)?;
+    let counts = async {
+        if let Some(counts) = create {
+            topics.create_if_absent(counts).await?;
+        }
+        topics.check().await
+    };
+    let counts = match counts.await {
+        Err(error @ LogError::Unavailable(_)) if !brokers.settings.is_empty() => {
+            return Err(security_errors::find(brokers)
+                .await
+                .map_or(error, unavailable));
+        }
+        outcome => outcome?,
+    };
+    Ok(Arc::new(KafkaLog {
+        counts,
+        producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
+        copies: Arc::new(Copies {
+            consumers: Topic::ALL.map(|topic| Consumers::new(brokers, topic, topics.name(topic))),
+            topics,
+            damage: DamageList::default(),
+        }),
+    }))
+}
+
+#[async_trait]
+impl Log for KafkaLog {
+    fn partitions(&self, topic: Topic) -> u32 {
+        self.counts.of(topic)
+    }
+
+    fn prepare(&self, topic: Topic) {
+        self.producers[topic as usize].prepare(self.counts.of(topic));
+    }
+
+    async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        self.counts.check(partition)?;
+        check_size(&bytes)?;
+        let producers = &self.producers[partition.topic as usize];
+        producers.append(partition.index, &bytes).await
+    }
+
+    async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
+        self.counts.check(partition)?;
+        self.copies.clone().read(partition, from)
+    }
+
+    async fn damage(&self) -> Vec<Damage> {
+        let copies = &self.copies;
+        copies.damage.review(|damage| copies.is_gone(damage)).await
+    }
+
+    async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
+        self.counts.check(partition)?;
+        self.copies.topics.bounds(partition).await
+    }
+
+    async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
+        let held = self.bounds(partition).await?;
+        if before <= held.start {
+            return Ok(());
+        }
+        self.copies
+            .topics
+            .trim(partition, before.min(held.end))
+            .await
+    }
+}
+
+/// The key of an entry's message.
+fn checksum(entry: &[u8]) -> [u8; 4] {
+    crc32fast::hash(entry).to_le_bytes()
+}
+
+fn unavailable(error: impl Display) -> LogError {
+    LogError::Unavailable(format!("Kafka: {error}"))
+}

@@ -1,0 +1,164 @@
+//! The settings that the promises need, and those that make failover quick. See docs/kafka.md.
+
+use rdkafka::ClientConfig;
+
+use crate::{Brokers, MAX_ENTRY_BYTES, REQUEST_TIMEOUT, Topic};
+
+pub const REPLICAS: usize = 3;
+const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
+/// How long a broker may hold a fetch for which it has nothing.
+const FETCH_WAIT_MS: u32 = 100;
+
+/// A topic setting, what goes wrong without it, and which other values are as good.
+pub struct Requirement {
+    pub name: &'static str,
+    pub value: &'static str,
+    pub otherwise: &'static str,
+    or_more: bool,
+}
+
+impl Requirement {
+    const fn exactly(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
+        Self {
+            name,
+            value,
+            otherwise,
+            or_more: false,
+        }
+    }
+
+    const fn at_least(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
+        Self {
+            or_more: true,
+            ..Self::exactly(name, value, otherwise)
+        }
+    }
+
+    pub fn is_met_by(&self, found: &str) -> bool {
+        match (found.parse::<i64>(), self.value.parse::<i64>()) {
+            (Ok(found), Ok(least)) if self.or_more => found >= least,
+            _ => found == self.value,
+        }
+    }
+}
+
+#[rustfmt::skip]
+pub const REQUIREMENTS: [Requirement; 7] = [
+    Requirement::at_least("min.insync.replicas", "2", "one disk may hold the only copy"),
+    Requirement::exactly("flush.messages", "1", "a power loss erases acknowledged entries"),
+    Requirement::exactly("unclean.leader.election.enable", "false", "a stale copy may take over"),
+    Requirement::exactly("cleanup.policy", "delete", "compaction leaves gaps"),
+    Requirement::exactly("retention.ms", "-1", "entries still needed are deleted by age"),
+    Requirement::exactly("retention.bytes", "-1", "entries still needed are deleted by size"),
+    Requirement::at_least("max.message.bytes", "34603008", "the largest entries are refused"),
+];
+
+/// Given to new topics, but not insisted on.
+pub const PREFERENCES: [(&str, &str); 3] = [
+    // Trimming frees whole segments, and a broker checks each last one after a crash.
+    ("segment.bytes", "67108864"),
+    ("file.delete.delay.ms", "1000"),
+    // Otherwise brokers refuse a producer whose clock is ahead.
+    ("message.timestamp.type", "LogAppendTime"),
+];
+
+pub fn client(brokers: &Brokers) -> ClientConfig {
+    let mut config = ClientConfig::new();
+    config
+        .set("bootstrap.servers", &brokers.addresses)
+        .set("client.id", "skewproof")
+        .set("allow.auto.create.topics", "false")
+        .set("enable.metrics.push", "false")
+        .set("socket.nagle.disable", "true")
+        .set("socket.timeout.ms", "1000")
+        .set("socket.connection.setup.timeout.ms", "1000")
+        .set("topic.metadata.refresh.interval.ms", "500")
+        .set("metadata.max.age.ms", "60000")
+        .set("retry.backoff.ms", "20")
+        .set("retry.backoff.max.ms", "100")
+        .set("reconnect.backoff.ms", "20")
+        .set("reconnect.backoff.max.ms", "200");
+    config.extend(brokers.settings.iter().cloned());
+    config
+}
+
+/// How long a broker may be silent before another is tried. Larger entries get longer.
+fn timeout_ms(topic: Topic) -> u32 {
+    match topic {
+        Topic::Control => 1000,
+        Topic::Input => 2000,
+    }
+}
+
+pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
+    let mut config = client(brokers);
+    config
+        .set("acks", "all")
+        .set("enable.idempotence", "true")
+        .set("linger.ms", "0")
+        // A broker serves requests one by one, each with its own fsync. With one request in flight,
+        // the entries that wait share the next one.
+        .set("max.in.flight", "1")
+        .set("batch.size", (4 << 20).to_string())
+        .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
+        .set("queue.buffering.max.kbytes", (256 << 10).to_string())
+        .set(
+            "message.timeout.ms",
+            REQUEST_TIMEOUT.as_millis().to_string(),
+        )
+        .set("request.timeout.ms", timeout_ms(topic).to_string())
+        .set("socket.timeout.ms", timeout_ms(topic).to_string());
+    config
+}
+
+/// What every consumer starts from. Any request may queue behind a fetch that the broker holds, and
+/// librdkafka warns unless a second is left after that.
+pub fn any_consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
+    let timeout_ms = timeout_ms(topic).max(FETCH_WAIT_MS + 1000);
+    let mut config = client(brokers);
+    config
+        .set("fetch.wait.max.ms", FETCH_WAIT_MS.to_string())
+        .set("socket.timeout.ms", timeout_ms.to_string());
+    config
+}
+
+pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
+    let mut config = any_consumer(brokers, topic);
+    config
+        // The client insists on a group's name, but never joins it or commits to it.
+        .set("group.id", "skewproof")
+        .set("enable.auto.commit", "false")
+        .set("enable.auto.offset.store", "false")
+        .set("auto.offset.reset", "error")
+        .set("isolation.level", "read_uncommitted")
+        // After a batch that fails this check, librdkafka parses on from the wrong place, and can abort the
+        // process. Each entry has a checksum of its own as its key.
+        .set("check.crcs", "false")
+        .set("fetch.error.backoff.ms", "20")
+        .set("fetch.queue.backoff.ms", "5")
+        .set("max.partition.fetch.bytes", (4 << 20).to_string())
+        .set("fetch.max.bytes", (16 << 20).to_string())
+        .set("queued.max.messages.kbytes", (16 << 10).to_string());
+    config
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn topics_take_whatever_producers_may_send() {
+        let limit = REQUIREMENTS.iter().find(|r| r.name == "max.message.bytes");
+        assert_eq!(limit.unwrap().value, MAX_MESSAGE_BYTES.to_string());
+    }
+
+    #[test]
+    fn a_held_fetch_leaves_a_second_for_the_next_request() {
+        let brokers = Brokers::new("localhost:9092".into(), None).unwrap();
+        for topic in Topic::ALL {
+            let config = consumer(&brokers, topic);
+            let ms = |name| config.get(name).unwrap().parse::<u32>().unwrap();
+            assert!(ms("fetch.wait.max.ms") + 1000 <= ms("socket.timeout.ms"));
+        }
+    }
+}

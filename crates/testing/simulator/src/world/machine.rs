@@ -1,0 +1,108 @@
+//! The machine under a node. Its clock and its disk outlive the node's processes.
+
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use skewproof_control::{Mark, Role};
+use skewproof_net::{Host, Usage, Work, hangup};
+use tokio::time::Instant;
+
+use super::network::Network;
+use super::thread::Prices;
+use crate::random::{Random, lock};
+
+pub const FIRST_WALL_MICROS: i64 = 1_800_000_000_000_000;
+
+pub struct Machine {
+    /// The node's name, and its address too.
+    pub name: String,
+    pub role: Role,
+    network: Network,
+    started: Instant,
+    skew_micros: Mutex<i64>,
+    /// Every mark that the disk has held.
+    marks: Mutex<Vec<Mark>>,
+    last_sent: Mutex<Bytes>,
+    rows_read: Mutex<usize>,
+}
+
+impl Machine {
+    pub fn new(role: Role, number: usize, network: Network) -> Self {
+        Self {
+            name: format!("{}-{number}", role.name()),
+            role,
+            network,
+            started: Instant::now(),
+            skew_micros: Mutex::default(),
+            marks: Mutex::default(),
+            last_sent: Mutex::default(),
+            rows_read: Mutex::default(),
+        }
+    }
+
+    pub fn skew_clock(&self, micros: i64) {
+        *lock(&self.skew_micros) = micros;
+    }
+
+    /// Closes its connection to a coordinator.
+    pub fn hang_up_on(&self, coordinator: &Self) {
+        if let Some(message) = hangup(&lock(&self.last_sent)) {
+            (self.network).send(&self.name, &coordinator.name, message, None);
+        }
+    }
+
+    /// Sends a message from a thread that is busy until `ready_at`, behind its earlier ones.
+    pub fn send_at(&self, ready_at: Instant, to: &str, message: Bytes) {
+        *lock(&self.last_sent) = message.clone();
+        self.network.send(&self.name, to, message, Some(ready_at));
+    }
+
+    pub fn prices(&self) -> Prices {
+        self.network.prices()
+    }
+
+    pub fn count(&self, work: Work) {
+        if let Work::RowsRead(rows) = work {
+            *lock(&self.rows_read) += rows;
+        }
+    }
+
+    /// How many rows the reads on this machine have visited.
+    pub fn rows_read(&self) -> usize {
+        *lock(&self.rows_read)
+    }
+
+    pub fn empty_disk(&self) {
+        lock(&self.marks).clear();
+    }
+
+    /// Puts the disk back as it was at some earlier time.
+    pub fn age_disk(&self, random: &Random) {
+        let mut marks = lock(&self.marks);
+        let kept = random.within(0..marks.len() + 1);
+        marks.truncate(kept);
+    }
+}
+
+impl Host for Machine {
+    fn send(&self, to: &str, message: Bytes) {
+        *lock(&self.last_sent) = message.clone();
+        self.network.send(&self.name, to, message, None);
+    }
+
+    fn wall_micros(&self) -> i64 {
+        FIRST_WALL_MICROS + self.started.elapsed().as_micros() as i64 + *lock(&self.skew_micros)
+    }
+
+    fn usage(&self) -> Usage {
+        Usage::default()
+    }
+
+    fn witnessed(&self) -> Option<Mark> {
+        lock(&self.marks).last().copied()
+    }
+
+    fn witness(&self, mark: Mark) {
+        lock(&self.marks).push(mark);
+    }
+}

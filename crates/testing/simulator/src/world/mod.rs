@@ -1,0 +1,223 @@
+//! The simulated machines, network, log and checkpoint store, with the real nodes running on them.
+
+pub mod bucket;
+pub mod machine;
+pub mod network;
+mod process;
+pub mod storage;
+pub mod thread;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use skewproof_client::Client;
+use skewproof_control::{Node, Role};
+use skewproof_coordinator as coordinator;
+use skewproof_coordinator::Policy;
+use skewproof_net::Endpoint;
+use skewproof_router as router;
+use skewproof_worker as worker;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use self::bucket::Bucket;
+pub use self::machine::Machine;
+use self::network::Network;
+pub use self::process::Process;
+use self::storage::Storage;
+use self::thread::Thread;
+use crate::random::Random;
+use crate::setup::Setup;
+use crate::verdict::{Promise, Verdict};
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct World {
+    pub network: Network,
+    pub storage: Storage,
+    pub bucket: Bucket,
+    pub verdict: Verdict,
+    random: Random,
+    policy: Policy,
+    /// A node that exits with an error containing this text is restarted, and its exit does not
+    /// fail the run.
+    expected_exit: Option<&'static str>,
+    machines: Rc<RefCell<Vec<Arc<Machine>>>>,
+    running: Rc<RefCell<BTreeMap<String, Running>>>,
+}
+
+#[derive(Clone)]
+struct Running {
+    process: Process,
+    client: Option<Client>,
+}
+
+impl World {
+    /// Starts the cluster that `setup` describes.
+    pub fn new(
+        setup: &Setup,
+        random: &Random,
+        verdict: Verdict,
+        expected_exit: Option<&'static str>,
+    ) -> Self {
+        let network = Network::new(random.fork());
+        spawn_local(network.clone().run());
+        Self::on(network, setup, random, verdict, expected_exit)
+    }
+
+    /// Starts a cluster with its own log and disks. Its nodes take their addresses from any others.
+    pub fn on(
+        network: Network,
+        setup: &Setup,
+        random: &Random,
+        verdict: Verdict,
+        expected_exit: Option<&'static str>,
+    ) -> Self {
+        let storage_random = random.fork();
+        let world = Self {
+            network,
+            storage: Storage::new(setup.partitions, storage_random.clone()),
+            bucket: Bucket::new(setup.shard_bytes, storage_random.fork()),
+            verdict,
+            random: random.fork(),
+            policy: setup.policy.clone(),
+            expected_exit,
+            machines: Rc::default(),
+            running: Rc::default(),
+        };
+        for (role, count) in setup.nodes {
+            (0..count).for_each(|_| drop(world.add_machine(role)));
+        }
+        world.start_all();
+        world
+    }
+
+    pub fn add_machine(&self, role: Role) -> Arc<Machine> {
+        let machine = Machine::new(role, self.machines_of(role).len(), self.network.clone());
+        let machine = Arc::new(machine);
+        self.machines.borrow_mut().push(machine.clone());
+        machine
+    }
+
+    pub fn machines(&self) -> Vec<Arc<Machine>> {
+        self.machines.borrow().clone()
+    }
+
+    pub fn machines_of(&self, role: Role) -> Vec<Arc<Machine>> {
+        let mut machines = self.machines();
+        machines.retain(|machine| machine.role == role);
+        machines
+    }
+
+    pub fn process(&self, machine: &Machine) -> Option<Process> {
+        Some(self.running.borrow().get(&machine.name)?.process.clone())
+    }
+
+    pub fn kill(&self, machine: &Machine) {
+        if let Some(running) = self.running.borrow_mut().remove(&machine.name) {
+            running.process.kill();
+            // A machine that loses its power closes nothing.
+            if self.random.chance(0.5) {
+                self.hang_up(machine);
+            }
+        }
+    }
+
+    /// Closes the machine's connections to the coordinators.
+    pub fn hang_up(&self, machine: &Machine) {
+        for coordinator in self.machines_of(Role::Coordinator) {
+            machine.hang_up_on(&coordinator);
+        }
+    }
+
+    pub fn start_all(&self) {
+        for machine in self.machines() {
+            self.start(&machine);
+        }
+    }
+
+    /// Starts the machine's node, unless it is running.
+    pub fn start(&self, machine: &Arc<Machine>) {
+        let Machine { name, role, .. } = &**machine;
+        if self.process(machine).is_some() {
+            return;
+        }
+        let node = Node {
+            name: name.as_str().into(),
+            incarnation: self.random.any(),
+            role: *role,
+            address: name.as_str().into(),
+        };
+        let coordinators = self.machines_of(Role::Coordinator);
+        let coordinators: Vec<_> = coordinators.iter().map(|c| c.name.clone()).collect();
+        let thread = Arc::new(Thread::new(machine.clone()));
+        let endpoint = Endpoint::new(node, &coordinators, thread.clone());
+        let (inbox, log) = (self.network.listen(name), self.storage.connect(name));
+        let (process, mut client) = (Process::new(name, self.verdict.clone()), None);
+        process.spawn(endpoint.clone().heartbeats(machine.clone()));
+        let store = self.bucket.connect();
+        let tasks = match role {
+            Role::Coordinator => {
+                vec![
+                    coordinator::run(endpoint, inbox, log, store, self.policy.clone())
+                        .boxed_local(),
+                ]
+            }
+            Role::Router => vec![router::run(endpoint, inbox, log, store).boxed_local()],
+            Role::Worker => vec![worker::run(endpoint, inbox, store, None).boxed_local()],
+            Role::Gateway => {
+                let (handle, tasks) = Client::new(endpoint, inbox, log);
+                client = Some(handle);
+                tasks.into_iter().map(FutureExt::boxed_local).collect()
+            }
+        };
+        for task in tasks {
+            let (world, machine) = (self.clone(), machine.clone());
+            let task = thread.clone().run(task);
+            process.spawn(task.map(move |result| world.exited(machine, &result)));
+        }
+        (self.running.borrow_mut()).insert(name.clone(), Running { process, client });
+    }
+
+    fn exited(self, machine: Arc<Machine>, result: &anyhow::Result<()>) {
+        let evidence = format!("{} stopped: {result:?}", machine.name);
+        if !self
+            .expected_exit
+            .is_some_and(|expected_exit| evidence.contains(expected_exit))
+        {
+            return self.verdict.broken(Promise::Survives, evidence);
+        }
+        self.verdict.count("nodes that refused to go on", 1);
+        self.kill(&machine);
+        spawn_local(async move {
+            sleep(Duration::from_millis(200)).await;
+            self.start(&machine);
+        });
+    }
+
+    /// Runs a request inside a gateway, so that it pauses and dies with it. `None` if it dies. Like a
+    /// real request, it goes on when its caller stops waiting.
+    pub async fn ask<T: 'static, F: Future<Output = T> + 'static>(
+        &self,
+        gateway: &Machine,
+        request: impl FnOnce(Client) -> F,
+    ) -> Option<T> {
+        let running = self.running.borrow().get(&gateway.name)?.clone();
+        running.process.spawn(request(running.client?)).await.ok()
+    }
+
+    pub fn any_gateway(&self) -> Arc<Machine> {
+        self.random.pick(&self.machines_of(Role::Gateway))
+    }
+
+    /// Ends every node, which also frees the cycles between them and the world.
+    pub fn kill_all(&self) {
+        for machine in self.machines() {
+            self.kill(&machine);
+        }
+    }
+}

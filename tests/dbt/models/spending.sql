@@ -1,0 +1,3 @@
+{{ config(materialized='materialized_view') }}
+
+select customer, sum(amount) as spent from {{ source('shop', 'orders') }} group by customer

@@ -1,0 +1,72 @@
+"""A user with --create-views may change only its own views, and only within its quota."""
+
+import psycopg
+import pyarrow as pa
+import pytest
+
+from harness import ARROW, arrow, eventually
+from secured import Credentials, SecuredCluster
+
+COUNT = "SELECT COUNT(*) FROM s"
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory):
+    credentials = Credentials(tmp_path_factory.mktemp("credentials"))
+    for name in ("ann", "bob"):
+        credentials.add_user(name, "--create-views", "--max-views", "3")
+    credentials.add_user("small", "--create-views", "--max-view-memory-mib", "4")
+    with SecuredCluster(tmp_path_factory.mktemp("secured"), credentials, "--gateways", 2, workers=2) as cluster:
+        cluster.sql(f"CREATE STREAM s (k BIGINT); CREATE MATERIALIZED VIEW main AS {COUNT}")
+        with cluster.connect(user="bob") as bob:
+            bob.execute(f"CREATE MATERIALIZED VIEW bobs AS {COUNT}")
+        yield cluster
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DROP MATERIALIZED VIEW main",
+        "DROP MATERIALIZED VIEW bobs",
+        "DROP STREAM s CASCADE",
+        "CREATE STREAM more (k INT)",
+        "CREATE TABLE more (k INT PRIMARY KEY)",
+        "ALTER MATERIALIZED VIEW bobs SET (memory_limit = '1 kB')",
+        "ALTER MATERIALIZED VIEW main RESUME",
+        f"CREATE OR REPLACE MATERIALIZED VIEW main AS {COUNT}",
+        f"CREATE MATERIALIZED VIEW urgent WITH (priority = 'critical') AS {COUNT}",
+        "SELECT skewproof.drain('worker-0')",
+        "INSERT INTO s VALUES (1)",
+    ],
+)
+def test_an_owner_cannot_touch_what_is_not_its_own(secured, statement):
+    with secured.connect(1, "ann") as ann, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        ann.execute(statement)
+
+
+def test_an_owner_creates_alters_and_drops_views_up_to_its_quota(secured):
+    with secured.connect(1, "ann") as ann:
+        for name in "abc":
+            ann.execute(f"CREATE MATERIALIZED VIEW {name} AS {COUNT}")
+        with pytest.raises(psycopg.errors.ConfigurationLimitExceeded, match="limit of 3 views"):
+            ann.execute(f"CREATE MATERIALIZED VIEW d AS {COUNT}")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            ann.execute("ALTER MATERIALIZED VIEW a SET (priority = 'critical')")
+        ann.execute("ALTER MATERIALIZED VIEW a SET (on_error = 'skip'); DROP MATERIALIZED VIEW b")
+        ann.execute(f"CREATE MATERIALIZED VIEW d AS {COUNT}")
+        ann.execute(f"CREATE OR REPLACE MATERIALIZED VIEW d AS {COUNT}")
+        owned = ann.execute("SELECT view FROM skewproof.views WHERE owner = 'ann' ORDER BY 1").fetchall()
+        assert owned == [("a",), ("c",), ("d",)]
+    secured.sql("DROP MATERIALIZED VIEW a, c, d")
+
+
+def test_a_user_beyond_its_memory_loses_only_its_own_large_view(secured):
+    with secured.connect(user="small") as small:
+        small.execute("CREATE MATERIALIZED VIEW large AS SELECT k, COUNT(*) FROM s GROUP BY k")
+        small.execute(f"CREATE MATERIALIZED VIEW tiny AS {COUNT}")
+    secured.produce("s", "p", 0, arrow(pa.table({"k": range(400_000)})), ARROW)
+    suspended = "SELECT view, reason FROM skewproof.views WHERE state = 'suspended'"
+    ((view, reason),) = eventually(lambda: secured.sql(suspended))
+    assert view == "large" and 'user "small"' in reason
+    for name in ("main", "bobs", "tiny"):
+        secured.await_rows(f"SELECT * FROM {name}", [(400_000,)])
