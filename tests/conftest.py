@@ -1,7 +1,10 @@
 """Fixtures that every end-to-end test can ask for."""
 
+import os
+
 import pytest
 
+import failures
 from harness import Cluster, Kafka
 
 
@@ -11,6 +14,15 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if "trial" not in item.fixturenames:
             item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """Leaves a note of each failure, which scripts/test prints when everything has run."""
+    report = yield
+    if report.failed and (notes := os.environ.get("SKEWPROOF_FAILURES")):
+        failures.note_python_failure(notes, item, call, report)
+    return report
 
 
 @pytest.fixture(scope="session")

@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -53,6 +54,18 @@ def threads(pid):
         return len(os.listdir(f"/proc/{pid}/task"))
     except OSError:
         return 0
+
+
+_port_holders = []
+
+
+def reserve_port():
+    """A loopback port that the kernel gives to nobody else while the tests run, although a server can listen on it."""
+    holder = socket.socket()
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    _port_holders.append(holder)
+    return holder.getsockname()[1]
 
 
 def ndjson(records):

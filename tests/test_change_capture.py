@@ -5,14 +5,13 @@ import json
 import os
 import random
 import signal
-import socket
 import subprocess
 import uuid
 from pathlib import Path
 
 import psycopg
 
-from harness import PATIENCE, ROOT, Cluster, eventually
+from harness import PATIENCE, ROOT, Cluster, eventually, reserve_port
 from postgres import Postgres
 from test_kafka_topics import Topic
 
@@ -126,22 +125,12 @@ def is_streaming(server):
         return connection.execute("SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'").fetchall()
 
 
-@contextlib.contextmanager
-def reserved_port():
-    """A port that the kernel gives to nobody else, although a server can listen on it."""
-    with socket.socket() as holder:
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        holder.bind(("127.0.0.1", 0))
-        yield holder.getsockname()[1]
-
-
 def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_of_both(tmp_path, kafka):
     copy = ["dependency:copy-dependencies", f"-DoutputDirectory={tmp_path}/jars"]
     subprocess.run(["mvn", "-q", "-B", "-f", ROOT / "tests/debezium/pom.xml", *copy], check=True)
     prefix = f"shop-{uuid.uuid4().hex}"
     with (
-        reserved_port() as port,
-        Postgres("wal_level=logical", port=port) as server,
+        Postgres("wal_level=logical", port=reserve_port()) as server,
         Cluster(tmp_path / "cluster", "--gateways", 2, "--checkpoint-interval-ms", 500) as cluster,
     ):
         with server.connect() as connection:

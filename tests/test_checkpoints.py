@@ -7,7 +7,6 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import CSV, ROOT, Cluster, eventually, ndjson
+from harness import CSV, ROOT, Cluster, eventually, ndjson, reserve_port
 
 S3_SERVER = os.environ.get("SKEWPROOF_S3_SERVER", str(ROOT / "target/tools/bin/s3s-fs"))
 QUICK = ["--checkpoint-interval-ms", 200, "--input-partitions", 2]
@@ -234,8 +233,7 @@ class S3:
         self.root, settings = directory / "s3", directory / "s3.settings"
         self.folder = self.root / "bucket/some/prefix"
         (self.root / "bucket").mkdir(parents=True)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.port = reserve_port()
         settings.write_text(
             f"endpoint = http://127.0.0.1:{self.port}\nallow_http = true\n"
             "# The keys\nAWS_ACCESS_KEY_ID=tester\nsecret_access_key=not-a-secret\n"

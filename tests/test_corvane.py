@@ -68,6 +68,13 @@ def requests(length, dice):
     return [[(start, end) for start, end in ranges if start < end] for ranges in rounds]
 
 
+def with_a_lasting_gap(rounds):
+    """The first record is sent only in the last round, so that every version read before then has a gap."""
+    without = [[(max(1, start), end) for start, end in ranges if end > 1] for ranges in rounds]
+    without[-1].append((0, 1))
+    return without
+
+
 def read_version(connection, views):
     connection.execute("BEGIN READ ONLY")
     prefix = {}
@@ -85,11 +92,13 @@ def test_both_views_are_exact_during_and_after_a_run_with_retries(tmp_path, log,
         cluster.sql(corvane.schema)
         reached = {number: threading.Event() for number in range(ROUNDS)}
         read = {number: threading.Event() for number in CHECKED_ROUNDS}
+        gapped = next(source for source in corvane.records if source[0] == "task_usage")
 
         def produce(source):
             (stream, producer), dice = source, random.Random(repr(source))
             table = corvane.records[source]
-            for number, ranges in enumerate(requests(len(table), dice)):
+            rounds = requests(len(table), dice)
+            for number, ranges in enumerate(with_a_lasting_gap(rounds) if source == gapped else rounds):
                 for start, end in ranges:
                     cluster.produce(stream, producer, start, arrow(table[start:end]), ARROW, dice.randrange(2))
                 if stream == "task_usage":

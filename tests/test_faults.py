@@ -1,5 +1,6 @@
 """Every promise holds under each scenario of faults/scenarios.py. Several run at once if there are cores."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -12,12 +13,20 @@ from faults.scenarios import SCENARIOS
 from faults.trial import CORES
 
 CORES_EACH = 4
+SIDE_BY_SIDE = max(1, CORES // CORES_EACH)
 LONGEST_SECONDS = 1200
+
+
+def cores_for(name):
+    """`overload` measures what the last core can do, so no scenario that runs beside it may use that one."""
+    cores = sorted(os.sched_getaffinity(0))
+    return cores if name == "overload" or SIDE_BY_SIDE == 1 else cores[:-1]
 
 
 def play(name, directory):
     with open(directory / "report", "w") as report:
-        command = [sys.executable, "-m", "faults", name, directory]
+        cores = ",".join(map(str, cores_for(name)))
+        command = ["taskset", "--cpu-list", cores, sys.executable, "-m", "faults", name, directory]
         streams = {"stdout": report, "stderr": report}
         code = subprocess.run(command, cwd=Path(__file__).parent, timeout=LONGEST_SECONDS, **streams).returncode
     text = (directory / "report").read_text()
@@ -29,7 +38,7 @@ def play(name, directory):
 @pytest.fixture(scope="module")
 def plays(request, tmp_path_factory):
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
-    pool = ThreadPoolExecutor(max(1, CORES // CORES_EACH))
+    pool = ThreadPoolExecutor(SIDE_BY_SIDE)
     yield {name: pool.submit(play, name, tmp_path_factory.mktemp(name)) for name in chosen}
     pool.shutdown(cancel_futures=True)
 
@@ -39,4 +48,5 @@ def plays(request, tmp_path_factory):
 def test_promises_hold(plays, name):
     code, report, directory = plays[name].result()
     print(report)
-    assert code == 0, f"the history and the nodes' output are in {directory}"
+    ending = "\n".join(report.splitlines()[-20:])
+    assert code == 0, f"the history and the nodes' output are in {directory}\n{ending}"

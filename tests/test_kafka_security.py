@@ -1,9 +1,7 @@
 """TLS and SASL to real brokers."""
 
 import json
-import socket
 import subprocess
-from contextlib import ExitStack
 from types import SimpleNamespace
 
 import psycopg
@@ -11,7 +9,7 @@ import pytest
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, ndjson
+from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, ndjson, reserve_port
 from secured import Credentials
 
 PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"sesame\";"
@@ -26,8 +24,7 @@ def brokers(tmp_path_factory):
     (keys / "broker.pem").write_text((keys / "node.key").read_text() + (keys / "node.pem").read_text())
     kafka = Kafka(home / "brokers")
     kafka.script("create")
-    with ExitStack() as held:
-        ports = [held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(6)]
+    ports = [reserve_port() for _ in range(6)]
     try:
         for broker, clear, sealed in zip(json.loads(kafka.script("status", "--json"))["brokers"], ports, ports[3:]):
             settings = {

@@ -2,14 +2,13 @@
 
 import json
 import re
-import socket
 import subprocess
 from contextlib import contextmanager
 from urllib.error import HTTPError
 from urllib.parse import urlencode, urlsplit
 from urllib.request import urlopen
 
-from harness import ROOT, eventually, ndjson
+from harness import ROOT, eventually, ndjson, reserve_port
 from secured import Credentials, SecuredCluster
 from test_kafka_topics import Topic
 
@@ -28,8 +27,7 @@ def prometheus(directory, cluster):
     (directory / RULES.name).write_text(re.sub(r"for: \w+\n", "for: 0s\n", RULES.read_text()))
     (directory / "skewproof-ca.pem").write_text((cluster.credentials.directory / "ca.pem").read_text())
     (directory / "skewproof.token").write_text(cluster.tokens["prometheus"])
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{reserve_port()}"
 
     def ask(query):
         try:

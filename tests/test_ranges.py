@@ -142,6 +142,18 @@ class Staleness:
         return self.arrivals[bisect.bisect_left(self.arrivals, (version,))][1] - feed.due(tick)
 
 
+def workers_sizes(cluster, may_fail):
+    """Their state and memory in bytes. None if the read fails as a fault allows it to."""
+    try:
+        return cluster.sql(
+            "SELECT (SELECT sum(state_bytes) FROM skewproof.workers),"
+            " (SELECT sum(memory_bytes) FROM skewproof.nodes WHERE role = 'worker')"
+        )
+    except (psycopg.errors.SerializationFailure, psycopg.errors.CannotConnectNow):
+        if not may_fail:
+            raise
+
+
 def size_on_disk(directory, pattern):
     sizes = []
     for path in directory.glob(pattern):
@@ -152,6 +164,7 @@ def size_on_disk(directory, pattern):
     return sum(sizes)
 
 
+@pytest.mark.alone
 def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed_worker(tmp_path):
     flags = ["--input-partitions", 1, "--routers", 1, "--checkpoint-interval-ms", 1000]
     with Cluster(tmp_path, *flags, workers=8) as cluster, ThreadPoolExecutor(len(PER_TICK) + 1) as pool:
@@ -177,10 +190,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
             time.sleep(max(0, feed.start + second - time.time()))
             if second == KILL_AT + 3 / SIZES_PER_SECOND:
                 cluster.kill("worker-3")
-            [(state, memory)] = cluster.sql(
-                "SELECT (SELECT sum(state_bytes) FROM skewproof.workers),"
-                " (SELECT sum(memory_bytes) FROM skewproof.nodes WHERE role = 'worker')"
-            )
+            [(state, memory)] = eventually(lambda: workers_sizes(cluster, may_fail=second > KILL_AT))
             logs = [size_on_disk(tmp_path, files) for files in ("log/input-*/*", "checkpoints/*/*")]
             sizes.append([int(state), int(memory), *logs])
         for producer in producers:
@@ -226,6 +236,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     assert np.percentile(at_steps, 99) < 2
 
 
+@pytest.mark.alone
 def test_a_maximum_falls_when_its_reading_leaves_and_the_reference_agrees(cluster):
     cluster.sql("CREATE STREAM readings (ts BIGINT, cpu INT)")
     cluster.sql(f"CREATE MATERIALIZED VIEW top AS SELECT max(cpu) AS cpu FROM readings r WHERE {recent('r', 1, 3)}")
@@ -235,7 +246,7 @@ def test_a_maximum_falls_when_its_reading_leaves_and_the_reference_agrees(cluste
     cluster.await_rows("SELECT * FROM top", [(9,)])
     reference = [BINARY, "reference", "--cluster", cluster.directory / "cluster.json", "--view", "top"]
     subprocess.run(reference, check=True)
-    _, fell_at, _ = eventually(lambda: (read := read_version(cluster, "SELECT * FROM top"))[2] == [(5,)] and read)
+    _, fell_at, _ = eventually(lambda: (read := read_version(cluster, "SELECT * FROM top")) and read[2] == [(5,)] and read)
     assert fell_at - timedelta(seconds=6) > datetime.fromtimestamp(now / 1e6, fell_at.tzinfo)
     subprocess.run(reference, check=True)
 

@@ -14,7 +14,7 @@ from urllib.parse import quote, urlsplit
 import psycopg
 import pytest
 
-from harness import BINARY, NDJSON, PATIENCE, ROOT, Cluster, eventually, ndjson
+from harness import BINARY, NDJSON, PATIENCE, ROOT, Cluster, eventually, ndjson, reserve_port
 from secured import Credentials, SecuredCluster
 
 SCHEMA = """
@@ -112,8 +112,7 @@ def test_a_node_joins_only_with_a_certificate_of_this_cluster(secured, stranger,
     coordinator, processes = secured.nodes("coordinator")[0]["address"], []
     try:
         for name in ["bare", "foreign", "issued"]:
-            with socket.create_server(("127.0.0.1", 0)) as spare:
-                listen = f"127.0.0.1:{spare.getsockname()[1]}"
+            listen = f"127.0.0.1:{reserve_port()}"
             flags = ["--name", name, "--listen", listen, "--dir", tmp_path / f"{name}-own", "--coordinators", coordinator]
             flags += ["--credentials", tmp_path / name] if name != "bare" else []
             processes.append(subprocess.Popen([BINARY, "node", "--role", "worker", *flags]))

@@ -110,6 +110,7 @@ def test_bench_leaves_a_running_cluster_as_it_was_and_spares_its_data(tmp_path):
         assert "needs it empty" in skewproof("bench", *target, *SMALL).stderr
 
 
+@pytest.mark.alone
 def test_bench_ends_though_another_load_machine_has_left_records_out(tmp_path):
     with Cluster(tmp_path) as cluster:
         flags = ["--cluster", tmp_path / "cluster.json", "--rate", 10000, "--shrink", 100, "--producers", 8]

@@ -37,6 +37,19 @@ def run(*command, **options):
     return subprocess.run(list(map(str, command)), check=True, text=True, **options)
 
 
+def copy_disks(hosts):
+    """Keeps their disks as a crash of them all would leave them now."""
+    for host in hosts:
+        shutil.rmtree(host.home / "old", ignore_errors=True)
+    with contextlib.ExitStack() as pauses:
+        for host in hosts:
+            pauses.enter_context(host.paused())
+        for host in hosts:
+            os.waitid(os.P_PID, host.process.pid, os.WSTOPPED)
+        for host in hosts:
+            run("cp", "-a", "--sparse=always", host.disk, host.home / "old")
+
+
 class Host:
     """One process and its disk."""
 
@@ -110,10 +123,7 @@ class Host:
 
     def copy_disk(self):
         """Keeps the disk as a crash would leave it now."""
-        shutil.rmtree(self.home / "old", ignore_errors=True)
-        with self.paused():
-            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
-            run("cp", "-a", "--sparse=always", self.disk, self.home / "old")
+        copy_disks([self])
 
     def empty_disk(self):
         shutil.rmtree(self.disk, ignore_errors=True)

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from history import journal
 from history.recorder import wait_until
 
-from .rig import run
+from .rig import copy_disks, run
 from .trial import OUTAGE, Trial
 
 
@@ -38,8 +38,8 @@ def shortened(directory, witness, restart=True, topic=None):
     trial = Trial(directory)
     rig, brokers = trial.rig, trial.rig.all("broker")
     trial.clients.fault("copying the brokers' disks")
-    for broker in brokers:
-        broker.copy_disk()
+    # At one moment: plain Kafka can crash on disks that disagree about who was elected.
+    copy_disks(brokers)
     trial.recover("copying")
     time.sleep(OUTAGE)
     assert trial.clients.progresses()
