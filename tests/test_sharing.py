@@ -138,6 +138,28 @@ def test_views_change_to_a_shared_view_and_back_unseen_while_plans_change(shuffl
 
 
 def test_one_more_view_needs_no_log_and_survives_a_restart(tmp_path):
+    """The views keep a range that never lets a record go, and that is within the retention."""
+    recent = "to_timestamp({}.job) > now() - INTERVAL '36500 days'"
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 200) as cluster:
+        fleet = Fleet(cluster, "WITH (retention = '40000 days')")
+        template = TEMPLATES["peak"].replace("WHERE", f"WHERE {recent.format('j')} AND {recent.format('u')} AND")
+        for owner in OWNERS[:3]:
+            fleet.create(owner, template.format(owner=owner))
+        fleet.feed()
+        eventually(lambda: all(map(fleet.is_shared, fleet.views)) and len(fleet.deployed()) == 1)
+        builds = "SELECT count(*) FROM skewproof.migrations WHERE view = 'billing'"
+        fleet.create("billing", template.format(owner="billing"))
+        assert fleet.is_shared("billing") and len(fleet.deployed()) == 1 and cluster.sql(builds) == [(0,)]
+        fleet.feed()
+        fleet.check()
+        cluster.crash()
+        cluster.start()
+        fleet.feed()
+        fleet.check()
+
+
+def test_views_whose_input_is_trimmed_keep_their_own_cells_and_survive_a_restart(tmp_path):
+    """A shared view can be suspended for rows that none of them selects, and they could not be built again."""
     with Cluster(tmp_path, "--checkpoint-interval-ms", 200) as cluster:
         fleet = Fleet(cluster, "WITH (retention = '1 second')")
         for owner in OWNERS[:3]:
@@ -156,7 +178,9 @@ def test_one_more_view_needs_no_log_and_survives_a_restart(tmp_path):
                 return True
 
         eventually(is_trimmed)
-        fleet.create("billing", TEMPLATES["peak"].format(owner="billing"))
+        assert not any(map(fleet.is_shared, fleet.views))
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            fleet.create("billing", TEMPLATES["peak"].format(owner="billing"))
         fleet.feed()
         fleet.check()
         cluster.crash()

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Replacement, SqlError, View};
+use skewproof_query::{Replacement, SqlError, Stream, View};
 
 use crate::state::push_bounded;
 use crate::{ControlState, Cut, Subject, Version, ViewId, ViewState};
@@ -125,16 +125,9 @@ impl ControlState {
         if !has_contents || self.starts_after(view, self.retention.origin_for(None)) {
             return Ok(());
         }
-        for input in view.inputs() {
-            let Some(retention) = input.stream.retention_micros else {
-                continue;
-            };
-            let mut ranges = view.ranges_of(input.alias);
-            let is_covered =
-                ranges.any(|range| range.step.saturating_sub(range.shift) <= retention);
-            let id = input.stream.id;
-            if !is_covered && self.retention.has_passed(id) && self.age_micros(id) > retention {
-                let (view, stream) = (&view.name, &input.stream.name);
+        for (stream, retention) in outlived_inputs(view) {
+            if self.retention.has_passed(stream.id) && self.age_micros(stream.id) > retention {
+                let (view, stream) = (&view.name, &stream.name);
                 let message = format!(
                     "view \"{view}\" could not be built again, because old records of \"{stream}\" \
                      have been trimmed: add FORCE to drop it all the same"
@@ -144,4 +137,14 @@ impl ControlState {
         }
         Ok(())
     }
+}
+
+/// The streams whose records `view` needs for longer than the log keeps them, each with its retention.
+pub(crate) fn outlived_inputs(view: &View) -> impl Iterator<Item = (&Stream, i64)> {
+    view.inputs().filter_map(|input| {
+        let retention = input.stream.retention_micros?;
+        let mut ranges = view.ranges_of(input.alias);
+        let is_covered = ranges.any(|range| range.step.saturating_sub(range.shift) <= retention);
+        (!is_covered).then_some((&**input.stream, retention))
+    })
 }

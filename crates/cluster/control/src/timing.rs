@@ -165,6 +165,9 @@ pub const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
 /// A view is suspended only if it stays too far behind for this long while the leader runs. After a
 /// pause of the whole machine, every view seems far behind for a moment.
 pub const SUSPENSION_GRACE: Duration = Duration::from_secs(1);
+/// Once some worker has received no version for this long, though there are newer ones, the time no
+/// longer counts towards any view's suspension.
+pub const DELIVERY_STALLED_AFTER: Duration = Duration::from_secs(2);
 /// A shared view that alone is behind is given this long for each of its views to catch up, before they
 /// are each built by themselves. That is about what building them costs.
 pub const SHARED_PATIENCE_A_VIEW: Duration = Duration::from_millis(300);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Deployment, LagChange, Version, ViewId, first_to_suspend, timing,
+    Change, ControlState, Deployment, LagChange, Role, Version, ViewId, first_to_suspend, timing,
 };
 use skewproof_net::{Setback, ViewStatus};
 
@@ -129,6 +129,40 @@ pub struct LagMonitor {
     unclaimed: BTreeMap<(ViewId, Version), Duration>,
     /// Since when each of these views has been far enough behind to be suspended.
     overdue: BTreeMap<ViewId, Duration>,
+    /// For how long each of these views has been behind while it had the chance to catch up. A
+    /// suspension can cost a view for good, so time that is lost to a fault does not count.
+    chances: BTreeMap<ViewId, Duration>,
+    delivery: Delivery,
+}
+
+/// Whether versions are reaching the workers.
+#[derive(Default)]
+struct Delivery {
+    /// The last version that every worker has received.
+    received: Version,
+    /// When that last rose, or was the newest.
+    flowed_at: Duration,
+    reviewed_at: Duration,
+}
+
+impl Delivery {
+    /// How much of the time since the last review the workers are known to have been fed.
+    fn review(&mut self, state: &ControlState, liveness: &Liveness) -> Duration {
+        let now = liveness.now;
+        let workers = state.layout.workers.iter();
+        let received = workers.map(|(id, member)| liveness.received(*id, member));
+        let received = received.min().unwrap_or(0);
+        if received > self.received || received >= state.head() {
+            self.flowed_at = now;
+        }
+        self.received = received;
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        let has_router = liveness.available(Role::Router).next().is_some();
+        match has_router && now <= self.flowed_at + timing::DELIVERY_STALLED_AFTER {
+            true => elapsed.min(timing::DELIVERY_STALLED_AFTER),
+            false => Duration::ZERO,
+        }
+    }
 }
 
 impl LagMonitor {
@@ -146,13 +180,25 @@ impl LagMonitor {
         let (mut changes, mut scarce) = (Vec::new(), Vec::new());
         let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
         let overdue = std::mem::take(&mut self.overdue);
+        let chances = std::mem::take(&mut self.chances);
+        let fed = self.delivery.review(state, liveness);
         let views = state.layout.views.values().zip(gather(state, liveness));
         for (view, (id, reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             let (mut has_lost_rows, mut is_overdue) = (false, false);
-            if reported.waited.0 > patience(state, policy, view, &reported) {
+            let mut chance = Duration::ZERO;
+            if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
+                chance = chances.get(&id).copied().unwrap_or_default();
+                if state.late_source(view).is_none() {
+                    chance += fed;
+                }
+                self.chances.insert(id, chance);
+            }
+            let patience = patience(state, policy, view, &reported);
+            if reported.waited.0 > patience {
                 let since = *overdue.get(&id).unwrap_or(&liveness.now);
                 self.overdue.insert(id, since);
-                is_overdue = liveness.now > since + timing::SUSPENSION_GRACE;
+                is_overdue = liveness.now > since + timing::SUSPENSION_GRACE
+                    && chance + timing::CAUGHT_UP_WITHIN >= patience;
             }
             let is_unclaimed = |awaited: &Version| reported.deferred.is_none_or(|it| it > *awaited);
             if let Some(version) = reported.awaited.filter(is_unclaimed) {

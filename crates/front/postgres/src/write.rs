@@ -41,7 +41,7 @@ pub(crate) async fn run(
     engine: &Engine,
 ) -> Result<String, SqlError> {
     let catalog = reading.client.fresh_catalog().await?;
-    let write = Write::new(&catalog, statement)?;
+    let write = Arc::new(Write::new(&catalog, statement)?);
     let mut writer = reading.client.writer(write.stream.id);
     let (batches, tag) = match &write.query {
         None => {
@@ -51,12 +51,22 @@ pub(crate) async fn run(
         }
         Some(query) => {
             let found = reading.select(query, settings, engine).await?;
+            let own = write.clone();
             let convert = async move {
                 let found = found;
-                let (mut batches, tag) = write.records(&found.columns, found.rows)?;
-                Ok((batches.take()?, tag))
+                let mut records = own.records(&found.columns, found.rows)?;
+                Ok((records.batches.take()?, records.tag, records.new_keys))
             };
-            engine.apart(convert).await?
+            let (batches, tag, new_keys) = engine.apart(convert).await?;
+            if !new_keys.is_empty() {
+                let keys = (reading.select(&*write.keys_query()?, settings, engine)).await?;
+                let check = async move {
+                    let keys = keys;
+                    write.check_keys(&new_keys, &keys.rows)
+                };
+                engine.apart(check).await?;
+            }
+            (batches, tag)
         }
     };
     writer.save(batches).await?;

@@ -70,7 +70,7 @@ pub use types::{Column, Element, Stream, Type};
 pub use union::{Branch, Input};
 pub use value::{Row, Value};
 pub use view::{Aggregate, Alias, Argument, Function, Shape, Variable, VariableInfo, View};
-pub use write::{Batches, Write, copy_target, insert_rows};
+pub use write::{Batches, Records, Write, copy_target, insert_rows};
 
 /// The index of `item` in a list without repeats, to which it is added if it is new.
 fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, AssignmentTarget, FromTable, Statement, UpdateTableFromKind};
 
-use super::{Action, Batches, insert, parser, type_for};
+use super::{Action, Batches, Records, insert, parser, type_for};
+use crate::input::within;
 use crate::table::WITH_ROW_ID;
 use crate::{Row, SqlError, Stream, Table, Value, syntax};
 
@@ -138,13 +139,14 @@ fn assignments(
     Ok((targets, values))
 }
 
-/// The records of an UPDATE, and how many rows it changes. Each of `rows` ends with the new values
-/// of `targets`. A row whose key changes is deleted first, unless another row takes that key.
+/// The records of an UPDATE. Each of `rows` ends with the new values
+/// of `targets`. A row whose key changes is deleted first, unless another row takes that key. Two rows
+/// may not end with the same key.
 pub(super) fn update(
     stream: &Arc<Stream>,
     targets: &[usize],
     rows: Vec<Row>,
-) -> Result<(Batches, usize), SqlError> {
+) -> Result<Records, SqlError> {
     let table = table_of(stream)?;
     let (mut seen, mut changes) = (BTreeSet::new(), Vec::new());
     for mut row in rows {
@@ -156,16 +158,24 @@ pub(super) fn update(
         }
         let mut new = old.clone();
         for (&target, value) in targets.iter().zip(values) {
-            new[target] = value.cast(stream.columns[target].ty)?;
+            new[target] = as_stored(stream, target, value)?;
         }
         if (table.version).is_some_and(|at| !new[at].is_null() && new[at] <= old[at]) {
             return Err(version_not_raised(table));
         }
         let moves = key(table, &new) != key(table, &old);
+        if moves && table.version.is_some() {
+            // The new key may have a greater version, even if it is deleted, and the row would be lost.
+            let what = "an UPDATE of the key of a table that has a version column";
+            return Err(SqlError::unsupported(what));
+        }
         changes.push((moves.then_some(old), new));
     }
     let taken = BTreeSet::from_iter(changes.iter().map(|(_, new)| key(table, new)));
     let (mut batches, count) = (Batches::new(stream.clone()), changes.len());
+    if taken.len() < count {
+        return Err(duplicate_key(stream));
+    }
     for (old, new) in changes {
         if let Some(mut old) = old.filter(|old| !taken.contains(&key(table, old))) {
             old[table.deleted_column()] = Value::Boolean(true);
@@ -173,7 +183,38 @@ pub(super) fn update(
         }
         batches.push(new)?;
     }
-    Ok((batches, count))
+    Ok(Records {
+        batches,
+        tag: format!("UPDATE {count}"),
+        new_keys: &taken - &seen,
+    })
+}
+
+/// `value` as the column will hold it, so that keys compare as they will in the table.
+fn as_stored(stream: &Stream, column: usize, value: Value) -> Result<Value, SqlError> {
+    let value = value.cast(stream.columns[column].ty)?;
+    let length = stream.lengths.iter().find(|(at, _)| *at == column);
+    if let (Value::Text(text), Some(&(_, length))) = (&value, length)
+        && let Some(fitted) = within(text, length as usize)
+    {
+        return Ok(Value::Text(fitted.into()));
+    }
+    Ok(value)
+}
+
+/// The query for the key of each of a table's rows.
+pub(super) fn keys_query(stream: &Stream) -> Result<Box<ast::Query>, SqlError> {
+    let table = table_of(stream)?;
+    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
+    let columns = Vec::from_iter(table.key.iter().map(|&at| quoted(&table.columns[at].name)));
+    let from = [WITH_ROW_ID, &stream.name].map(quoted).join(".");
+    Ok(parser(&format!("SELECT {} FROM {from}", columns.join(", ")))?.parse_query()?)
+}
+
+pub(super) fn duplicate_key(stream: &Stream) -> SqlError {
+    let name = &stream.name;
+    let message = format!("duplicate key value violates unique constraint \"{name}_pkey\"");
+    SqlError::new("23505", message)
 }
 
 /// The deletions of these rows, each with the row's own version, and how many there are.

@@ -8,6 +8,7 @@ mod batches;
 mod change;
 mod insert;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sqlparser::ast;
@@ -26,6 +27,17 @@ pub struct Write {
     /// [`insert_rows`] turns into records.
     pub query: Option<Box<ast::Query>>,
     action: Action,
+}
+
+/// What a statement is to save.
+pub struct Records {
+    /// The records.
+    pub batches: Batches,
+    /// The statement's tag.
+    pub tag: String,
+    /// The keys that an UPDATE moves rows to, other than those of the rows that it changes. If there
+    /// are any, nothing may be saved before [`Write::check_keys`].
+    pub new_keys: BTreeSet<Row>,
 }
 
 enum Action {
@@ -73,12 +85,13 @@ impl Write {
         !matches!(statement, ast::Statement::Insert(insert) if insert::is_plain(insert))
     }
 
-    /// The records that follow from the result of [`Write::query`], and the statement's tag.
-    pub fn records(
-        &self,
-        columns: &[Column],
-        mut rows: Vec<Row>,
-    ) -> Result<(Batches, String), SqlError> {
+    /// The records that follow from the result of [`Write::query`].
+    pub fn records(&self, columns: &[Column], mut rows: Vec<Row>) -> Result<Records, SqlError> {
+        let records = |batches, tag| Records {
+            batches,
+            tag,
+            new_keys: BTreeSet::new(),
+        };
         contain(|| match &self.action {
             Action::Insert(names) => {
                 let (count, targets) = (
@@ -90,13 +103,12 @@ impl Write {
                 for row in rows {
                     batches.put(&targets, row)?;
                 }
-                Ok((batches, format!("INSERT 0 {count}")))
+                Ok(records(batches, format!("INSERT 0 {count}")))
             }
             Action::Update(targets) => {
                 let assigned = &columns[columns.len() - targets.len()..];
                 assign(&self.stream, targets, assigned, &mut rows)?;
-                let (batches, count) = change::update(&self.stream, targets, rows)?;
-                Ok((batches, format!("UPDATE {count}")))
+                change::update(&self.stream, targets, rows)
             }
             Action::Delete | Action::Truncate => {
                 let (batches, count) = change::delete(&self.stream, rows)?;
@@ -104,9 +116,22 @@ impl Write {
                     Action::Truncate => "TRUNCATE TABLE".to_owned(),
                     _ => format!("DELETE {count}"),
                 };
-                Ok((batches, tag))
+                Ok(records(batches, tag))
             }
         })
+    }
+
+    /// The query whose rows to give [`Write::check_keys`].
+    pub fn keys_query(&self) -> Result<Box<ast::Query>, SqlError> {
+        change::keys_query(&self.stream)
+    }
+
+    /// Fails if one of the table's `keys` is among `new_keys`, since its row would be overwritten.
+    pub fn check_keys(&self, new_keys: &BTreeSet<Row>, keys: &[Row]) -> Result<(), SqlError> {
+        match keys.iter().any(|key| new_keys.contains(key)) {
+            true => Err(change::duplicate_key(&self.stream)),
+            false => Ok(()),
+        }
     }
 }
 
