@@ -1,0 +1,13 @@
+# A dropped copy stalls its view
+
+**How it showed.** In a run without faults, on a busy host, a small view of three tables was given second copies. A slow worker then lost its copies.
+The view lagged from that moment, naming that worker, and was suspended a minute later. Pausing workers for half a second does the same, while a
+transaction from before the `ALTER` is open. The view is live again as soon as that transaction ends.
+
+**The cause.** This is from reading the code, and fits those observations. The dropped cell stays on its worker, because the older grid that the transaction
+holds still lists it. `Hosted::adopt` lowers its last version, but leaves later versions in its queue. They wait for changes of the tables, which the cell no
+longer takes, and the worker reports that wait as the view's.
+
+**The fix.** None yet. A cell should drop the queued versions that it no longer takes.
+
+**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held` in `tests/test_known_issues_checked.py`. It depends on timing, and failed in two runs of three.
