@@ -2,7 +2,9 @@
 
 import itertools
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
@@ -38,6 +40,31 @@ def test_views_that_read_others_are_not_suspended_because_the_router_was_away(tm
         cluster.revive("router-0")
         cluster.await_rows("SELECT * FROM above", [(1, 3)])
         assert read(cluster, "SELECT * FROM below") == [(1, 9)]
+
+
+def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp_path):
+    names, stopping = [f"v{number}" for number in range(6)], threading.Event()
+
+    def feed():
+        for first in itertools.takewhile(lambda _: not stopping.wait(0.01), itertools.count(0, 20)):
+            cluster.post("t", "p", first, ndjson({"id": it % 5000, "k": it % 7} for it in range(first, first + 20)))
+
+    with Cluster(tmp_path, workers=4) as cluster, cluster.connect() as holder, ThreadPoolExecutor() as pool:
+        write(cluster, "CREATE TABLE t (id INT PRIMARY KEY, k INT)")
+        write(cluster, *(f"CREATE MATERIALIZED VIEW {name} AS SELECT id, max(k) FROM t GROUP BY id" for name in names))
+        holder.execute("BEGIN READ ONLY; SELECT * FROM v0")
+        pool.submit(feed)
+        try:
+            write(cluster, *(f"ALTER MATERIALIZED VIEW {name} SET (replicas = 2)" for name in names))
+            for worker in cluster.nodes("worker"):
+                time.sleep(1.5)
+                cluster.kill(worker["id"], signal.SIGSTOP)
+                time.sleep(0.55)  # Long enough to lose its copies, but not to be evicted.
+                cluster.kill(worker["id"], signal.SIGCONT)
+            [(reached,)] = read(cluster, "SELECT current_version()")
+            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE version < {reached}") == [])
+        finally:
+            stopping.set()
 
 
 @pytest.fixture(scope="module")

@@ -175,6 +175,10 @@ impl Hosted {
         let readable = grids.iter().find(|grid| !grid.is_interrupted());
         self.from = readable.map_or(Version::MAX, |grid| grid.from);
         self.until = grids[grids.len() - 1].until;
+        // A copy that is dropped may stay for an older grid. Nothing more comes for its later versions.
+        let needed = (self.queue).partition_point(|it| it.cut.version <= self.until);
+        let is_applying = self.running() == Some(Input::Version);
+        self.queue.truncate(needed.max(usize::from(is_applying)));
         self.takes_history = grids[0].from == Version::MAX;
         let mut before = std::mem::take(&mut self.repartitions);
         for grid in grids.iter().filter(|grid| grid.plan_id > self.plan) {

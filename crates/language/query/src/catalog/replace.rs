@@ -5,9 +5,11 @@
 //! it if they cannot be built. The views that read the replaced one are compiled again and replaced
 //! with it, so that all of them change at the same version.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sqlparser::ast::{self, Visit, Visitor};
 
 use super::{Catalog, Defined, Kind, view_definition, wrong_kind};
 use crate::{Expr, Selection, SqlError, View};
@@ -28,6 +30,54 @@ impl Replacement {
     pub fn id(&self) -> u64 {
         self.views.first().map_or(0, |(_, view)| view.id)
     }
+}
+
+/// Whether `query` could come to mean something else if a relation's columns were added to or reordered.
+fn takes_unnamed_columns(query: &ast::Query) -> bool {
+    struct Finder;
+
+    fn stop_if(is_found: bool) -> ControlFlow<()> {
+        match is_found {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    }
+
+    fn is_natural(tables: &ast::TableWithJoins) -> bool {
+        use ast::JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+        tables.joins.iter().any(|join| match &join.join_operator {
+            Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
+            | FullOuter(on) => matches!(on, ast::JoinConstraint::Natural),
+            _ => false,
+        })
+    }
+
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
+            use ast::SelectItem::{QualifiedWildcard, Wildcard};
+            let mut items = select.projection.iter();
+            let has_star = items.any(|it| matches!(it, Wildcard(_) | QualifiedWildcard(..)));
+            stop_if(has_star || select.from.iter().any(is_natural))
+        }
+
+        fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
+            let renames = |alias: &Option<ast::TableAlias>| {
+                alias.as_ref().is_some_and(|it| !it.columns.is_empty())
+            };
+            stop_if(match table {
+                ast::TableFactor::Table { alias, .. } => renames(alias),
+                ast::TableFactor::NestedJoin {
+                    table_with_joins,
+                    alias,
+                } => renames(alias) || is_natural(table_with_joins),
+                _ => false,
+            })
+        }
+    }
+
+    query.visit(&mut Finder).is_break()
 }
 
 impl Catalog {
@@ -113,7 +163,17 @@ impl Catalog {
         staged.views.retain(|_, view| !ids.contains(&view.id));
         let mut defined = staged.create_view_from(sql)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
+        let names = |view: &View| Vec::from_iter(view.columns.iter().map(|it| it.name.clone()));
+        let has_other_columns = views.iter().any(|(_, new)| names(new) != names(&old));
         for dependent in dependents {
+            if has_other_columns && takes_unnamed_columns(&view_definition(&dependent.sql)?.query) {
+                let message = format!(
+                    "cannot change the columns of view {name}: view {} reads it, and takes columns \
+                     by *, by NATURAL JOIN or by their positions",
+                    dependent.name
+                );
+                return Err(SqlError::new("2BP01", message));
+            }
             let again = staged.create_view_from(&dependent.sql).map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
