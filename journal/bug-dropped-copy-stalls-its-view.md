@@ -8,6 +8,9 @@ transaction from before the `ALTER` is open. The view is live again as soon as t
 holds still lists it. `Hosted::adopt` lowers its last version, but leaves later versions in its queue. They wait for changes of the tables, which the cell no
 longer takes, and the worker reports that wait as the view's.
 
-**The fix.** None yet. A cell should drop the queued versions that it no longer takes.
+**The fix.** A cell drops the queued versions that it no longer takes, except one that it is already applying.
 
-**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held` in `tests/test_known_issues_checked.py`. It depends on timing, and failed in two runs of three.
+**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held`, in [test_undeserved_suspension.py](../tests/test_undeserved_suspension.py).
+The fault depends on timing: without the fix the test failed in two runs of three.
+
+**The cost.** None.

@@ -5,6 +5,8 @@ From then on, `key` held the totals and `total` the keys.
 
 **The cause.** The readers of a replaced view are compiled again from their text, so `*` is expanded again. PostgreSQL expands it once, when the view is created.
 
-**The fix.** None yet. The replacement should be refused, as it is when it would change the columns of a plain view.
+**The fix.** A replacement that changes the names or the order of the columns is refused with 2BP01, if a reader has `*`, `NATURAL JOIN` or a list of new names for a relation's columns.
 
-**The test.** `test_replacing_a_view_does_not_swap_the_columns_of_its_reader` in `tests/test_known_issues_checked.py`.
+**The test.** [test_replaced_columns.py](../tests/test_replaced_columns.py).
+
+**The cost.** Some harmless replacements are refused too, such as one whose reader has `*` only inside `EXISTS`.

@@ -5,6 +5,8 @@ saying that the reader was recovering lost cells, although all else was served. 
 
 **The cause.** `Client::health` takes any view that cannot be read for one that has lost cells. A view below a suspended one stays so until that is resumed.
 
-**The fix.** Such views should not count.
+**The fix.** Such views do not count.
 
-**The test.** `test_gateways_stay_ready_while_a_view_that_another_reads_is_suspended` in `tests/test_known_issues_checked.py`.
+**The test.** It is in [test_readiness.py](../tests/test_readiness.py).
+
+**The cost.** None.
