@@ -4,6 +4,7 @@ import json
 import re
 import socket
 import struct
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -18,7 +19,7 @@ FORMS = [
     if line and not line.startswith("--")
 ]
 DEPTHS = [1, 3, 15, 48, 98, 198, 2_000, 100_000]
-LOG_GREETING = b"skewproof log 1\n"
+LOG_GREETING = b"skewproof log 2\n"
 
 
 def statement(form, depth):
@@ -151,7 +152,8 @@ def write_into_the_log(cluster, number, sql):
     head, kind = re.search(rb"(.\x02)[\x80-\xff]{4,9}[\x00-\x7f](.).CREATE STREAM source", saved, re.DOTALL).groups()
     no_owner = b"\0"
     entry = head + varint(number) + kind + varint(len(sql)) + sql.encode() + no_owner
-    append_to_control = b"\0\0\0" + varint(len(entry))
+    append_to_control = b"\0\0\0" + varint(len(entry)) + varint(zlib.crc32(entry))
+    append_to_control += struct.pack("<I", zlib.crc32(append_to_control))
     host, port = cluster.nodes("log")[0]["address"].rsplit(":", 1)
     with socket.create_connection((host, int(port)), PATIENCE) as log, log.makefile("rb") as replies:
         log.sendall(LOG_GREETING + struct.pack("<H", len(append_to_control)) + append_to_control + entry)

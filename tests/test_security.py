@@ -25,7 +25,7 @@ SUBSCRIBE = "/v1/subscribe?sql=" + quote("SELECT * FROM total")
 READS = [("GET", SUBSCRIBE), ("GET", "/v1/status"), ("GET", "/metrics"), ("POST", "/v1/sql")]
 RECORD = ndjson([{"n": 1}])
 TLS_REQUEST = struct.pack("!ii", 8, 80877103)
-LOG_GREETING = b"skewproof log 1\n"
+LOG_GREETING = b"skewproof log 2\n"
 
 
 def records(stream, producer="refused"):

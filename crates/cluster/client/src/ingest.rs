@@ -2,11 +2,11 @@
 
 use futures::future::try_join;
 use skewproof_control::{ControlState, timing};
-use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack};
+use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack, partition_of};
 use skewproof_log::{Log, Partition};
 use skewproof_net::lock;
 use skewproof_query::{SqlError, Stream, Table};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, halted};
 
@@ -50,7 +50,7 @@ impl Client {
         let (stream, seed) = (first.stream, state.catalog.seed());
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let placed_as = placed_as(known.ok_or_else(dropped)?, &first.producer);
-        let partition = self.0.appender.partition_of(&seed, stream, placed_as);
+        let partition = partition_of(&seed, stream, placed_as, self.input_partitions().await?);
         let saving = self.0.appender.save_in(partition, requests);
         let outcome = match state.refusal(stream).or_else(|| self.overload(&state)) {
             Some(why) => Err(Refusal::Overloaded(why)),
@@ -81,6 +81,18 @@ impl Client {
             true => Ok(()),
             false => Err(dropped()),
         }
+    }
+
+    /// The number of input partitions. A new cluster has none until a coordinator has led it.
+    async fn input_partitions(&self) -> Result<u32, Refusal> {
+        let control = &self.0.control;
+        if let Some(count) = control.state().input_partitions() {
+            return Ok(count);
+        }
+        let decided = control.until(|state| state.input_partitions().is_some());
+        let state = Box::pin(timeout(timing::MAX_INGEST_LAG, decided)).await;
+        (state.ok().and_then(|state| state.input_partitions()))
+            .ok_or_else(|| Refusal::Overloaded("no coordinator has led the cluster yet".into()))
     }
 
     /// Puts the backlog's age in the next heartbeat.

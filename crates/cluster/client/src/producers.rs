@@ -54,7 +54,9 @@ pub fn rows(
         .collect();
     let no_gap = Value::Text("".into());
     producers.into_iter().filter_map(move |progress| {
-        let ranges = (progress.beyond.iter()).map(|range| format!("{}-{}", range.start, range.end));
+        let shown = |number| progress.producer.shown(number);
+        let ranges = (progress.beyond.iter())
+            .map(|range| format!("{}-{}", shown(range.start), shown(range.end)));
         let beyond = match ranges.collect::<Vec<_>>()[..] {
             [] => no_gap.clone(),
             ref ranges => Value::Text(ranges.join(",").into()),
@@ -62,7 +64,7 @@ pub fn rows(
         let row = vec![
             names.get(&progress.stream)?.clone(),
             Value::Text(progress.producer.name()),
-            Value::Int(progress.next_sequence.try_into().unwrap_or(i64::MAX)),
+            Value::Int(shown(progress.next_sequence).try_into().unwrap_or(i64::MAX)),
             beyond,
             (progress.producer.user().cloned()).map_or(Value::Null, Value::Text),
             Value::Int(progress.duplicates.try_into().unwrap_or(i64::MAX)),

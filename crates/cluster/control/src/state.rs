@@ -130,6 +130,12 @@ impl ControlState {
         self.cuts.back().map_or(0, |cut| cut.applied)
     }
 
+    /// How many input partitions the cluster uses. Its first decision fixes that for good, since a
+    /// producer's duplicates are found only within its partition. The log may have gained more.
+    pub fn input_partitions(&self) -> Option<u32> {
+        Some(self.layout.assignment.len() as u32).filter(|count| *count > 0)
+    }
+
     /// The prefix of an input partition that the newest version holds.
     pub fn newest_position(&self, partition: u32) -> Position {
         let newest = self.cuts.back();

@@ -68,6 +68,9 @@ impl Decider {
             std::mem::replace(&mut self.state, state.clone()),
             self.liveness.now,
         );
+        if let Some(count) = state.input_partitions() {
+            self.positions.resize(count as usize, Position::default());
+        }
         if old.chain != state.chain {
             self.last.decision = now;
         }

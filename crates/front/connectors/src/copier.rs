@@ -12,25 +12,26 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{Message as _, Offset, TopicPartitionList};
 use skewproof_client::Client;
-use skewproof_input::{Producer, Records};
+use skewproof_input::{Producer, Records, TopicPlace};
+use skewproof_log::offsets_held;
 use skewproof_net::{CopyProgress, Copying};
 use skewproof_query::{Catalog, Stream, Topic};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::changes::Changes;
-use crate::describe::{Description, describe};
-use crate::lag::{Lag, MEASURING_INTERVAL};
+use crate::describe::{Description, describe, leader_epoch};
+use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
+use crate::overlap::{self, Overlap};
 use crate::stretch::{Message, Stretch, most_messages};
 use crate::topics::BROKER_TIMEOUT;
 use crate::{Share, Topics};
@@ -65,6 +66,21 @@ impl Running {
     pub fn state(&self) -> Option<Copying> {
         self.state.borrow().clone()
     }
+}
+
+/// One partition that is being copied.
+struct Partition {
+    stretch: Stretch,
+    overlap: Overlap,
+}
+
+type Partitions = BTreeMap<i32, Partition>;
+
+/// Why an attempt has ended, if it did not fail.
+#[derive(PartialEq)]
+enum Ended {
+    StoppedOrChanged,
+    StartedTooLate,
 }
 
 struct Stop(mpsc::Receiver<()>);
@@ -103,16 +119,21 @@ impl Copier {
         let (stop, state) = (Stop(receiver), self.state.subscribe());
         let thread = std::thread::Builder::new().name("copier".into());
         thread.spawn(move || {
-            let mut pause = Duration::ZERO;
+            let (mut pause, mut distance) = (Duration::ZERO, overlap::STEP);
             while !stop.comes_within(pause) {
-                pause = self.attempt(&stop).map_or_else(
+                let ended = self.attempt(distance, &stop);
+                distance = match ended {
+                    Ok(Ended::StartedTooLate) => distance.saturating_mul(overlap::STEP),
+                    _ => overlap::STEP,
+                };
+                pause = ended.map_or_else(
                     |error| {
                         let (stream, topic) = (&self.stream.name, &self.topic.name);
                         tracing::warn!("stream {stream} cannot read topic {topic}: {error:#}");
                         self.report(Err(error));
                         PAUSE_AFTER_FAILURE
                     },
-                    |()| Duration::ZERO,
+                    |_| Duration::ZERO,
                 );
             }
         })?;
@@ -124,19 +145,14 @@ impl Copier {
     }
 
     /// Copies, and measures its lag, until it is stopped, the topic changes, or something fails.
-    fn attempt(&self, stop: &Stop) -> Result<()> {
+    /// It starts `distance` offsets before those that the cluster lacks.
+    fn attempt(&self, distance: u64, stop: &Stop) -> Result<Ended> {
         let consumer =
             (self.topics.connect(&self.topic)).map_err(|error| anyhow!(error.message))?;
         let description = describe(consumer.client(), &self.topic.name, BROKER_TIMEOUT)?;
-        let stretches = self.resume(&consumer, description)?;
-        let saved = &AtomicU64::new(sum_of_starts(&stretches));
-        let partitions = stretches.keys().copied().collect();
-        let mut lag = Lag::new(
-            &consumer,
-            &self.topic.name,
-            partitions,
-            description.partitions,
-        );
+        let partitions = self.resume(&consumer, description, distance)?;
+        let saved = &watch::Sender::new(starts(&partitions));
+        let mut lag = Lag::new(&consumer, &self.topic.name, description.partitions);
         std::thread::scope(|scope| {
             let (_sender, receiver) = mpsc::channel();
             let copying_ends = Stop(receiver);
@@ -145,27 +161,33 @@ impl Copier {
                 // Wait before the first measurement, so that a copier that fails at once is never
                 // reported as healthy.
                 while !copying_ends.comes_within(MEASURING_INTERVAL) {
-                    self.report(lag.measure(|| saved.load(Ordering::Relaxed)));
+                    self.report(lag.measure(|| saved.borrow().clone()));
                 }
             })?;
-            self.copy(&consumer, description, stretches, saved, stop)
+            self.copy(&consumer, description, partitions, saved, stop)
         })
     }
 
-    /// Keeps `saved` at the sum of the partitions' next offsets to save.
+    /// Keeps `saved` at the partitions' next offsets to save.
     fn copy(
         &self,
         consumer: &BaseConsumer,
         description: Description,
-        mut stretches: BTreeMap<i32, Stretch>,
-        saved: &AtomicU64,
+        mut partitions: Partitions,
+        saved: &watch::Sender<Saved>,
         stop: &Stop,
-    ) -> Result<()> {
+    ) -> Result<Ended> {
         let (mut checked, mut changes) = (Instant::now(), Changes::new(&self.stream));
         while !stop.comes_within(Duration::ZERO) {
-            self.gather(consumer, &mut stretches, changes.as_mut())?;
-            if stretches.values().all(Stretch::is_empty) && checked.elapsed() < IDLE_CHECK_INTERVAL
+            self.gather(consumer, &mut partitions, changes.as_mut())?;
+            if partitions
+                .values()
+                .any(|it| it.overlap == Overlap::TooShort)
             {
+                return Ok(Ended::StartedTooLate);
+            }
+            let is_idle = partitions.values().all(|it| it.stretch.is_empty());
+            if is_idle && checked.elapsed() < IDLE_CHECK_INTERVAL {
                 continue;
             }
             if describe(consumer.client(), &self.topic.name, BROKER_TIMEOUT)? != description {
@@ -173,28 +195,29 @@ impl Copier {
             }
             checked = Instant::now();
             let (mut bad, mut good) = (Vec::new(), Vec::new());
-            for stretch in stretches.values_mut() {
-                let sorted = stretch.take(&self.stream, &self.rejects)?;
+            for it in partitions.values_mut() {
+                let sorted = it.stretch.take(&self.stream, &self.rejects)?;
                 bad.push(sorted.bad);
                 good.push(sorted.good);
             }
             if !(self.save(&bad, stop) && self.save(&good, stop)) {
                 break;
             }
-            saved.store(sum_of_starts(&stretches), Ordering::Relaxed);
+            saved.send_replace(starts(&partitions));
         }
-        Ok(())
+        Ok(Ended::StoppedOrChanged)
     }
 
-    /// Points the consumer at the first offset that the cluster lacks, in each of our partitions.
+    /// Points the consumer before the first offset that the cluster lacks, in each of our partitions.
     fn resume(
         &self,
         consumer: &BaseConsumer,
         topic: Description,
-    ) -> Result<BTreeMap<i32, Stretch>> {
+        distance: u64,
+    ) -> Result<Partitions> {
         let snapshot = self.runtime.block_on(self.client.snapshot())?;
         let held = self.runtime.block_on(snapshot.progress())?;
-        let (mut stretches, mut starts) = (BTreeMap::new(), TopicPartitionList::new());
+        let (mut partitions, mut starts) = (BTreeMap::new(), TopicPartitionList::new());
         for partition in (0..topic.partitions).filter(|&p| self.share.holds(self.stream.id, p)) {
             let producer = Producer::Topic {
                 id: topic.id,
@@ -202,26 +225,27 @@ impl Copier {
             };
             let ours =
                 (held.iter()).find(|it| it.stream == self.stream.id && it.producer == producer);
-            let next = i64::try_from(ours.map_or(0, |ours| ours.next_sequence))?;
-            let (first, end) =
-                consumer.fetch_watermarks(&self.topic.name, partition, BROKER_TIMEOUT)?;
-            ensure!(
-                next <= end,
-                "partition {partition} has lost records: it ends at {end}, and had reached {next}"
-            );
-            let start = Offset::Offset(next.max(first));
+            let next = TopicPlace::from_number(ours.map_or(0, |ours| ours.next_sequence));
+            let offsets = offsets_held(
+                consumer.client(),
+                &self.topic.name,
+                partition,
+                BROKER_TIMEOUT,
+            )?;
+            let (start, overlap) = Overlap::start(next, &offsets, distance);
+            let start = Offset::Offset(start.try_into()?);
             starts.add_partition_offset(&self.topic.name, partition, start)?;
-            let stretch = Stretch::resume(producer, partition, next.try_into()?, first.try_into()?);
-            stretches.insert(partition, stretch);
+            let stretch = Stretch::resume(producer, partition, next, offsets.start)?;
+            partitions.insert(partition, Partition { stretch, overlap });
         }
         consumer.assign(&starts)?;
-        Ok(stretches)
+        Ok(partitions)
     }
 
     fn gather(
         &self,
         consumer: &BaseConsumer,
-        stretches: &mut BTreeMap<i32, Stretch>,
+        partitions: &mut Partitions,
         mut changes: Option<&mut Changes>,
     ) -> Result<()> {
         let deadline = Instant::now() + GATHERING;
@@ -235,16 +259,16 @@ impl Copier {
                 Some(Err(error)) if !is_transient(&error) => return Err(error.into()),
                 _ => continue,
             };
-            let stretch = stretches.get_mut(&message.partition());
-            let stretch = stretch.context("a message came from another partition")?;
-            let (offset, millis) = (
-                message.offset().try_into()?,
-                message.timestamp().to_millis(),
-            );
+            let it = partitions.get_mut(&message.partition());
+            let Partition { stretch, overlap } =
+                it.context("a message came from another partition")?;
+            let place = stretch.place_of(leader_epoch(&message), message.offset().try_into()?)?;
+            let millis = message.timestamp().to_millis();
+            overlap.meet(place);
             let read = match &mut changes {
-                None => Some(Message::new(offset, millis, message.payload())),
+                None => Some(Message::new(place, millis, message.payload())),
                 Some(changes) => {
-                    Message::of_change(offset, millis, (message.key(), message.payload()), changes)
+                    Message::of_change(place, millis, (message.key(), message.payload()), changes)
                 }
             };
             (room, bytes) = (
@@ -253,15 +277,16 @@ impl Copier {
             );
             match read {
                 Some(read) => stretch.push(read),
-                None => stretch.reach(offset + 1),
+                None => stretch.pass(place),
             }
         }
         // The position also passes the markers that end transactions, which are never delivered.
         for position in consumer.position()?.elements() {
             if let Offset::Offset(next) = position.offset()
-                && let Some(stretch) = stretches.get_mut(&position.partition())
+                && let Some(it) = partitions.get_mut(&position.partition())
             {
-                stretch.reach(next.try_into()?);
+                it.overlap.reach(next.try_into()?);
+                it.stretch.reach(next.try_into()?)?;
             }
         }
         Ok(())
@@ -285,8 +310,8 @@ impl Copier {
     }
 }
 
-fn sum_of_starts(stretches: &BTreeMap<i32, Stretch>) -> u64 {
-    stretches.values().map(Stretch::start).sum()
+fn starts(partitions: &Partitions) -> Saved {
+    Saved::from_iter((partitions.iter()).map(|(partition, it)| (*partition, it.stretch.start())))
 }
 
 /// Whether an error can be ignored. The client reconnects by itself and needs no consumer group,

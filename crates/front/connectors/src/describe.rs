@@ -1,6 +1,7 @@
-//! Asks Kafka for a topic's id, which tells it from an earlier topic of the same name.
+//! Asks Kafka for a topic's id, which tells it from an earlier topic of the same name, and for a
+//! message's leader epoch, which tells it from an earlier message at the same offset.
 //!
-//! The `rdkafka` crate does not wrap this request, so it is made through the C interface.
+//! The `rdkafka` crate wraps neither, so they come through the C interface.
 
 #![allow(unsafe_code)]
 
@@ -12,6 +13,7 @@ use anyhow::{Result, bail, ensure};
 use rdkafka::bindings as c;
 use rdkafka::client::{Client, ClientContext};
 use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::message::BorrowedMessage;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Description {
@@ -43,6 +45,12 @@ impl<T> Drop for Owned<T> {
             unsafe { (self.1)(self.0) }
         }
     }
+}
+
+/// The epoch of the leader that took the message, or -1 if the brokers do not say.
+pub fn leader_epoch(message: &BorrowedMessage) -> i32 {
+    // SAFETY: the message is alive, and came from a consumer.
+    unsafe { c::rd_kafka_message_leader_epoch(message.ptr()) }
 }
 
 pub fn describe(

@@ -3,10 +3,10 @@
 //! It runs on a thread beside the copier's. So the lag keeps growing while the cluster refuses the
 //! copier's records, and a partition that has lost its leader is reported without holding up the rest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail, ensure};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::{Offset, TopicPartitionList};
 use skewproof_net::CopyProgress;
@@ -17,69 +17,75 @@ pub const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 /// A copier is behind if it has not reached where the topic ended this many measurements ago.
 const MEASUREMENTS_OF_GRACE: usize = 2;
 
+/// The next offset to save from each of a gateway's partitions.
+pub type Saved = BTreeMap<i32, u64>;
+
 /// Compares the ends of a gateway's partitions with what it has saved, each summed over them.
 pub struct Lag<'a> {
     consumer: &'a BaseConsumer,
     topic: &'a str,
-    partitions: Vec<i32>,
     all_partitions: i32,
     /// The latest ends, oldest first.
     ends: VecDeque<u64>,
 }
 
 impl<'a> Lag<'a> {
-    pub fn new(
-        consumer: &'a BaseConsumer,
-        topic: &'a str,
-        partitions: Vec<i32>,
-        all_partitions: i32,
-    ) -> Self {
+    pub fn new(consumer: &'a BaseConsumer, topic: &'a str, all_partitions: i32) -> Self {
         Self {
             consumer,
             topic,
-            partitions,
             all_partitions,
             ends: VecDeque::new(),
         }
     }
 
-    /// `saved` gives the sum of the partitions' next offsets to save.
-    pub fn measure(&mut self, saved: impl Fn() -> u64) -> Result<CopyProgress> {
-        let end = self.end().map_err(|error| {
+    /// Fails too while a partition is shorter than what has been copied from it. That lasts until
+    /// the partition's next message.
+    pub fn measure(&mut self, saved: impl Fn() -> Saved) -> Result<CopyProgress> {
+        let before = saved();
+        let ends = self.ends_of(&before).map_err(|error| {
             anyhow!(
                 "the brokers do not say where the topic ends ({})",
                 error.root_cause()
             )
         })?;
+        for ((partition, next), end) in before.iter().zip(&ends) {
+            ensure!(
+                next <= end,
+                "partition {partition} has lost records: it ends at {end}, and had reached {next}"
+            );
+        }
+        let end = ends.iter().sum();
         if self.ends.len() > MEASUREMENTS_OF_GRACE {
             self.ends.pop_front();
         }
         self.ends.push_back(end);
-        let saved = saved();
+        let saved = saved().values().sum();
         Ok(CopyProgress {
-            partitions: self.partitions.len().try_into()?,
+            partitions: ends.len().try_into()?,
             all_partitions: self.all_partitions.try_into()?,
             lag: end.saturating_sub(saved),
             is_behind: self.ends.front().is_some_and(|&earlier| saved < earlier),
         })
     }
 
-    fn end(&self) -> Result<u64> {
-        if self.partitions.is_empty() {
-            return Ok(0);
+    /// The ends of these partitions, in the same order.
+    fn ends_of(&self, partitions: &Saved) -> Result<Vec<u64>> {
+        if partitions.is_empty() {
+            return Ok(Vec::new());
         }
         let mut wanted = TopicPartitionList::new();
-        for &partition in &self.partitions {
+        for &partition in partitions.keys() {
             wanted.add_partition_offset(self.topic, partition, Offset::End)?;
         }
-        let mut sum = 0;
+        let mut ends = BTreeMap::new();
         for found in (self.consumer.offsets_for_times(wanted, BROKER_TIMEOUT)?).elements() {
             found.error()?;
             let Offset::Offset(end) = found.offset() else {
                 bail!("partition {} has no end", found.partition());
             };
-            sum += u64::try_from(end)?;
+            ends.insert(found.partition(), u64::try_from(end)?);
         }
-        Ok(sum)
+        Ok(ends.into_values().collect())
     }
 }

@@ -1,8 +1,9 @@
 //! Copies existing Kafka topics of JSON records into streams and tables, exactly once.
 //!
-//! A partition of a topic is a producer, and an offset is a sequence number. The log's duplicate
+//! A partition of a topic is a producer, and an offset gives a sequence number. The log's duplicate
 //! filter thus makes any repeat harmless, and `skewproof.producers` says where to resume. So the
-//! gateways need not agree on who copies what: dividing the partitions only saves work.
+//! gateways need not agree on who copies what: dividing the partitions only saves work. While one
+//! gateway fails to read its share of a topic, the next one that does not fail copies that share too.
 //!
 //! The crate depends on `client` to save records, and on `http` to decode JSON. Start with [`run`],
 //! and then read `copier.rs`.
@@ -11,6 +12,7 @@ mod changes;
 mod copier;
 mod describe;
 mod lag;
+mod overlap;
 mod stretch;
 mod topics;
 
@@ -29,26 +31,51 @@ pub use topics::Topics;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One gateway's part of every topic.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Share {
     place: u64,
     gateways: u64,
 }
 
 impl Share {
+    fn holds(self, stream: u64, partition: i32) -> bool {
+        (stream + partition as u64) % self.gateways == self.place
+    }
+}
+
+/// The working gateways, as one of them sees them.
+struct Team {
+    own: Share,
+    /// For each place, the streams whose topics its gateway fails to read.
+    failures: Vec<BTreeSet<u64>>,
+}
+
+impl Team {
     /// `None` while the coordinator does not hear from this gateway.
     fn of(gateway: &str, status: &Status) -> Option<Self> {
         let nodes = status.nodes.iter();
         let working = nodes.filter(|node| node.role == "gateway" && node.state == "up");
-        let names: BTreeSet<&str> = working.map(|node| node.node.as_str()).collect();
+        let working = BTreeMap::from_iter(working.map(|node| (node.node.as_str(), &node.streams)));
+        let failures = working.values().map(|streams| {
+            let failing = (streams.iter()).filter(|(_, it)| matches!(it.copying, Some(Err(_))));
+            failing.map(|(stream, _)| *stream).collect()
+        });
         Some(Self {
-            place: names.iter().position(|name| *name == gateway)? as u64,
-            gateways: names.len() as u64,
+            own: Share {
+                place: working.keys().position(|name| *name == gateway)? as u64,
+                gateways: working.len() as u64,
+            },
+            failures: failures.collect(),
         })
     }
 
-    fn holds(self, stream: u64, partition: i32) -> bool {
-        (stream + partition as u64) % self.gateways == self.place
+    /// This gateway's own share of a stream's topic, and those of the failing gateways just before it.
+    fn shares(&self, stream: u64) -> impl Iterator<Item = Share> {
+        let Share { place, gateways } = self.own;
+        let fails = move |place: u64| self.failures[place as usize].contains(&stream);
+        let earlier = (1..gateways).map(move |back| (place + gateways - back) % gateways);
+        let covered = earlier.take_while(move |other| fails(*other) && !fails(place));
+        (covered.chain([place])).map(move |place| Share { place, gateways })
     }
 }
 
@@ -64,31 +91,35 @@ pub fn check_new_topics(client: &Client, topics: Topics) {
 
 /// Copies this gateway's share of every stream's topic, and reports how that goes, for ever.
 pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> {
-    let (mut copiers, mut share) = (BTreeMap::<u64, Running>::new(), None);
+    let (mut copiers, mut team) = (BTreeMap::<(u64, Share), Running>::new(), None::<Team>);
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let catalog = client.catalog();
         let streams = catalog.streams().filter(|stream| stream.topic.is_some());
         let streams: BTreeMap<_, _> = streams.map(|stream| (stream.id, stream)).collect();
-        copiers.retain(|id, _| streams.contains_key(id));
-        let states = (copiers.iter()).filter_map(|(id, copier)| Some((*id, copier.state()?)));
+        copiers.retain(|(id, _), _| streams.contains_key(id));
+        // Only its own share is reported, so that a partition which nobody can read does not make
+        // every gateway seem to fail.
+        let own = team.as_ref().map(|team| team.own);
+        let states = (copiers.iter().filter(|((_, share), _)| Some(*share) == own))
+            .filter_map(|((id, _), copier)| Some((*id, copier.state()?)));
         client.report_copying(states.collect());
         if streams.is_empty() {
             continue;
         }
         // If no coordinator answers, the gateways keep their current shares.
-        if let Ok(status) = client.status().await
-            && let Some(new) = Share::of(&gateway, &status)
-            && share.replace(new) != Some(new)
-        {
-            copiers.clear();
+        if let Ok(status) = client.status().await {
+            team = Team::of(&gateway, &status).or(team);
         }
-        let Some(share) = share else { continue };
+        let Some(team) = &team else { continue };
+        copiers.retain(|(id, share), _| team.shares(*id).any(|wanted| wanted == *share));
         for (id, stream) in streams {
-            if !copiers.contains_key(&id)
-                && let Some(copier) = Copier::new(&client, &catalog, stream, share, &topics)
-            {
-                copiers.insert(id, copier.start()?);
+            for share in team.shares(id) {
+                if !copiers.contains_key(&(id, share))
+                    && let Some(copier) = Copier::new(&client, &catalog, stream, share, &topics)
+                {
+                    copiers.insert((id, share), copier.start()?);
+                }
             }
         }
     }

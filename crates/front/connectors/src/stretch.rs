@@ -2,14 +2,17 @@
 //!
 //! Every offset is accounted for. One that holds no good record (a bad one, a transaction's marker,
 //! a hole left by compaction or retention) is *skipped*, so that a producer's `next_sequence` is
-//! always the offset to resume from, and the duplicate filter keeps one number for it.
+//! always the place to resume from, and the duplicate filter keeps one number for it.
+//!
+//! A message's number is its [`TopicPlace`], so one that is written at an offset whose first message
+//! the partition has lost is not taken for a repeat.
 
 use std::ops::Range;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use skewproof_http::decode_objects;
-use skewproof_input::{Producer, Records};
+use skewproof_input::{Producer, Records, TopicPlace};
 use skewproof_query::{Row, Stream, Value, to_array};
 
 use crate::changes::Changes;
@@ -27,8 +30,12 @@ pub fn most_messages(stream: &Stream) -> usize {
     MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
 }
 
+pub fn place(epoch: i32, offset: u64) -> Result<TopicPlace> {
+    TopicPlace::new(epoch, offset).with_context(|| format!("offset {offset} is too large"))
+}
+
 pub struct Message {
-    offset: u64,
+    place: TopicPlace,
     millis: Option<i64>,
     /// The value, or why there is none to decode.
     value: Result<Vec<u8>, String>,
@@ -37,7 +44,7 @@ pub struct Message {
 }
 
 impl Message {
-    pub fn new(offset: u64, millis: Option<i64>, value: Option<&[u8]>) -> Self {
+    pub fn new(place: TopicPlace, millis: Option<i64>, value: Option<&[u8]>) -> Self {
         let value = match value {
             None => Err("expected a value, found a tombstone: a stream cannot delete".into()),
             Some(value) if value.len() > MAX_MESSAGE_BYTES => Err(format!(
@@ -47,7 +54,7 @@ impl Message {
             Some(value) => Ok(value.into()),
         };
         Self {
-            offset,
+            place,
             millis,
             value,
             original: None,
@@ -56,16 +63,16 @@ impl Message {
 
     /// A message of a table's topic, unless it changes nothing.
     pub fn of_change(
-        offset: u64,
+        place: TopicPlace,
         millis: Option<i64>,
         (key, value): (Option<&[u8]>, Option<&[u8]>),
         changes: &mut Changes,
     ) -> Option<Self> {
         let message = match changes.record(key, value).transpose()? {
-            Ok(record) => Self::new(offset, millis, Some(&record)),
+            Ok(record) => Self::new(place, millis, Some(&record)),
             Err(why) => Self {
                 value: Err(why),
-                ..Self::new(offset, millis, None)
+                ..Self::new(place, millis, None)
             },
         };
         let original = value
@@ -86,8 +93,8 @@ impl Message {
 pub struct Stretch {
     producer: Producer,
     partition: i32,
-    offsets: Range<u64>,
-    /// Ascending, and within `offsets`.
+    numbers: Range<u64>,
+    /// Ascending, and within `numbers`.
     messages: Vec<Message>,
 }
 
@@ -101,19 +108,24 @@ pub struct Sorted {
 
 impl Stretch {
     /// Starts at `next`, in a partition that now starts at `first`.
-    pub fn resume(producer: Producer, partition: i32, next: u64, first: u64) -> Self {
+    pub fn resume(
+        producer: Producer,
+        partition: i32,
+        next: TopicPlace,
+        first: u64,
+    ) -> Result<Self> {
         let mut stretch = Self {
             producer,
             partition,
-            offsets: next..next,
+            numbers: next.number()..next.number(),
             messages: Vec::new(),
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
-        if 0 < next && next < first {
-            let last = first - 1;
+        if next != TopicPlace::UNSEEN && next.offset() < first {
+            let (epoch, next, last) = (next.epoch(), next.offset(), first - 1);
             stretch.push(Message {
-                offset: last,
+                place: place(epoch, last)?,
                 millis: None,
                 value: Err(format!(
                     "offsets {next} to {last} were deleted before they were copied"
@@ -121,30 +133,54 @@ impl Stretch {
                 original: None,
             });
         }
-        stretch.reach(first);
-        stretch
+        stretch.reach(first)?;
+        Ok(stretch)
     }
 
     /// The first offset that has not been taken.
     pub fn start(&self) -> u64 {
-        self.offsets.start
+        TopicPlace::from_number(self.numbers.start).offset()
+    }
+
+    /// The place after all that has been fetched.
+    pub fn end(&self) -> TopicPlace {
+        TopicPlace::from_number(self.numbers.end)
+    }
+
+    /// The place of the message that was written at `offset` in a leader's `epoch`.
+    ///
+    /// Epochs go back if the brokers' metadata is restored from a backup. A message beyond all that
+    /// has been copied is new even then.
+    pub fn place_of(&self, epoch: i32, offset: u64) -> Result<TopicPlace> {
+        let end = self.end();
+        match offset >= end.offset() {
+            true => place(epoch.max(end.epoch()), offset),
+            false => place(epoch, offset),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.offsets.is_empty()
+        self.numbers.is_empty()
     }
 
     /// A message from before the end is a repeat, and is ignored.
     pub fn push(&mut self, message: Message) {
-        if message.offset >= self.offsets.end {
-            self.offsets.end = message.offset + 1;
+        if message.place >= self.end() {
+            self.pass(message.place);
             self.messages.push(message);
         }
     }
 
+    /// Passes over a message that makes no record.
+    pub fn pass(&mut self, place: TopicPlace) {
+        self.numbers.end = self.numbers.end.max(place.number() + 1);
+    }
+
     /// Notes that no further message will come from below `offset`.
-    pub fn reach(&mut self, offset: u64) {
-        self.offsets.end = self.offsets.end.max(offset);
+    pub fn reach(&mut self, offset: u64) -> Result<()> {
+        let reached = place(self.end().epoch(), offset)?;
+        self.numbers.end = self.numbers.end.max(reached.number());
+        Ok(())
     }
 
     /// Empties the stretch, which then starts where it ended.
@@ -153,17 +189,17 @@ impl Stretch {
             return Ok(Sorted::default());
         }
         let messages = std::mem::take(&mut self.messages);
-        let covered = self.offsets.clone();
-        self.offsets.start = covered.end;
+        let covered = self.numbers.clone();
+        self.numbers.start = covered.end;
 
         let values: Vec<_> = messages.iter().map(Message::bytes).collect();
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
         for (index, message) in messages.iter().enumerate() {
             match faults.remove(&index) {
-                None => good.push(message.offset),
+                None => good.push(message.place.number()),
                 Some(fault) => {
-                    bad.push(message.offset);
+                    bad.push(message.place.number());
                     rows.push(self.reject(message, &fault));
                 }
             }
@@ -188,22 +224,22 @@ impl Stretch {
         let record = record.map_or(Value::Null, |record| quote(record));
         vec![
             Value::Int(self.partition.into()),
-            Value::Int(message.offset.cast_signed()),
+            Value::Int(message.place.offset().cast_signed()),
             millis.map_or(Value::Null, |at| Value::Timestamp(at * 1000)),
             quote(error.as_bytes()),
             record,
         ]
     }
 
-    /// Numbers `batch`'s rows by their `offsets`, and skips the rest of `covered`.
+    /// Numbers `batch`'s rows with `numbers`, and skips the rest of `covered`.
     fn number(
         &self,
         stream: &Stream,
         batch: &RecordBatch,
-        offsets: &[u64],
+        numbers: &[u64],
         covered: Range<u64>,
     ) -> Vec<Records> {
-        let runs = offsets.chunk_by(|a, b| a + 1 == *b);
+        let runs = numbers.chunk_by(|a, b| a + 1 == *b);
         let runs = runs.map(|run| (run[0], run.len()));
         let (mut requests, mut next, mut row) = (Vec::new(), covered.start, 0);
         for (sequence, rows) in runs.chain([(covered.end, 0)]) {
@@ -259,14 +295,19 @@ mod tests {
         let [stream, rejects] = ["s", "s_rejects"].map(|name| catalog.stream(name).expect("made"));
         for sizes in (1..=9).flat_map(|first| (1..=9).map(move |second| [first, second])) {
             let (mut seen, mut saved) = (Seen::default(), [Vec::new(), Vec::new()]);
-            let mut copiers = sizes.map(|_| Stretch::resume("p".into(), 0, 0, 1));
+            let resume = || Stretch::resume("p".into(), 0, TopicPlace::UNSEEN, 1);
+            let mut copiers = [resume()?, resume()?];
             for turn in 0..20 {
                 let stretch = &mut copiers[turn % 2];
                 match TOPIC.chunks(sizes[turn % 2]).nth(turn / 2) {
                     Some(chunk) => chunk.iter().for_each(|(offset, value)| {
-                        stretch.push(Message::new(*offset, None, value.map(str::as_bytes)));
+                        // The leader changes twice on the way.
+                        let place = stretch
+                            .place_of(*offset as i32 / 5, *offset)
+                            .expect("small");
+                        stretch.push(Message::new(place, None, value.map(str::as_bytes)));
                     }),
-                    None => stretch.reach(14),
+                    None => stretch.reach(14)?,
                 }
                 let Sorted { bad, good } = stretch.take(stream, rejects)?;
                 for request in bad.into_iter().chain(good.into_iter().rev()) {
@@ -282,7 +323,8 @@ mod tests {
             saved.iter_mut().for_each(|offsets| offsets.sort_unstable());
             assert_eq!(saved, [vec![1, 2, 7, 11], vec![6, 8, 9, 10, 12]]);
             let progress = seen.producers().into_iter();
-            let progress: Vec<_> = progress.map(|p| (p.next_sequence, p.beyond)).collect();
+            let offset = |number| TopicPlace::from_number(number).offset();
+            let progress = Vec::from_iter(progress.map(|p| (offset(p.next_sequence), p.beyond)));
             assert_eq!(progress, [(14, vec![]), (13, vec![])]);
         }
         Ok(())

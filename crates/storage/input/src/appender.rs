@@ -123,14 +123,13 @@ impl Appender {
     }
 
     /// Returns once the records are durable. Dropping the future leaves the outcome unknown.
+    ///
+    /// This spreads producers over all the log's partitions, so it suits only a log that cannot
+    /// gain any. A cluster uses [`Self::save_in`], and the count in its control log.
     pub async fn save(&self, records: Records, seed: &Seed) -> Result<Receipt, Refusal> {
-        let partition = self.partition_of(seed, records.stream, &records.producer);
+        let partitions = self.queues.len() as u32;
+        let partition = partition_of(seed, records.stream, &records.producer, partitions);
         self.save_in(partition, vec![records]).await
-    }
-
-    /// The partition for a producer's records.
-    pub fn partition_of(&self, seed: &Seed, stream: u64, producer: &Producer) -> u32 {
-        partition_of(seed, stream, producer, self.queues.len() as u32)
     }
 
     /// Saves some requests in one entry of a partition, so that they keep their order. A producer's
@@ -148,7 +147,10 @@ impl Appender {
             .try_acquire_many_owned((bytes + REQUEST_OVERHEAD_BYTES) as u32);
         let room = room.map_err(|_| behind())?;
         let stopped = || Refusal::Unknown("the gateway is stopping".into());
-        let queue = self.queues.get(partition as usize).ok_or_else(stopped)?;
+        let queue = self.queues.get(partition as usize).ok_or_else(|| {
+            let why = format!("the log had no input partition {partition} when this node started");
+            Refusal::Unknown(why)
+        })?;
         let (answer, outcome) = oneshot::channel();
         let waiting = Waiting {
             records,

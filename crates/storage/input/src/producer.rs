@@ -9,6 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
+use crate::TopicPlace;
+
 /// The user that every client is where security is off.
 pub const DEFAULT_USER: &str = "skewproof";
 
@@ -25,7 +27,7 @@ pub enum Producer {
         /// The name that it gave itself.
         name: Arc<str>,
     },
-    /// A partition of a Kafka topic, whose offsets are the numbers.
+    /// A partition of a Kafka topic, whose numbers are [`TopicPlace`]s.
     Topic {
         /// The id that Kafka gave the topic.
         id: u128,
@@ -70,6 +72,14 @@ impl Producer {
             Self::Client { name, .. } => name.clone(),
             Self::Topic { id, partition } => format!("kafka-{id:032x}-{partition}").into(),
             Self::Unnumbered { slot } => format!("unnumbered-{slot}").into(),
+        }
+    }
+
+    /// One of its numbers as users know it. For a topic, that is the offset.
+    pub fn shown(&self, number: u64) -> u64 {
+        match self {
+            Self::Topic { .. } => TopicPlace::from_number(number).offset(),
+            Self::Client { .. } | Self::Unnumbered { .. } => number,
         }
     }
 

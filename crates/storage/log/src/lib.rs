@@ -32,6 +32,8 @@ pub use brokers::Brokers;
 pub use damage::Damage;
 pub use embedded::serve;
 pub use error::LogError;
+#[cfg(feature = "kafka")]
+pub use kafka::offsets_held;
 pub use memory::MemoryLog;
 pub use partition::{Partition, Partitions, Topic};
 
@@ -53,7 +55,8 @@ pub struct Entry {
 /// A fixed set of partitions, each an ordered sequence of durable entries.
 #[async_trait]
 pub trait Log: Send + Sync {
-    /// How many partitions a topic has. This is fixed when the log is created.
+    /// How many partitions a topic had when this process opened the log. An operator can add to
+    /// Kafka's, so two processes may differ. None can be removed.
     fn partitions(&self, topic: Topic) -> u32;
 
     /// Says that this process will append to a topic, so that its first entry need not wait for set-up.

@@ -173,8 +173,11 @@ impl Log for Client {
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         check_size(&bytes)?;
-        let length = bytes.len() as u32;
-        let request = Request::Append { partition, length };
+        let request = Request::Append {
+            partition,
+            length: bytes.len() as u32,
+            checksum: crc32fast::hash(&bytes),
+        };
         match self.call(partition.topic, request, &bytes).await? {
             Reply::Appended(offset) => Ok(Some(offset)),
             other => Err(other.into_error()),

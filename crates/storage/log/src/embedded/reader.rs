@@ -1,9 +1,12 @@
 //! Reads one partition of the embedded log, reconnecting when necessary.
 //!
 //! Every record's checksum is verified here, so damage from the disk or the network is never passed
-//! on. After a reconnection, the server's link (its running checksum) at the reader's offset must
-//! equal the one that the reader last saw. That detects a log that was truncated, even if it has
-//! since grown again. The only read-ahead is in the socket's buffers.
+//! on. A record that fails is read again over a new connection, and only one that keeps failing is
+//! taken to be damaged on the disk.
+//!
+//! After a reconnection, the server's link (its running checksum) at the reader's offset must equal
+//! the one that the reader last saw. That detects a log that was truncated, even if it has since
+//! grown again. The only read-ahead is in the socket's buffers.
 
 use std::sync::Arc;
 
@@ -18,6 +21,9 @@ use super::{
 use crate::{
     Damage, Entry, LogError, Partition, Reader, damage::DamageList, stream_reader::StreamReader,
 };
+
+/// How many more times a record is read after it has failed its checksum.
+const REREADS: u32 = 3;
 
 pub struct PartitionFollower {
     server: Server,
@@ -66,8 +72,13 @@ impl PartitionFollower {
     }
 
     pub async fn next(&mut self) -> Result<Entry, LogError> {
+        let mut rereads = 0;
         loop {
             match self.try_next().await {
+                Err(LogError::Corrupt(reason)) if rereads < REREADS => {
+                    tracing::warn!("reading again, in case the network is at fault: {reason}");
+                    rereads += 1;
+                }
                 Err(LogError::Unavailable(reason)) => {
                     tracing::debug!(partition = %self.partition, reason, "reconnecting to the log");
                     tokio::time::sleep(RECONNECT_PAUSE).await;

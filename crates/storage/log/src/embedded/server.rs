@@ -93,8 +93,16 @@ fn serve_connection(store: &Store, connection: Blocking) -> io::Result<()> {
         incoming.read_exact(&mut length)?;
         let request = take(&mut incoming, u16::from_le_bytes(length).into())?;
         let reply = match wire::decode(&request)? {
-            Request::Append { partition, length } => {
+            Request::Append {
+                partition,
+                length,
+                checksum,
+            } => {
                 let entry = take(&mut incoming, length as usize)?;
+                if crc32fast::hash(&entry) != checksum {
+                    tracing::warn!("an entry for {partition} was damaged on its way to the log");
+                    return Err(io::Error::other("an entry fails its checksum"));
+                }
                 store.append(partition, entry).map(Reply::Appended)
             }
             Request::Bounds(partition) => {

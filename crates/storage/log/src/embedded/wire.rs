@@ -1,8 +1,11 @@
 //! The messages between the embedded log and its clients.
 //!
-//! A message is a little-endian `u16` length and that many bytes of postcard. A connection carries
-//! one request at a time, so a small request never waits behind a large one. After
-//! [`Request::Follow`] it carries only replies.
+//! A message is a little-endian `u16` length and that many bytes: postcard, and then its CRC-32.
+//! Entries have checksums too, so neither side acts on anything that the network has damaged. It
+//! gives up the connection instead.
+//!
+//! A connection carries one request at a time, so a small request never waits behind a large one.
+//! After [`Request::Follow`] it carries only replies.
 
 use std::{io, ops::Range, time::Duration};
 
@@ -15,7 +18,7 @@ use crate::{LogError, Partition};
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
 
 /// Opens every connection. The server answers with [`Reply::Label`].
-pub const GREETING: &[u8; 16] = b"skewproof log 1\n";
+pub const GREETING: &[u8; 16] = b"skewproof log 2\n";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -23,6 +26,8 @@ pub enum Request {
     Append {
         partition: Partition,
         length: u32,
+        /// The entry's CRC-32.
+        checksum: u32,
     },
     Bounds(Partition),
     Trim {
@@ -52,13 +57,17 @@ pub enum Reply {
 
 pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; 2]).map_err(io::Error::other)?;
+    frame.extend(crc32fast::hash(&frame[2..]).to_le_bytes());
     let length = u16::try_from(frame.len() - 2).map_err(io::Error::other)?;
     frame[..2].copy_from_slice(&length.to_le_bytes());
     Ok(frame)
 }
 
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(body).map_err(io::Error::other)
+    let intact = (body.split_last_chunk())
+        .filter(|(message, checksum)| crc32fast::hash(message).to_le_bytes() == **checksum);
+    let (message, _) = intact.ok_or_else(|| io::Error::other("a message fails its checksum"))?;
+    postcard::from_bytes(message).map_err(io::Error::other)
 }
 
 impl Reply {

@@ -6,13 +6,19 @@
 
 mod admin;
 mod consumers;
+mod offsets;
 mod producers;
 mod reader;
 mod security_errors;
 mod settings;
 mod topics;
 
-use std::{fmt::Display, ops::Range, sync::Arc};
+use std::{
+    fmt::Display,
+    ops::Range,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -22,9 +28,13 @@ use crate::{
     damage::DamageList,
 };
 use consumers::Consumers;
+pub use offsets::offsets_held;
 use producers::Producers;
 use reader::Copies;
 use topics::Topics;
+
+/// How often a process checks that nobody has weakened the topics.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 
 struct KafkaLog {
     counts: Partitions,
@@ -53,7 +63,7 @@ pub async fn open(
         }
         outcome => outcome?,
     };
-    Ok(Arc::new(KafkaLog {
+    let log = Arc::new(KafkaLog {
         counts,
         producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
         copies: Arc::new(Copies {
@@ -61,7 +71,19 @@ pub async fn open(
             topics,
             damage: DamageList::default(),
         }),
-    }))
+    });
+    tokio::spawn(keep_reviewing(Arc::downgrade(&log.copies)));
+    Ok(log)
+}
+
+async fn keep_reviewing(copies: Weak<Copies>) {
+    loop {
+        tokio::time::sleep(REVIEW_INTERVAL).await;
+        let Some(copies) = copies.upgrade() else {
+            return;
+        };
+        copies.topics.review().await;
+    }
 }
 
 #[async_trait]
@@ -77,6 +99,10 @@ impl Log for KafkaLog {
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         self.counts.check(partition)?;
         check_size(&bytes)?;
+        // Control entries are still taken, so that what the cluster holds can be read meanwhile.
+        if partition.topic == Topic::Input {
+            self.copies.topics.last_review()?;
+        }
         let producers = &self.producers[partition.topic as usize];
         producers.append(partition.index, &bytes).await
     }

@@ -4,7 +4,11 @@
 //! missing then has been lost, and must not be created again, because the empty topic would be
 //! mistaken for the real one.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use rdkafka::{
     Offset, TopicPartitionList,
@@ -17,16 +21,19 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     admin::Admin,
+    offsets_held,
     settings::{PREFERENCES, REPLICAS, REQUIREMENTS},
     unavailable,
 };
-use crate::{Brokers, LogError, Partition, Partitions, REQUEST_TIMEOUT, Topic};
+use crate::{Brokers, LogError, Partition, Partitions, REQUEST_TIMEOUT, Topic, lock};
 
 const ATTEMPT: Duration = Duration::from_millis(1500);
 
 pub struct Topics {
     admin: Arc<Admin>,
     prefix: String,
+    /// Why the topics were too weak when they were last reviewed, if they were.
+    weakness: Mutex<Option<LogError>>,
 }
 
 impl Topics {
@@ -35,6 +42,7 @@ impl Topics {
         Ok(Self {
             admin: Arc::new(admin.map_err(|error| LogError::Misconfigured(error.to_string()))?),
             prefix: prefix.to_owned(),
+            weakness: Mutex::default(),
         })
     }
 
@@ -89,6 +97,30 @@ impl Topics {
         })
     }
 
+    /// Checks the topics again, since their settings can be changed at any time. If the brokers do
+    /// not say what those are, the last verdict stands.
+    pub async fn review(&self) {
+        let mut found = None;
+        for topic in Topic::ALL {
+            match self.check_topic(topic).await {
+                Ok(_) => {}
+                Err(weakness @ LogError::Misconfigured(_)) => found = Some(weakness),
+                Err(_) => return,
+            }
+        }
+        if std::mem::replace(&mut *lock(&self.weakness), found.clone()) != found {
+            match found {
+                Some(weakness) => tracing::error!("input is refused: {weakness}"),
+                None => tracing::info!("the log's topics have the settings that they need again"),
+            }
+        }
+    }
+
+    /// Fails if the last [review](Self::review) found the topics too weak.
+    pub fn last_review(&self) -> Result<(), LogError> {
+        lock(&self.weakness).clone().map_or(Ok(()), Err)
+    }
+
     async fn check_topic(&self, topic: Topic) -> Result<u32, LogError> {
         let name = self.name(topic);
         let Some(replicas) = self.replicas(&self.metadata().await?, topic) else {
@@ -105,9 +137,6 @@ impl Topics {
         let mut faults = Vec::new();
         if replicas.iter().any(|&count| count < REPLICAS) {
             faults.push(format!("it needs {REPLICAS} replicas"));
-        }
-        if topic == Topic::Control && replicas.len() != 1 {
-            faults.push("it must have one partition".into());
         }
         for required in REQUIREMENTS {
             let found = config.get(required.name).and_then(|e| e.value.as_deref());
@@ -127,16 +156,15 @@ impl Topics {
     }
 
     pub async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
-        let (start, end) = retry(|| {
+        retry(|| {
             let name = self.name(partition.topic);
             self.blocking(move |client| {
                 // The client believes for a minute that a partition has no leader, unless told to ask.
                 client.fetch_metadata(Some(&name), ATTEMPT / 2)?;
-                client.fetch_watermarks(&name, partition.index as i32, ATTEMPT / 2)
+                offsets_held(client, &name, partition.index as i32, ATTEMPT / 2)
             })
         })
-        .await?;
-        Ok(u64::try_from(start).map_err(unavailable)?..u64::try_from(end).map_err(unavailable)?)
+        .await
     }
 
     /// A partition's leader, and all the brokers that have a copy of it.

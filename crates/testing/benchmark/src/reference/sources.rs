@@ -209,8 +209,11 @@ impl Filter {
             };
             let skipped = first - records.skipped..first;
             self.seen.insert(&self.name, producer, skipped, drop);
-            let carried = first..first + records.batch.num_rows() as u64;
+            // The prefix names a topic's records by their offsets, which are only part of their numbers.
+            let shown = records.producer.shown(first);
+            let carried = shown..shown + records.batch.num_rows() as u64;
             for held in self.prefix.within(&self.name, producer, carried) {
+                let held = held.start - shown + first..held.end - shown + first;
                 self.seen.insert(&self.name, producer, held, |new| {
                     let (skipped, rows) = (new.start - first, new.end - new.start);
                     picked.push(records.batch.slice(skipped as usize, rows as usize));
