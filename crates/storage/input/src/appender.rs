@@ -15,7 +15,7 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{MAX_RECORDS_BYTES, Producer, Records, Stamp, pack_stamped, partition_of};
+use crate::{MAX_RECORDS_BYTES, Records, Stamp, pack_stamped, partition_of};
 
 /// The records that may be waiting or on their way, over all partitions.
 const MAX_HELD_BYTES: usize = 256 << 20;
