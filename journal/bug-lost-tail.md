@@ -15,7 +15,8 @@ gateway copies it. A copier resumes 16 offsets early, and goes further back unti
 (`overlap.rs`). `skewproof.producers` still shows the offset.
 
 What remains: if the brokers give no epochs, or all of them are restored from a backup, the epoch does not rise. Nothing in Kafka then
-tells a new message from an old one, short of keeping a checksum of every message that was copied.
+tells a new message from an old one, short of keeping a checksum of every message that was copied. That was not tried.
+`tests/test_known_issues_kafka.py` shows it.
 
 ## The test
 

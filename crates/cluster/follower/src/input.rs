@@ -144,6 +144,11 @@ impl InputReader {
         }
     }
 
+    /// Frees what it has read ahead. The next entry is then read over a new connection.
+    pub fn close(&mut self) {
+        self.reader = None;
+    }
+
     /// The next entry. This fails only if the log has lost the entry. If every copy is damaged, it
     /// waits for a good one.
     pub async fn next(

@@ -19,6 +19,7 @@ use crate::derived::Snapshot;
 use crate::history::History;
 use crate::partition_reader::PartitionReader;
 use crate::recent::Recent;
+use crate::turns::Queues;
 
 pub struct Background {
     endpoint: Endpoint,
@@ -27,6 +28,7 @@ pub struct Background {
     control: Control,
     pub pace: Pace,
     destinations: Destinations,
+    queues: Queues,
     /// The running jobs. Each returns whether it has logged a halt.
     jobs: Jobs<Job, bool>,
     /// The epoch of the last layout that was adopted.
@@ -52,6 +54,7 @@ impl Background {
             control,
             pace: Pace::default(),
             destinations: Destinations::default(),
+            queues: Queues::default(),
             jobs: Jobs::default(),
             epoch: 0,
         }
@@ -97,7 +100,10 @@ impl Background {
                         ..
                     } => {
                         let (log, blobs) = (self.log.clone(), self.blobs.clone());
+                        let is_critical = deployment.is_never_suspended();
+                        let queue = self.queues.of(&*log, *partition, is_critical);
                         History::new(log, blobs, pace, deployment, (build, index), state_sender)
+                            .reading_in_turn(queue)
                             .deliver((*partition, *from, *to), recent, control)
                             .boxed_local()
                     }

@@ -27,6 +27,7 @@ use tokio::time::Instant;
 
 use crate::projection::project;
 use crate::recent::{Recent, Routed};
+use crate::turns::{Queue, TurnTaker};
 
 /// How many records are combined in one step of a replay. This is enough for pre-aggregation to
 /// pay, and takes only a few milliseconds.
@@ -37,6 +38,7 @@ const RESEND_STEP_BYTES: usize = 64 << 10;
 /// The job that delivers one replay source.
 pub struct History {
     log: Arc<dyn Log>,
+    queue: Queue,
     blobs: Blobs,
     /// The build's grid, and which of its sources this is.
     source: (GridId, usize),
@@ -79,6 +81,7 @@ impl History {
         let (graph, Grid { plan, cells, .. }) = (join_graph(&deployment.view), &build.grid);
         Self {
             log,
+            queue: None,
             blobs,
             source: (build.grid.id, source),
             pace,
@@ -93,6 +96,12 @@ impl History {
             state_sender,
             time_micros: build.time_micros,
         }
+    }
+
+    /// Makes it wait in `queue` to read the log.
+    pub fn reading_in_turn(mut self, queue: Queue) -> Self {
+        self.queue = queue;
+        self
     }
 
     /// Delivers the input of `partition` between `from` and `to`. The cached rows are taken at once,
@@ -207,13 +216,15 @@ impl History {
             } => (self.blobs.read_for(self.source, partition_state).await)
                 .map_err(|why| Fault::Checkpoint(version, why))?,
         };
-        let mut reader = match from {
+        let reader = match from {
             ReplayStart::StreamsCreated(position) => {
                 InputReader::at(self.log.clone(), partition, position.offset)
             }
             _ => InputReader::new(self.log.clone(), partition, &state),
         };
+        let mut reader = TurnTaker::new(reader, self.queue.clone());
         while state.position.offset < to.offset {
+            reader.take_turn().await;
             let (mut entries, mut records) = (Vec::new(), 0);
             while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
                 let entry = reader.next(|| to.offset).await;
@@ -224,7 +235,9 @@ impl History {
                 entries.push(fresh);
                 self.pace.step().await;
             }
-            self.carry_entries(entries, now_micros).await?;
+            reader
+                .during(self.carry_entries(entries, now_micros))
+                .await?;
         }
         if state.position != to {
             return Err(Fault::Rewritten);

@@ -24,6 +24,7 @@ mod projection;
 mod recent;
 mod recheck;
 mod triage;
+mod turns;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;

@@ -59,6 +59,11 @@ pub trait Log: Send + Sync {
     /// Kafka's, so two processes may differ. None can be removed.
     fn partitions(&self, topic: Topic) -> u32;
 
+    /// How many readers of old entries a process should have open on one partition, if they are costly.
+    fn most_readers(&self) -> Option<usize> {
+        None
+    }
+
     /// Says that this process will append to a topic, so that its first entry need not wait for set-up.
     fn prepare(&self, _topic: Topic) {}
 

@@ -35,6 +35,8 @@ use topics::Topics;
 
 /// How often a process checks that nobody has weakened the topics.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// Each reader of a partition needs another consumer, which fetches about 20 MB ahead for it.
+const MOST_READERS: usize = 3;
 
 struct KafkaLog {
     counts: Partitions,
@@ -90,6 +92,10 @@ async fn keep_reviewing(copies: Weak<Copies>) {
 impl Log for KafkaLog {
     fn partitions(&self, topic: Topic) -> u32 {
         self.counts.of(topic)
+    }
+
+    fn most_readers(&self) -> Option<usize> {
+        Some(MOST_READERS)
     }
 
     fn prepare(&self, topic: Topic) {
