@@ -13,7 +13,8 @@ The topics were checked only when a node started.
 Each node checks them every two seconds, and refuses input while they are too weak. Control entries are still appended, so reads go on.
 
 What remains: Kafka has no append that is conditional on a topic's settings, so the change takes effect up to two seconds before it is seen.
-Nodes do not change the settings back, so Kafka still deletes what a lowered retention allows, and the cluster then halts.
+Kafka also deletes what a lowered retention allows, and the cluster then halts. Having nodes change the setting back would only race with
+the brokers, which look for expired segments every two seconds. Only Kafka's own access control can prevent it.
 
 ## The test
 
