@@ -68,26 +68,6 @@ record Disk(Path dir) {
         return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
     }
 
-    /**
-     * Moves a stopped controller past an epoch that it led. Kafka crashes if it is told that it leads an epoch
-     * that its disk does not remember. Entering a later epoch with no vote cast is always safe.
-     */
-    void abdicate(int epoch) throws IOException {
-        Path file = Files.createDirectories(dir.resolve(METADATA)).resolve("quorum-state");
-        if (Files.exists(file) && Peers.JSON.readTree(file.toFile()).path("leaderEpoch").asInt() > epoch) {
-            return;
-        }
-        var state = Map.of(
-                "data_version", 0,
-                "clusterId", "",
-                "leaderEpoch", epoch + 1,
-                "leaderId", -1,
-                "votedId", -1,
-                "appliedOffset", 0,
-                "currentVoters", List.of());
-        replace(file, Peers.JSON.writeValueAsBytes(state));
-    }
-
     /** The controller's log, or its latest snapshot. */
     Position metadata() throws IOException {
         Path folder = dir.resolve(METADATA);

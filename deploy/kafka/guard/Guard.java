@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * GET  /report                       a {@link Report}
+ * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
  * GET  /ends                         where each of its broker's logs ends
@@ -166,6 +167,8 @@ public final class Guard {
             if (request.equals("GET /report")) {
                 String awaited = node.awaited().stream().findFirst().orElse(waitingFor);
                 answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum(), scrubber.damage());
+            } else if (request.equals("GET /epoch")) {
+                answer = QuorumState.of(disk).epoch();
             } else if (request.equals("GET /ends")) {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {

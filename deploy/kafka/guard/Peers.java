@@ -91,6 +91,11 @@ final class Peers {
         return batches;
     }
 
+    /** See {@link QuorumState#epoch}. */
+    int controllerEpoch(int id) throws Hold {
+        return get(id, "/epoch", Integer.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
+    }
+
     Map<Integer, Position> metadataPositions(List<Integer> voters) throws Hold {
         return positions(voters, "/position/metadata");
     }

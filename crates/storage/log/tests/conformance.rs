@@ -4,7 +4,7 @@
 
 mod support;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
@@ -59,16 +59,20 @@ async fn embedded_over_tls() {
 #[cfg_attr(feature = "kafka", ignore = "needs Java and Maven")]
 #[cfg_attr(not(feature = "kafka"), ignore = "needs --features kafka")]
 async fn kafka() {
-    let kafka = kafka::Kafka::start();
+    let kafka = kafka::Kafka::start_steady();
     conforms(async |name| eventually(|| kafka.try_open(name, true)).await).await;
+}
+
+async fn bounds(log: &dyn Log, partition: Partition) -> Range<u64> {
+    eventually(|| log.bounds(partition)).await
 }
 
 async fn partitions_are_separate_and_start_empty(log: &dyn Log) {
     assert_eq!(Topic::ALL.map(|topic| log.partitions(topic)), [1, 3]);
     for (partition, n) in PARTITIONS.all().zip(1..) {
-        assert_eq!(log.bounds(partition).await, Ok(0..0));
+        assert_eq!(bounds(log, partition).await, 0..0);
         append_all(log, partition, n..2 * n, 8).await;
-        assert_eq!(log.bounds(partition).await, Ok(0..n));
+        assert_eq!(bounds(log, partition).await, 0..n);
     }
     for (partition, n) in PARTITIONS.all().zip(1..) {
         assert_eq!(read_all(log, partition).await, Vec::from_iter(n..2 * n));
@@ -76,13 +80,13 @@ async fn partitions_are_separate_and_start_empty(log: &dyn Log) {
 }
 
 async fn concurrent_appends_each_land_once_where_they_say(log: &dyn Log) {
-    let appends = (0..500).map(|n| log.append(INPUT, numbered(n, 8 + n as usize)));
+    let appends = (0..500).map(|n| append_once(log, INPUT, numbered(n, 8 + n as usize)));
     let offsets = join_all(appends).await;
     let landed: BTreeMap<u64, u64> = read_all(log, INPUT).await.into_iter().zip(0..).collect();
-    assert_eq!(log.bounds(INPUT).await, Ok(0..500));
+    assert_eq!(bounds(log, INPUT).await, 0..500);
     for (offset, number) in offsets.into_iter().zip(0..) {
         let found = landed[&number];
-        assert!(offset.unwrap().is_none_or(|offset| offset == found));
+        assert!(offset.is_none_or(|offset| offset == found));
     }
 }
 
@@ -125,7 +129,7 @@ async fn entries_may_be_empty_or_huge(log: &dyn Log) {
     let partition = Partition::input(2);
     let entries = [Bytes::new(), numbered(1, MAX_ENTRY_BYTES), numbered(2, 8)];
     for entry in &entries {
-        log.append(partition, entry.clone()).await.unwrap();
+        append_once(log, partition, entry.clone()).await;
     }
     let too_large = log.append(partition, numbered(3, MAX_ENTRY_BYTES + 1));
     assert!(matches!(too_large.await, Err(LogError::Misconfigured(_))));
@@ -133,7 +137,7 @@ async fn entries_may_be_empty_or_huge(log: &dyn Log) {
     for entry in entries {
         assert!(next(&mut reader).await.unwrap().bytes == entry);
     }
-    assert_eq!(log.bounds(partition).await, Ok(0..3));
+    assert_eq!(bounds(log, partition).await, 0..3);
 }
 
 async fn a_stalled_reader_holds_up_nobody(log: &dyn Log) {
@@ -165,15 +169,15 @@ async fn reading_beyond_the_end_fails_for_good(log: &dyn Log) {
 
 async fn trimming_keeps_later_entries_and_their_offsets(log: &dyn Log) {
     append_all(log, INPUT, 0..40, 1 << 20).await;
-    log.trim(INPUT, 35).await.unwrap();
-    log.trim(INPUT, 5).await.unwrap();
-    let held = log.bounds(INPUT).await.unwrap();
+    eventually(|| log.trim(INPUT, 35)).await;
+    eventually(|| log.trim(INPUT, 5)).await;
+    let held = bounds(log, INPUT).await;
     assert!((1..=35).contains(&held.start) && held.end == 40, "{held:?}");
     assert_eq!(read_all(log, INPUT).await, Vec::from_iter(held.clone()));
     let trimmed = first(log, INPUT, held.start - 1).await;
     assert!(matches!(trimmed, Err(LogError::Missing { .. })));
 
-    log.trim(INPUT, u64::MAX).await.unwrap();
+    eventually(|| log.trim(INPUT, u64::MAX)).await;
     append_all(log, INPUT, 40..41, 8).await;
     assert_eq!(number_of(&first(log, INPUT, 40).await.unwrap()), 40);
 }

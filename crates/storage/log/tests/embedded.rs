@@ -18,7 +18,7 @@ const RECORD_BYTES: usize = 12 + 100;
 async fn stopped_with(entries: u64) -> (TempDir, Server) {
     let dir = TempDir::new().unwrap();
     let mut server = Server::start(dir.path());
-    append_all(&*server.open().await, INPUT, 0..entries, 100).await;
+    append_at_once(&*server.open().await, INPUT, 0..entries, 100).await;
     server.stop().await;
     (dir, server)
 }
@@ -37,7 +37,7 @@ async fn clients_and_readers_carry_on_across_a_restart() {
     for partition in [Partition::CONTROL, INPUT] {
         let mut reader = log.read(partition, 0).await.unwrap();
         for round in 0..3 {
-            append_all(&*log, partition, 2 * round..2 * round + 2, 100).await;
+            append_at_once(&*log, partition, 2 * round..2 * round + 2, 100).await;
             assert_eq!(number_of(&next(&mut reader).await.unwrap()), round);
             server.stop().await;
             server.resume();
@@ -54,7 +54,7 @@ async fn a_tail_torn_anywhere_is_cut_at_the_last_whole_record() {
     let path = server.segments(INPUT).remove(0);
     let acknowledged = fs::read(&path).unwrap();
     server.resume();
-    append_all(&*server.open().await, INPUT, 3..5, 100).await;
+    append_at_once(&*server.open().await, INPUT, 3..5, 100).await;
     server.stop().await;
     let tail = fs::read(&path).unwrap().split_off(acknowledged.len());
 
@@ -65,7 +65,7 @@ async fn a_tail_torn_anywhere_is_cut_at_the_last_whole_record() {
         fs::write(&path, [acknowledged.clone(), torn].concat()).unwrap();
         server.resume();
         let (log, end) = (server.open().await, 3 + whole as u64);
-        append_all(&*log, INPUT, end..end + 1, 100).await;
+        append_at_once(&*log, INPUT, end..end + 1, 100).await;
         server.stop().await;
         server.resume();
         assert_eq!(read_all(&*log, INPUT).await, Vec::from_iter(0..=end));
@@ -106,7 +106,7 @@ async fn a_log_with_parts_missing_is_refused() {
     for harm in harms {
         let dir = TempDir::new().unwrap();
         let mut server = Server::start(dir.path());
-        append_all(&*server.open().await, INPUT, 0..5, 16 << 20).await;
+        append_at_once(&*server.open().await, INPUT, 0..5, 16 << 20).await;
         server.stop().await;
         harm(&server);
         server.resume();
@@ -122,7 +122,7 @@ async fn a_reader_notices_a_log_that_was_shortened_even_if_it_grew_again() {
         let old = fs::read(&path).unwrap();
         server.resume();
         let log = server.open().await;
-        append_all(&*log, INPUT, 2..5, 100).await;
+        append_at_once(&*log, INPUT, 2..5, 100).await;
         let mut reader = log.read(INPUT, 4).await.unwrap();
         next(&mut reader).await.unwrap();
         server.stop().await;
@@ -130,8 +130,8 @@ async fn a_reader_notices_a_log_that_was_shortened_even_if_it_grew_again() {
         fs::write(&path, old).unwrap();
         server.resume();
         // Only one entry differs from before, and it is not the last that the reader saw.
-        append_all(&*log, INPUT, 99..100, 100).await;
-        append_all(&*log, INPUT, 3..regrown, 100).await;
+        append_at_once(&*log, INPUT, 99..100, 100).await;
+        append_at_once(&*log, INPUT, 3..regrown, 100).await;
         let read = next(&mut reader).await;
         assert!(matches!(read, Err(LogError::Missing { offset: 5, .. })));
     }
@@ -146,7 +146,7 @@ async fn clients_notice_a_log_that_was_replaced() {
     server.stop().await;
     fs::remove_dir_all(&server.dir).unwrap();
     server.resume();
-    append_all(&*server.open().await, INPUT, 0..1, 8).await;
+    append_at_once(&*server.open().await, INPUT, 0..1, 8).await;
     let read = next(&mut reader).await;
     assert!(matches!(read, Err(LogError::Missing { .. })));
     let appended = log.append(INPUT, numbered(0, 8)).await;
@@ -159,7 +159,7 @@ async fn a_directory_has_one_server() {
     let log = Server::start(dir.path()).open().await;
     let refusal = Server::start(dir.path()).refusal().await;
     assert!(refusal.to_string().contains("locked"), "{refusal}");
-    append_all(&*log, INPUT, 0..1, 8).await;
+    append_at_once(&*log, INPUT, 0..1, 8).await;
 }
 
 #[tokio::test]
@@ -176,7 +176,7 @@ async fn paused_and_garbled_clients_harm_nobody() {
         socket.as_mut().unwrap().write_all(bytes).await.unwrap();
         sockets.push(socket);
     }
-    append_all(&*log, INPUT, 0..3, 8).await;
+    append_at_once(&*log, INPUT, 0..3, 8).await;
     drop(sockets);
     assert_eq!(read_all(&*log, INPUT).await, [0, 1, 2]);
 }
@@ -185,9 +185,7 @@ async fn paused_and_garbled_clients_harm_nobody() {
 #[ignore = "needs root, to mount a disk"]
 async fn a_full_disk_refuses_input_first_and_recovers_by_trimming() {
     let dir = TempDir::new().unwrap();
-    let Some(_disk) = Disk::mount(dir.path(), 160) else {
-        return;
-    };
+    let _disk = Disk::mount(dir.path(), 160);
     let mut server = Server::start(dir.path());
     let log = server.open().await;
     let mut saved = Vec::new();
@@ -206,7 +204,7 @@ async fn a_full_disk_refuses_input_first_and_recovers_by_trimming() {
     server.resume();
     log.trim(INPUT, 64).await.unwrap();
     for (partition, count) in saved {
-        append_all(&*log, partition, count..count + 1, 1 << 20).await;
+        append_at_once(&*log, partition, count..count + 1, 1 << 20).await;
         let start = if partition == INPUT { 64 } else { 0 };
         let held = read_all(&*log, partition).await;
         assert_eq!(held, Vec::from_iter(start..=count));
@@ -217,9 +215,7 @@ async fn a_full_disk_refuses_input_first_and_recovers_by_trimming() {
 #[ignore = "needs root, to mount a disk"]
 async fn power_loss_under_load_loses_nothing_acknowledged() {
     let dir = TempDir::new().unwrap();
-    let Some(disk) = Disk::mount(dir.path(), 2048) else {
-        return;
-    };
+    let disk = Disk::mount(dir.path(), 2048);
     let mut server = Server::start(dir.path());
     let mut acknowledged = Vec::new();
     for round in 0..10 {

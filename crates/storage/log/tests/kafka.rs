@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rdkafka::admin::{AdminOptions, NewTopic, TopicReplication};
+use rdkafka::admin::{NewTopic, TopicReplication};
 use skewproof_log::{Log, LogError, Partition};
 use support::{kafka::Kafka, *};
 
@@ -45,7 +45,8 @@ async fn weaker_topics_are_refused_by_name() {
         let mut topic = NewTopic::new(&name, 1, TopicReplication::Fixed(replicas));
         topic.config = STRONG.into_iter().filter(|s| s.0 != setting).collect();
         kafka.create_topic(topic.set(setting, value)).await;
-        match kafka.try_open(&format!("weak{case}"), true).await.err() {
+        let prefix = format!("weak{case}");
+        match once_available(|| kafka.try_open(&prefix, true)).await.err() {
             Some(LogError::Misconfigured(reason)) if reason.contains(complaint) => {}
             other => panic!("{setting}={value} gave {other:?}"),
         }
@@ -60,12 +61,9 @@ async fn a_lost_topic_is_not_made_again() {
     for lost in ["input", "control"] {
         let log = eventually(|| kafka.try_open(lost, true)).await;
         append_all(&*log, INPUT, 0..1, 8).await;
-        let (admin, topic) = (kafka.admin(), format!("{lost}-{lost}"));
-        let deleted = admin.delete_topics(&[&topic], &AdminOptions::new()).await;
-        deleted.unwrap().remove(0).unwrap();
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let refusal = kafka.try_open(lost, true).await.err().unwrap();
-        assert!(refusal.to_string().contains(&topic), "{refusal}");
+        let topic = format!("{lost}-{lost}");
+        kafka.delete_topic(&topic).await;
+        kafka.await_refusal(lost, true, &topic).await;
     }
 }
 

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use rdkafka::producer::{FutureProducer, FutureRecord};
 use skewproof_log::{Log, LogError, Partition};
 use support::{
-    kafka::{Kafka, PREFIX},
+    kafka::{Kafka, PREFIX, STEADY},
     *,
 };
 
@@ -58,7 +58,8 @@ async fn assert_holds(log: &dyn Log, partition: Partition, numbers: Range<u64>) 
 #[ignore = "needs Java and Maven"]
 async fn readers_take_a_good_copy_whatever_field_the_leader_has_damaged() {
     let kafka = Kafka::create();
-    kafka.script("start --unguarded");
+    kafka.script(&format!("start --unguarded {STEADY}"));
+    kafka.await_brokers().await;
     let check = async |(field, place, bits): (&str, u64, u8)| {
         let log = eventually(|| kafka.try_open(field, true)).await;
         // One partition is damaged in its middle, one at its end, and one in its index.
@@ -102,7 +103,7 @@ async fn readers_take_a_good_copy_whatever_field_the_leader_has_damaged() {
 #[ignore = "needs Java and Maven"]
 async fn a_shifted_batch_makes_no_reader_skip_or_repeat_an_entry() {
     const BATCH: u64 = 4;
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_steady();
     let log = kafka.create_log().await;
     let mut config = kafka.client();
     config
@@ -149,7 +150,7 @@ async fn a_shifted_batch_makes_no_reader_skip_or_repeat_an_entry() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Java and Maven"]
 async fn a_damaged_leader_mends_itself_when_followers_cannot_copy_from_it() {
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_steady();
     let log = kafka.create_log().await;
     let folder = format!("{PREFIX}-{INPUT}");
     append_all(&*log, INPUT, 0..ENTRIES, ENTRY_BYTES).await;
@@ -207,8 +208,12 @@ async fn a_cleanly_stopped_broker_erases_nothing_whatever_is_done_to_its_files()
     let rolled = Partition::input(2);
     append_all(&*log, rolled, ENTRIES..ENTRIES + 9, 8 << 20).await;
     kafka.script("wait");
-    kafka.script("stop 1");
-    kafka.script("stop 2 3");
+    kafka.stop_cleanly(1).await;
+    // A broker stops cleanly only while two controllers run.
+    kafka.start_controller_alone(1);
+    kafka.stop_cleanly(2).await;
+    kafka.stop_cleanly(3).await;
+    kafka.script("kill");
 
     let data = kafka.data(3);
     let folder = |partition: Partition| format!("{PREFIX}-{partition}");

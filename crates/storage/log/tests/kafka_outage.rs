@@ -7,7 +7,7 @@
 
 mod support;
 
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, path::PathBuf, time::Duration};
 
 use futures::future::join_all;
 use rdkafka::{
@@ -17,7 +17,7 @@ use rdkafka::{
 use skewproof_log::{Log, LogError, Partition, Reader};
 use support::{
     disk::Disk,
-    kafka::{Kafka, PREFIX, first_epoch_reported},
+    kafka::{Kafka, METADATA_SEGMENT, PREFIX, QUORUM_STATE, first_epoch_reported},
     *,
 };
 use tokio::time::sleep;
@@ -26,7 +26,6 @@ const EARLY: Range<u64> = 0..40;
 const LATE: Range<u64> = 40..120;
 /// Long enough for Kafka to do whatever it is going to: several sessions and elections.
 const SETTLE: Duration = Duration::from_secs(8);
-const QUORUM_STATE: &str = "__cluster_metadata-0/quorum-state";
 
 /// What node 3, or the faulty controller, comes back with.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +58,8 @@ async fn assert_whole_and_writable(kafka: &Kafka) {
     assert_eq!(lost(kafka).await, 0);
     let log = kafka.open().await;
     for partition in PARTITIONS.all() {
+        let held = first_occurrences(read_all(&*log, partition).await);
+        assert!(held.is_sorted(), "{partition} holds {held:?}");
         eventually(|| log.append(partition, numbered(LATE.end, 8))).await;
     }
 }
@@ -70,11 +71,7 @@ async fn assert_whole_and_writable(kafka: &Kafka) {
 async fn outage(kafka: &Kafka) {
     kafka.script("kill 1 2");
     for id in [1, 2] {
-        let alone = "--unguarded --no-wait --set process.roles=controller";
-        let address = kafka.node(id, "controller");
-        kafka.script(&format!(
-            "start {id} {alone} --set listeners=CONTROLLER://{address}"
-        ));
+        kafka.start_controller_alone(id);
     }
     kafka.await_partitions(3, |_, in_sync| in_sync == [3]).await;
     kafka.script("kill");
@@ -88,8 +85,10 @@ async fn after_outage(returns: Returns) -> (Kafka, Box<dyn Reader>) {
     let old = kafka.copy_disk(3);
     kafka.script("wait");
     append_everywhere(&*log, LATE).await;
-    let mut reader = log.read(Partition::CONTROL, LATE.end - 1).await.unwrap();
+    let end = eventually(|| log.bounds(Partition::CONTROL)).await.end;
+    let mut reader = log.read(Partition::CONTROL, end - 1).await.unwrap();
     next(&mut reader).await.unwrap();
+    kafka.script("wait");
     outage(&kafka).await;
     if returns != Returns::Intact {
         kafka.replace_disk(3, (returns == Returns::Old).then_some(&old));
@@ -103,6 +102,7 @@ async fn unguarded_return(returns: Returns) -> usize {
     kafka.await_partitions(1, |leader, _| leader < 0).await;
     kafka.script("start 3 --unguarded");
     if returns == Returns::Empty {
+        kafka.await_brokers().await;
         sleep(SETTLE).await; // There is no leader until its next restart.
         kafka.script("kill 3");
         kafka.script("start 3 --unguarded");
@@ -160,6 +160,9 @@ async fn recover_without_node_3(behind: usize) {
     append_everywhere(&*log, EARLY).await;
     kafka.script(&format!("stop {behind}"));
     append_everywhere(&*log, LATE).await;
+    let are_in_sync =
+        |_, in_sync: &[i32]| in_sync.len() == 2 && !in_sync.contains(&(behind as i32));
+    kafka.await_partitions(3, are_in_sync).await;
     outage(&kafka).await;
     std::fs::remove_dir_all(kafka.data(3)).unwrap();
 
@@ -192,7 +195,7 @@ async fn the_last_leader_never_returns() {
 ///
 /// The active controller was the whole one, or else the forgetful one.
 async fn with_a_forgetful_controller(returns: Returns, was_active: bool) -> (Kafka, [usize; 3]) {
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_steady();
     let active = kafka.controller();
     let (other, behind) = (active % 3 + 1, (active + 1) % 3 + 1);
     let (forgetful, whole) = if was_active {
@@ -202,9 +205,10 @@ async fn with_a_forgetful_controller(returns: Returns, was_active: bool) -> (Kaf
     };
     let old = kafka.copy_disk(forgetful);
     kafka.script("wait");
-    kafka.script(&format!("stop {behind}"));
+    kafka.stop_cleanly(behind).await;
     append_everywhere(&*kafka.create_log().await, 0..LATE.end).await;
     kafka.script("kill");
+    kafka.assert_led_by(active);
     kafka.replace_disk(forgetful, (returns == Returns::Old).then_some(&old));
     (kafka, [forgetful, whole, behind])
 }
@@ -212,12 +216,15 @@ async fn with_a_forgetful_controller(returns: Returns, was_active: bool) -> (Kaf
 /// The forgetful controller was not the active one, or plain Kafka might crash before losing data.
 async fn controller_return(returns: Returns) {
     let (kafka, [forgetful, whole, behind]) = with_a_forgetful_controller(returns, false).await;
+    let epoch = kafka.logged_epoch(whole);
+    let has_moved_on = |id| kafka.logged_epoch(id) > epoch;
     kafka.script(&format!("start {forgetful} {behind} --unguarded"));
-    sleep(SETTLE).await;
+    let both_have = || has_moved_on(forgetful) && has_moved_on(behind);
+    until("the two have elected a leader", both_have).await;
     kafka.script(&format!("start {whole} --unguarded --no-wait"));
-    sleep(2 * SETTLE).await;
-    let refusal = kafka.try_open(PREFIX, false).await.err().unwrap();
-    assert!(refusal.to_string().contains("no topic"), "{refusal}");
+    until("the third has followed them", || has_moved_on(whole)).await;
+    kafka.await_brokers().await;
+    kafka.await_refusal(PREFIX, false, "no topic").await;
     let copy = kafka.data(whole).join(format!("{PREFIX}-control-0"));
     println!("the good copy is still in place: {}", copy.exists());
     drop(kafka);
@@ -239,23 +246,25 @@ async fn guarded_controller_return(returns: Returns, was_active: bool) {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Java and Maven"]
 async fn the_active_controller_returns_having_forgotten_that_it_was() {
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_steady();
     append_everywhere(&*kafka.create_log().await, EARLY).await;
     let active = kafka.controller();
-    let behind = active % 3 + 1;
-    kafka.script(&format!("stop {behind}"));
-    sleep(Duration::from_secs(1)).await;
+    let (behind, whole) = (active % 3 + 1, (active + 1) % 3 + 1);
+    kafka.stop_cleanly(behind).await;
     let old = kafka.copy_disk(active);
     append_everywhere(&*kafka.open().await, LATE).await;
-    sleep(Duration::from_secs(1)).await;
+    let bytes = |data: PathBuf| data.join(METADATA_SEGMENT).metadata().unwrap().len();
+    let is_old = || bytes(old.path().join("data")) < bytes(kafka.data(whole));
+    until("the copy's metadata is behind", is_old).await;
     kafka.script("kill");
+    kafka.assert_led_by(active);
     kafka.replace_disk(active, Some(&old));
     std::fs::remove_file(kafka.data(active).join(QUORUM_STATE)).unwrap();
     kafka.script("start");
     assert_whole_and_writable(&kafka).await;
 }
 
-/// The guard of a forgetful leader asks this to learn which epoch it must leave.
+/// The other guards act on the epoch that a controller reports.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Java and Maven"]
 async fn a_starting_controller_reports_no_epoch_until_it_has_read_its_own() {
@@ -273,10 +282,11 @@ async fn a_starting_controller_reports_no_epoch_until_it_has_read_its_own() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs Java and Maven"]
 async fn a_controller_that_lost_its_last_election_starts() {
-    let kafka = Kafka::start();
+    let kafka = Kafka::start_steady();
     let active = kafka.controller();
     let (loser, voter) = (active % 3 + 1, (active + 1) % 3 + 1);
     kafka.script("kill");
+    kafka.assert_led_by(active);
     for (id, field, value) in [(loser, "votedId", loser as i64), (voter, "leaderId", -1)] {
         let path = kafka.data(id).join(QUORUM_STATE);
         let state = std::fs::read(&path).unwrap();
@@ -314,9 +324,7 @@ async fn the_active_controller_returns_first_with_a_bad_disk() {
 async fn power_loss_erases_a_topic_that_is_not_flushed_and_spares_ours() {
     let kafka = Kafka::create();
     let mount = |id| Disk::mount(&kafka.data(id), 1024);
-    let Some(disks) = (1..=3).map(mount).collect::<Option<Vec<_>>>() else {
-        return;
-    };
+    let disks = [1, 2, 3].map(mount);
     kafka.script("format");
     kafka.script("start");
     let log = kafka.create_log().await;
@@ -338,14 +346,15 @@ async fn power_loss_erases_a_topic_that_is_not_flushed_and_spares_ours() {
     kafka.script("wait");
 
     for partition in PARTITIONS.all() {
-        let held = read_all(&*log, partition).await;
+        let held = first_occurrences(read_all(&*log, partition).await);
         assert_eq!(held, Vec::from_iter(0..=LATE.end));
     }
-    let bounds = kafka
-        .admin()
-        .inner()
-        .fetch_watermarks("unflushed", 0, LIMIT);
-    let kept = bounds.unwrap().1 as u64;
+    let admin = kafka.admin();
+    let bounds = || async {
+        let bounds = admin.inner().fetch_watermarks("unflushed", 0, LIMIT);
+        bounds.map_err(|error| LogError::Unavailable(error.to_string()))
+    };
+    let kept = eventually(bounds).await.1 as u64;
     println!("the unflushed topic kept {kept} of {}", LATE.end);
     assert!(kept < LATE.end);
 }
@@ -371,6 +380,7 @@ async fn a_broker_with_a_slow_disk_stands_aside_until_the_others_need_it() {
     kafka.await_partitions(1, is_back).await;
     std::fs::remove_file(&slowness).unwrap();
     for partition in PARTITIONS.all() {
-        assert_eq!(read_all(&*log, partition).await, Vec::from_iter(EARLY));
+        let held = first_occurrences(read_all(&*log, partition).await);
+        assert_eq!(held, Vec::from_iter(EARLY));
     }
 }

@@ -19,8 +19,8 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// Needs Linux and root. Without them it says that the test is skipped, and returns `None`.
-    pub fn mount(at: &Path, mebibytes: u64) -> Option<Self> {
+    /// Needs Linux, root and a loop device. A test fails without them.
+    pub fn mount(at: &Path, mebibytes: u64) -> Self {
         let disk = Self {
             image: NamedTempFile::new().unwrap(),
             at: at.to_owned(),
@@ -28,16 +28,10 @@ impl Disk {
         disk.image.as_file().set_len(mebibytes << 20).unwrap();
         std::fs::create_dir_all(at).unwrap();
         let mut format = Command::new("mkfs.ext4");
-        format.args(["-q", "-m0", "-b4096"]).arg(disk.image.path());
-        let succeeds = |mut command: Command| command.status().is_ok_and(|end| end.success());
-        if !succeeds(format) || !succeeds(disk.mount_command()) {
-            // Not `eprintln!`, which the test runner would hide.
-            let notice = b"SKIPPED a disk fault test: it needs root and a loop device\n";
-            std::io::Write::write_all(&mut std::io::stderr(), notice).unwrap();
-            return None;
-        }
+        run(format.args(["-q", "-m0", "-b4096"]).arg(disk.image.path()));
+        run(&mut disk.mount_command());
         std::fs::remove_dir(at.join("lost+found")).unwrap();
-        Some(disk)
+        disk
     }
 
     /// From now on every write fails, and whatever was not fsynced is gone.

@@ -12,9 +12,15 @@ use std::{
 use skewproof_log::{Brokers, Location, Log, LogError};
 use tempfile::TempDir;
 
-use super::{LIMIT, PARTITIONS, eventually, run};
+use super::{LIMIT, PARTITIONS, eventually, run, until};
 
 pub const PREFIX: &str = "test";
+pub const METADATA: &str = "__cluster_metadata-0";
+pub const QUORUM_STATE: &str = "__cluster_metadata-0/quorum-state";
+pub const METADATA_SEGMENT: &str = "__cluster_metadata-0/00000000000000000000.log";
+/// Options for `start` under which neither a pause nor a busy machine moves any leader.
+pub const STEADY: &str = "--set controller.quorum.fetch.timeout.ms=600000 \
+    --set broker.session.timeout.ms=600000 --set auto.leader.rebalance.enable=false";
 
 pub struct Kafka {
     dir: TempDir,
@@ -33,6 +39,29 @@ impl Kafka {
         let kafka = Self::create();
         kafka.script("start");
         kafka
+    }
+
+    /// For setting up a fault on a leader. A node that is started again has the usual settings.
+    pub fn start_steady() -> Self {
+        let kafka = Self::create();
+        kafka.script(&format!("start {STEADY}"));
+        kafka.script("wait");
+        kafka
+    }
+
+    /// Starts a node's controller without its broker or its guard.
+    pub fn start_controller_alone(&self, id: usize) {
+        let alone = "--unguarded --no-wait --set process.roles=controller";
+        let address = self.node(id, "controller");
+        self.script(&format!(
+            "start {id} {alone} --set listeners=CONTROLLER://{address}"
+        ));
+    }
+
+    /// Unlike `stop`, it does not kill a node that is slow to end.
+    pub async fn stop_cleanly(&self, id: usize) {
+        self.signal(id, "TERM");
+        until("it has stopped", || self.node(id, "state") == "stopped").await;
     }
 
     /// Starts a node whose fsyncs are slow while the returned file exists.
@@ -91,12 +120,36 @@ impl Kafka {
     }
 
     pub fn signal(&self, id: usize, signal: &str) {
-        let line = format!("kill -{signal} {}", self.node(id, "pid"));
+        // `status` would wait a second for a paused node's guard, and so prolong the pause.
+        let pid = std::fs::read_to_string(self.data(id).with_file_name("pid")).unwrap();
+        let line = format!("kill -{signal} {pid}");
         run(Command::new("sh").args(["-c", &line]));
     }
 
     pub fn data(&self, id: usize) -> PathBuf {
         self.dir.path().join(format!("broker-{id}/data"))
+    }
+
+    /// The epoch that a controller's disk is in, and the leader that it knows of.
+    pub fn election(&self, id: usize) -> (u64, Option<usize>) {
+        let state = std::fs::read(self.data(id).join(QUORUM_STATE)).unwrap_or(b"{}".into());
+        let state: serde_json::Value = serde_json::from_slice(&state).unwrap();
+        let leader = state["leaderId"].as_u64().map(|id| id as usize);
+        (state["leaderEpoch"].as_u64().unwrap_or(0), leader)
+    }
+
+    /// Fails unless every disk takes this controller for the leader.
+    pub fn assert_led_by(&self, leader: usize) {
+        let expected = (self.election(leader).0, Some(leader));
+        assert_eq!([1, 2, 3].map(|id| self.election(id)), [expected; 3]);
+    }
+
+    /// The epoch of the last entry in a controller's log.
+    pub fn logged_epoch(&self, id: usize) -> u64 {
+        let path = self.data(id).join(METADATA).join("leader-epoch-checkpoint");
+        let epochs = std::fs::read_to_string(path).unwrap_or_default();
+        let last = epochs.lines().last().and_then(|row| row.split_once(' '));
+        last.map_or(0, |(epoch, _)| epoch.parse().unwrap())
     }
 
     /// A snapshot of a running node's disk.
@@ -139,6 +192,18 @@ impl Kafka {
         skewproof_log::open(&Location::Kafka { brokers, prefix }, PARTITIONS, create).await
     }
 
+    /// Tries to open a log until it is refused for this reason. It must never open.
+    pub async fn await_refusal(&self, prefix: &str, create: bool, reason: &str) {
+        eventually(|| async {
+            match self.try_open(prefix, create).await {
+                Ok(_) => panic!("{prefix} was opened"),
+                Err(refusal) if refusal.to_string().contains(reason) => Ok(()),
+                Err(other) => Err(other),
+            }
+        })
+        .await;
+    }
+
     pub async fn create_log(&self) -> Arc<dyn Log> {
         eventually(|| self.try_open(PREFIX, true)).await
     }
@@ -175,9 +240,15 @@ mod clients {
         ClientConfig,
         admin::{AdminClient, AdminOptions, NewTopic},
         client::DefaultClientContext,
+        error::RDKafkaErrorCode,
+        metadata::Metadata,
     };
 
     use super::{Kafka, LogError, PREFIX, eventually};
+
+    fn unavailable(reason: impl ToString) -> LogError {
+        LogError::Unavailable(reason.to_string())
+    }
 
     impl Kafka {
         pub fn client(&self) -> ClientConfig {
@@ -192,8 +263,65 @@ mod clients {
 
         pub async fn create_topic(&self, topic: NewTopic<'_>) {
             let (admin, options) = (self.admin(), AdminOptions::new());
-            let created = admin.create_topics([&topic], &options).await;
-            created.unwrap().remove(0).unwrap();
+            eventually(|| async {
+                let created = admin.create_topics([&topic], &options).await;
+                match created.map_err(unavailable)?.remove(0) {
+                    Ok(_) | Err((_, RDKafkaErrorCode::TopicAlreadyExists)) => Ok(()),
+                    Err((_, refusal)) => Err(unavailable(refusal)),
+                }
+            })
+            .await;
+            self.await_topic(topic.name, true).await;
+        }
+
+        pub async fn delete_topic(&self, topic: &str) {
+            let (admin, options) = (self.admin(), AdminOptions::new());
+            self.await_topic(topic, true).await;
+            eventually(|| async {
+                let deleted = admin.delete_topics(&[topic], &options).await;
+                match deleted.map_err(unavailable)?.remove(0) {
+                    Ok(_) | Err((_, RDKafkaErrorCode::UnknownTopicOrPartition)) => Ok(()),
+                    Err((_, refusal)) => Err(unavailable(refusal)),
+                }
+            })
+            .await;
+            self.await_topic(topic, false).await;
+        }
+
+        async fn await_topic(&self, name: &str, exists: bool) {
+            let lists = |all: &Metadata| all.topics().iter().any(|topic| topic.name() == name);
+            for broker in 1..=3 {
+                self.await_metadata(broker, name, |all| lists(all) == exists)
+                    .await;
+            }
+        }
+
+        /// Waits until each broker says that all three are in service.
+        pub async fn await_brokers(&self) {
+            for broker in 1..=3 {
+                self.await_metadata(broker, "three brokers", |all| all.brokers().len() == 3)
+                    .await;
+            }
+        }
+
+        /// Waits until this very broker gives such an answer.
+        async fn await_metadata(
+            &self,
+            broker: usize,
+            what: &str,
+            wanted: impl Fn(&Metadata) -> bool,
+        ) {
+            let (mut config, address) = (self.client(), self.node(broker, "broker"));
+            config.set("bootstrap.servers", &address);
+            eventually(|| async {
+                let admin: AdminClient<_> = config.create().unwrap();
+                let all = admin.inner().fetch_metadata(None, Duration::from_secs(2));
+                let all = all.map_err(unavailable)?;
+                let done = all.orig_broker_name().contains(&address) && wanted(&all);
+                let waiting = unavailable(format!("waiting for {what} on broker {broker}"));
+                done.then_some(()).ok_or(waiting)
+            })
+            .await;
         }
 
         pub async fn leader(&self, topic: &str, partition: u32) -> usize {

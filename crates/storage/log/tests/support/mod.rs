@@ -7,7 +7,7 @@ pub mod disk;
 pub mod embedded;
 pub mod kafka;
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use skewproof_log::{Entry, Log, LogError, Partition, Partitions, Reader};
@@ -16,6 +16,8 @@ pub const PARTITIONS: Partitions = Partitions { input: 3 };
 pub const INPUT: Partition = Partition::input(0);
 /// Only a hang takes this long.
 pub const LIMIT: Duration = Duration::from_secs(60);
+/// How long a refused entry is given to appear, once the log answers again.
+const LATE_ARRIVAL: Duration = Duration::from_secs(10);
 
 /// An entry of at least 8 bytes that starts with its number.
 pub fn numbered(number: u64, size: usize) -> Bytes {
@@ -30,10 +32,42 @@ pub fn number_of(entry: &Entry) -> u64 {
     number
 }
 
-pub async fn append_all(log: &dyn Log, partition: Partition, numbers: Range<u64>, size: usize) {
+/// No append may be refused.
+pub async fn append_at_once(log: &dyn Log, partition: Partition, numbers: Range<u64>, size: usize) {
     for number in numbers {
         log.append(partition, numbered(number, size)).await.unwrap();
     }
+}
+
+/// Tries again while the log is unavailable, as any caller must.
+pub async fn append_all(log: &dyn Log, partition: Partition, numbers: Range<u64>, size: usize) {
+    for number in numbers {
+        append_once(log, partition, numbered(number, size)).await;
+    }
+}
+
+/// Appends an entry that is like no other, and returns its offset if that is known.
+///
+/// The log may refuse an append and store it all the same. So before it is sent again, it is given
+/// time to appear.
+pub async fn append_once(log: &dyn Log, partition: Partition, entry: Bytes) -> Option<u64> {
+    let appears = async || {
+        let start = eventually(|| log.bounds(partition)).await.start;
+        let mut reader = eventually(|| log.read(partition, start)).await;
+        while let Ok(Ok(found)) = tokio::time::timeout(LATE_ARRIVAL, reader.next()).await {
+            if found.bytes == entry {
+                return Some(found.offset);
+            }
+        }
+        None
+    };
+    eventually(|| async {
+        match log.append(partition, entry.clone()).await {
+            Err(refusal @ LogError::Unavailable(_)) => appears().await.map(Some).ok_or(refusal),
+            result => result,
+        }
+    })
+    .await
 }
 
 pub async fn next(reader: &mut Box<dyn Reader>) -> Result<Entry, LogError> {
@@ -57,8 +91,23 @@ pub async fn read_all(log: &dyn Log, partition: Partition) -> Vec<u64> {
     numbers
 }
 
-/// Retries while the log is unavailable.
+/// Each number where it first occurs. An entry whose append was tried again may land twice.
+pub fn first_occurrences(mut numbers: Vec<u64>) -> Vec<u64> {
+    let mut seen = BTreeSet::new();
+    numbers.retain(|&number| seen.insert(number));
+    numbers
+}
+
+/// Retries while the log is unavailable, and then must succeed.
 pub async fn eventually<T, F>(attempt: impl Fn() -> F) -> T
+where
+    F: Future<Output = Result<T, LogError>>,
+{
+    once_available(attempt).await.unwrap()
+}
+
+/// Retries while the log is unavailable.
+pub async fn once_available<T, F>(attempt: impl Fn() -> F) -> Result<T, LogError>
 where
     F: Future<Output = Result<T, LogError>>,
 {
@@ -68,9 +117,15 @@ where
             Err(LogError::Unavailable(_)) if tokio::time::Instant::now() < deadline => {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
-            result => return result.unwrap(),
+            result => return result,
         }
     }
+}
+
+/// Waits until something is so.
+pub async fn until(what: &str, is_so: impl Fn() -> bool) {
+    let waiting = || LogError::Unavailable(format!("waiting until {what}"));
+    eventually(|| async { is_so().then_some(()).ok_or_else(waiting) }).await;
 }
 
 pub fn run(command: &mut std::process::Command) -> String {
