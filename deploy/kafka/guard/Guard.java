@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * GET  /report                       a {@link Report}
+ * GET  /lineage                      its disk's {@link Lineage#mark}
+ * GET  /order/ID                     whether an operator here is recovering without that node: see {@link Orders}
  * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
@@ -49,6 +51,7 @@ public final class Guard {
     private final Peers peers;
     private final BrokerGate brokerGate;
     private final List<Integer> others;
+    private final Orders orders;
     private final Reach reach;
     private final SlowDisk slowDisk;
     private final Scrubber scrubber;
@@ -68,6 +71,7 @@ public final class Guard {
         if (voters.size() != 3 || disk.dir().toString().contains(",") || settings.containsKey("metadata.log.dir")) {
             throw new IllegalArgumentException("the guard needs three controllers, and one directory for each node");
         }
+        MetadataFiles.mend(disk);
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
@@ -76,6 +80,7 @@ public final class Guard {
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
+        orders = new Orders(disk.dir().getParent(), others, peers);
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);
 
@@ -98,6 +103,8 @@ public final class Guard {
     }
 
     private void run() throws IOException {
+        await(new Lineage(self, voters, peers, disk)::check);
+        waitingFor = "its disk to be checked";
         disk.mend(this::awaitBatches);
         isMended = true;
         if (voters.contains(self)) {
@@ -167,6 +174,10 @@ public final class Guard {
             if (request.equals("GET /report")) {
                 String awaited = node.awaited().stream().findFirst().orElse(waitingFor);
                 answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum(), scrubber.damage());
+            } else if (request.equals("GET /lineage")) {
+                answer = Lineage.mark(disk);
+            } else if (request.matches("GET /order/\\d{1,9}")) {
+                answer = orders.isGivenHere(Integer.parseInt(path[2]));
             } else if (request.equals("GET /epoch")) {
                 answer = QuorumState.of(disk).epoch();
             } else if (request.equals("GET /ends")) {
@@ -189,6 +200,10 @@ public final class Guard {
                 }
                 answer = slowDisk.times();
             } else if (request.matches("POST /recover/\\d{1,9}")) {
+                if (!orders.isGiven(Integer.parseInt(path[2]))) {
+                    exchange.sendResponseHeaders(403, -1);
+                    return;
+                }
                 answer = recoverWithout(Integer.parseInt(path[2]));
             } else {
                 exchange.sendResponseHeaders(404, -1);

@@ -2,6 +2,7 @@ package skewproof;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Asks the cluster's guards, this node's among them. */
 final class Peers {
@@ -89,6 +91,30 @@ final class Peers {
             throw hold;
         }
         return batches;
+    }
+
+    /** See {@link Orders#isGivenHere}. */
+    boolean hasOrder(int id, int gone) {
+        return get(id, "/order/" + gone, Boolean.class, REPORT_TIMEOUT_MS).orElse(false);
+    }
+
+    /** Each node's {@link Lineage#mark}. Unless those that answer are enough, all must. A guard too old to ask is left out. */
+    Map<Integer, String> marks(List<Integer> ids, Predicate<Map<Integer, String>> areEnough) throws Hold {
+        Map<Integer, String> marks = new HashMap<>();
+        Hold hold = null;
+        for (int id : ids) {
+            try {
+                marks.put(id, JSON.readValue(fetch(id, "/lineage", REPORT_TIMEOUT_MS), String.class));
+            } catch (FileNotFoundException tooOld) {
+                continue;
+            } catch (IOException silent) {
+                hold = hold != null || gone.contains(id) ? hold : silence(id);
+            }
+        }
+        if (hold != null && !areEnough.test(marks)) {
+            throw hold;
+        }
+        return marks;
     }
 
     /** See {@link QuorumState#epoch}. */

@@ -1,0 +1,94 @@
+package skewproof;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks what a controller keeps beside the batches of its log, which {@link Copy} checks.
+ *
+ * <p>Kafka crashes at every start if a snapshot is damaged, or if the log begins after the latest one. It takes a
+ * snapshot that is cut short between two batches for the whole, and so forgets topics. Such files are set aside. What is
+ * left is an old or an empty disk, which {@link ControllerGate} knows how to handle.
+ */
+record MetadataFiles(Path folder) {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
+    private static final byte[] TOPIC_ID = "version: 0\ntopic_id: AAAAAAAAAAAAAAAAAAAAAQ".getBytes(ISO_8859_1);
+    // Where more fields of a record batch start: see Segment. In a control batch, the first record's key is its type.
+    private static final int MAGIC = 16;
+    private static final int CHECKSUM = 17;
+    private static final int ATTRIBUTES = 21;
+    private static final int CONTROL_TYPE = 66;
+    private static final int IS_CONTROL = 0x20;
+    private static final int SNAPSHOT_FOOTER = 4;
+
+    /** Kafka must not have read the disk yet. */
+    static void mend(Disk disk) throws IOException {
+        new MetadataFiles(disk.dir().resolve(Disk.METADATA)).mend();
+    }
+
+    private void mend() throws IOException {
+        Path topicId = folder.resolve("partition.metadata");
+        if (Files.exists(topicId) && !Arrays.equals(Files.readAllBytes(topicId), TOPIC_ID)) {
+            Disk.replace(topicId, TOPIC_ID);
+        }
+        long covered = 0;
+        for (Path snapshot : Disk.list(folder, "\\d{20}-\\d{10}\\.checkpoint")) {
+            if (isWhole(ByteBuffer.wrap(Files.readAllBytes(snapshot)))) {
+                covered = offsetOf(snapshot);
+            } else {
+                setAside(List.of(snapshot), "a snapshot is damaged");
+            }
+        }
+        List<Path> segments = Disk.list(folder, "\\d{20}\\.log");
+        if (!segments.isEmpty() && offsetOf(segments.get(0)) > covered) {
+            String log = "\\d{20}\\.(log|index|timeindex|snapshot)|leader-epoch-checkpoint";
+            setAside(Disk.list(folder, log), "no snapshot leads up to the log");
+        }
+    }
+
+    private static long offsetOf(Path file) {
+        return Long.parseLong(file.getFileName().toString().substring(0, 20));
+    }
+
+    /** Whether the batches follow on from offset 0, each has its checksum, and the last is the footer. */
+    private static boolean isWhole(ByteBuffer rest) {
+        long offset = 0;
+        boolean isFooter = false;
+        while (rest.remaining() >= Segment.HEADER_BYTES) {
+            long bytes = Segment.LEADER_EPOCH + (long) rest.getInt(Segment.LENGTH);
+            if (bytes < Segment.HEADER_BYTES || bytes > rest.remaining() || rest.getLong(0) != offset) {
+                return false;
+            }
+            CRC32C checksum = new CRC32C();
+            checksum.update(rest.slice(ATTRIBUTES, (int) bytes - ATTRIBUTES));
+            if (rest.get(MAGIC) != 2 || (int) checksum.getValue() != rest.getInt(CHECKSUM)) {
+                return false;
+            }
+            isFooter = (rest.getShort(ATTRIBUTES) & IS_CONTROL) != 0 && rest.getInt(CONTROL_TYPE) == SNAPSHOT_FOOTER;
+            offset += rest.getInt(Segment.LAST_OFFSET_DELTA) + 1;
+            rest = rest.position((int) bytes).slice();
+        }
+        return isFooter && !rest.hasRemaining();
+    }
+
+    /** Goes from the oldest file on, so that what is left of a log is set aside too if this is interrupted. */
+    private void setAside(List<Path> files, String reason) throws IOException {
+        String name = Disk.METADATA + "-unusable-" + System.currentTimeMillis();
+        Path aside = Files.createDirectories(folder.getParent().resolveSibling("set-aside").resolve(name));
+        LOG.warn("Moving controller files to {}, because {}. Replace this node's disk", aside, reason);
+        for (Path file : files) {
+            Files.move(file, aside.resolve(file.getFileName()));
+        }
+        Disk.sync(aside);
+        Disk.sync(folder);
+    }
+}

@@ -1,0 +1,15 @@
+# A disk from an earlier Kafka overwrote the healthy controllers' metadata
+
+**How it showed.** Kafka was made anew on the same addresses, and one node later returned with the disk that it had before. That disk
+had seen more elections, so its log counted as the furthest. The healthy controllers followed it, and every topic was gone.
+
+**The cause.** The cluster id is a hash of hosts and ports, so that each machine can run `create` by itself. Both clusters had the same one.
+
+**The fix.** A random id would have to be carried between machines, and would outlive `format`. Instead the guards agree on a random mark when
+all three controllers first meet, and keep it beside the controller's log (`Lineage.java`). A disk without a mark takes the cluster's. One with
+another mark is held before Kafka starts, and does not say how far its logs go. It is refused and not erased, since someone may want its records.
+
+**The test.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused` in `kafka_controllers.rs`, beside two serving nodes and after an outage.
+
+**The cost.** One small file, and `GET /lineage`. A node checks its disk only once another controller has answered. After an outage, the other two wait
+until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start; a foreign disk that never had one is not recognised.
