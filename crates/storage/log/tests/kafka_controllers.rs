@@ -13,6 +13,7 @@ use std::{
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, Instant},
 };
 
 use tempfile::TempDir;
@@ -34,12 +35,14 @@ async fn assert_whole(kafka: &Kafka) {
     assert_eq!(first_occurrences(held), Vec::from_iter(0..ENTRIES));
 }
 
+fn batch_end(bytes: &[u8], start: usize) -> Option<usize> {
+    let length = bytes.get(start + 8..start + 12)?.try_into().unwrap();
+    Some(start + 12 + u32::from_be_bytes(length) as usize)
+}
+
 fn drop_last_batch(file: &Path) {
     let bytes = fs::read(file).unwrap();
-    let after = |at: usize| {
-        let length = bytes.get(at + 8..at + 12)?.try_into().unwrap();
-        Some(at + 12 + u32::from_be_bytes(length) as usize).filter(|&end| end < bytes.len())
-    };
+    let after = |at| batch_end(&bytes, at).filter(|&end| end < bytes.len());
     let last = std::iter::successors(Some(0), |&at| after(at)).last();
     rewrite(file, &bytes[..last.unwrap()]);
 }
@@ -121,13 +124,19 @@ async fn a_controller_with_damaged_snapshots_takes_the_others_metadata() {
     kafka.script(&format!("start {trimming}"));
     fill(&kafka).await;
     let is_trimmed = |id| !kafka.data(id).join(METADATA_SEGMENT).exists();
-    // Kafka trims once a minute.
-    tokio::time::sleep(LIMIT / 2).await;
-    until("the logs are trimmed", || (1..=3).all(is_trimmed)).await;
+    let deadline = Instant::now() + 5 * LIMIT; // Kafka trims only once a minute.
+    while !(1..=3).all(is_trimmed) {
+        assert!(Instant::now() < deadline, "the logs are not trimmed");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 
+    let keep_only_the_header = |snapshot: &Path| {
+        let bytes = fs::read(snapshot).unwrap();
+        rewrite(snapshot, &bytes[..batch_end(&bytes, 0).unwrap()]);
+    };
     let remove = |file: &Path| fs::remove_file(file).unwrap();
     let harms: [(&str, &dyn Fn(&Path)); 3] = [
-        ("1 2 3", &drop_last_batch),
+        ("1 2 3", &keep_only_the_header),
         ("3", &flip_a_bit),
         ("3", &remove),
     ];
@@ -154,7 +163,7 @@ async fn a_controller_starts_whatever_has_become_of_its_other_files() {
     let garble_small_files = || {
         fs::write(folder.join("quorum-state"), b"{\"leaderId\":\xff").unwrap();
         flip_a_bit(&folder.join("partition.metadata"));
-        flip_a_bit(&folder.join("skewproof-lineage"));
+        fs::write(folder.join("skewproof-lineage"), "one\nanother\n").unwrap();
         flip_a_bit(&files(&kafka, 3, "checkpoint")[0]);
     };
     let name_the_wrong_leader = || {
