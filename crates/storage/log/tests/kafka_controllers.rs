@@ -135,10 +135,10 @@ async fn a_controller_with_damaged_snapshots_takes_the_others_metadata() {
         rewrite(snapshot, &bytes[..batch_end(&bytes, 0).unwrap()]);
     };
     let remove = |file: &Path| fs::remove_file(file).unwrap();
-    let harms: [(&str, &dyn Fn(&Path)); 3] = [
-        ("1 2 3", &keep_only_the_header),
-        ("3", &flip_a_bit),
-        ("3", &remove),
+    let harms = [
+        ("1 2 3", keep_only_the_header as fn(&Path)),
+        ("3", flip_a_bit),
+        ("3", remove),
     ];
     for (stopped, harm) in harms {
         kafka.script(&format!("kill {stopped}"));
