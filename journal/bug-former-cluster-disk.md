@@ -9,7 +9,12 @@ had seen more elections, so its log counted as the furthest. The healthy control
 all three controllers first meet, and keep it beside the controller's log (`Lineage.java`). A disk without a mark takes the cluster's. One with
 another mark is held before Kafka starts, and does not say how far its logs go. It is refused and not erased, since someone may want its records.
 
-**The test.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused` in `kafka_controllers.rs`, beside two serving nodes and after an outage.
+A single foreign segment carries no mark. So a controller also compares each segment's first batch with the other two, before it says how far
+its log goes, and sets its log aside if they agree on other bytes for that epoch and offset (`MetadataFiles.compare`).
+
+**The tests.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
+`a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`.
 
 **The cost.** One small file, and `GET /lineage`. A node checks its disk only once another controller has answered. After an outage, the other two wait
-until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start; a foreign disk that never had one is not recognised.
+until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start; a foreign disk that never had one is not recognised,
+nor is a foreign snapshot that is copied alone.

@@ -106,6 +106,9 @@ public final class Guard {
         await(new Lineage(self, voters, peers, disk)::check);
         waitingFor = "its disk to be checked";
         disk.mend(this::awaitBatches);
+        if (voters.contains(self)) {
+            await(() -> MetadataFiles.compare(disk, others.stream().filter(voters::contains).toList(), peers));
+        }
         isMended = true;
         if (voters.contains(self)) {
             await(new ControllerGate(self, voters, peers, disk)::check);

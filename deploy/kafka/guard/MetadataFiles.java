@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 record MetadataFiles(Path folder) {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
     private static final byte[] TOPIC_ID = "version: 0\ntopic_id: AAAAAAAAAAAAAAAAAAAAAQ".getBytes(ISO_8859_1);
+    private static final String LOG_FILES = "\\d{20}\\.(log|index|timeindex|snapshot)|leader-epoch-checkpoint";
     // Where more fields of a record batch start: see Segment. In a control batch, the first record's key is its type.
     private static final int MAGIC = 16;
     private static final int CHECKSUM = 17;
@@ -50,9 +52,32 @@ record MetadataFiles(Path folder) {
         }
         List<Path> segments = Disk.list(folder, "\\d{20}\\.log");
         if (!segments.isEmpty() && offsetOf(segments.get(0)) > covered) {
-            String log = "\\d{20}\\.(log|index|timeindex|snapshot)|leader-epoch-checkpoint";
-            setAside(Disk.list(folder, log), "no snapshot leads up to the log");
+            setAside(Disk.list(folder, LOG_FILES), "no snapshot leads up to the log");
         }
+    }
+
+    /**
+     * Sets the log aside if one of its segments was written by another cluster. An epoch has one leader, so a batch
+     * cannot differ from one with the same epoch and offset that both other controllers hold.
+     */
+    static void compare(Disk disk, List<Integer> otherVoters, Peers peers) throws Hold, IOException {
+        Copy copy = new Copy(disk.dir().resolve(Disk.METADATA), false);
+        for (Segment segment : copy.segments()) {
+            byte[] own = copy.batch(segment.base());
+            List<byte[]> theirs = new ArrayList<>();
+            for (int id : otherVoters) {
+                theirs.addAll(peers.batches(List.of(id), otherVoters, copy, segment.base()));
+            }
+            boolean theyAgree = theirs.size() == 2 && Arrays.equals(theirs.get(0), theirs.get(1));
+            if (theyAgree && own.length > 0 && epochOf(own) == epochOf(theirs.get(0)) && !Arrays.equals(own, theirs.get(0))) {
+                new MetadataFiles(copy.folder()).setAside(Disk.list(copy.folder(), LOG_FILES), "the log is another cluster's");
+                return;
+            }
+        }
+    }
+
+    private static int epochOf(byte[] batch) {
+        return ByteBuffer.wrap(batch).getInt(Segment.LEADER_EPOCH);
     }
 
     private static long offsetOf(Path file) {

@@ -18,6 +18,7 @@ use std::{
 
 use tempfile::TempDir;
 
+use rdkafka::admin::{NewTopic, TopicReplication};
 use support::{
     kafka::{Kafka, METADATA, METADATA_SEGMENT, QUORUM_STATE},
     *,
@@ -112,6 +113,32 @@ async fn a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused() {
     kafka.replace_disk(3, None);
     kafka.script("start");
     assert_whole(&kafka).await;
+}
+
+/// The two clusters are made to have had the same elections, as young ones often have.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn a_longer_segment_from_another_cluster_does_not_replace_the_metadata() {
+    let other = Kafka::start();
+    let large = NewTopic::new("large", 500, TopicReplication::Fixed(1));
+    other.create_topic(large).await;
+    other.script("kill");
+    let mut foreign = fs::read(other.data(1).join(METADATA_SEGMENT)).unwrap();
+
+    let kafka = Kafka::start_steady();
+    fill(&kafka).await;
+    kafka.script("kill");
+    let segment = kafka.data(3).join(METADATA_SEGMENT);
+    let first_epoch = fs::read(&segment).unwrap()[12..16].to_vec();
+    let mut start = 0;
+    while let Some(end) = batch_end(&foreign, start) {
+        foreign[start + 12..start + 16].copy_from_slice(&first_epoch);
+        start = end;
+    }
+    fs::write(segment, foreign).unwrap();
+    kafka.script("start");
+    assert_whole(&kafka).await;
+    assert!(kafka.node(3, "set_aside").contains("unusable"));
 }
 
 /// The log has been trimmed, so a controller needs its snapshot.
