@@ -1,5 +1,6 @@
 package skewproof;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
@@ -9,10 +10,12 @@ import java.util.Map;
  * <p>When every replica of a partition has crashed, Kafka gives it to its last leader, the <i>heir</i>,
  * whatever that broker's disk now holds, and the others cut their logs to match. So an heir starts only if no
  * copy is further on than its own. Otherwise it first has the furthest copy elected, and is then heir no more.
- * A broker that is not an heir is harmless: Kafka will not let it lead before it has caught up.
+ * A broker that is not an heir is harmless: Kafka will not let it lead before it has caught up. Either way, its
+ * copies must first pass the {@link Proof}.
  */
-record BrokerGate(int self, List<Integer> voters, Peers peers, Elections elections) {
-    void check() throws Hold {
+record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elections elections) {
+    void check() throws Hold, IOException {
+        proof.complete(metadata().leaderless());
         Report.Metadata metadata = metadata();
         if (metadata.unfenced().contains(self)) {
             // Until then it can still become an heir.
@@ -24,6 +27,7 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Elections electio
             if (!partition.heirs().contains(self)) {
                 continue;
             }
+            List<Integer> serving = serving(partition.replicas());
             List<Integer> furthest = furthest(partition);
             // Two heirs can each wait for the other. An intact heir holds all that was acknowledged, so
             // an operator's word that the disks are intact ends that wait.
@@ -32,7 +36,7 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Elections electio
                 continue;
             }
             try {
-                elect(partition, furthest);
+                elect(partition, furthest, serving);
                 elected = true;
             } catch (Hold later) {
                 hold = later;
@@ -47,7 +51,8 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Elections electio
     void recover() throws Hold {
         List<Report.Leaderless> leaderless = metadata().leaderless();
         for (Report.Leaderless partition : leaderless) {
-            elect(partition, furthest(partition));
+            List<Integer> serving = serving(partition.replicas());
+            elect(partition, furthest(partition), serving);
         }
         if (!leaderless.isEmpty()) {
             throw new Hold("the new leaders to be confirmed");
@@ -61,12 +66,20 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Elections electio
 
     private List<Integer> furthest(Report.Leaderless partition) throws Hold {
         Map<Integer, Position> positions = peers.positions(partition);
-        Position best = positions.values().stream().reduce(Position.EMPTY, Position::furthest);
+        // A copy that was trimmed to its end has no epoch. Only what is committed is trimmed, so a shorter one is behind.
+        long trimmed = positions.values().stream().filter(end -> end.epoch() < 0).mapToLong(Position::offset).max().orElse(0);
+        Position best = positions.values().stream()
+                .filter(end -> end.offset() >= trimmed)
+                .reduce(Position.EMPTY, Position::furthest);
         return partition.replicas().stream().filter(id -> best.equals(positions.get(id))).toList();
     }
 
-    private void elect(Report.Leaderless partition, List<Integer> candidates) throws Hold {
-        List<Integer> serving = candidates.stream().filter(this::isServing).toList();
+    /**
+     * @param servingBefore those that served before the copies were compared. Any other may have been put ahead by an
+     *     epoch with no batch, which only one line of one file attests, and which Kafka drops as it starts.
+     */
+    private void elect(Report.Leaderless partition, List<Integer> candidates, List<Integer> servingBefore) throws Hold {
+        List<Integer> serving = serving(candidates.stream().filter(servingBefore::contains).toList());
         if (serving.isEmpty()) {
             throw new Hold("one of brokers " + candidates + ", which hold the most of " + partition.name());
         }
@@ -79,6 +92,10 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Elections electio
                 throw new Hold("broker " + winner + " to be first in line for " + partition.name());
             }
         });
+    }
+
+    private List<Integer> serving(List<Integer> ids) {
+        return ids.stream().filter(this::isServing).toList();
     }
 
     private boolean isServing(int id) {

@@ -9,8 +9,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -29,7 +32,8 @@ import org.slf4j.LoggerFactory;
 record Copy(Path folder, boolean hasGaps) {
     private static final Logger LOG = LoggerFactory.getLogger(Copy.class);
     private static final List<String> INDEXES = List.of(".index", ".timeindex", ".txnindex");
-    private static final Pattern TOPIC_ID = Pattern.compile("topic_id: ([\\w-]+)");
+    private static final Pattern TOPIC_ID = Pattern.compile("version: 0\ntopic_id: ([\\w-]{22})\n?");
+    private static final String NO_TOPIC = "unknown";
     /** Bounds the work on one segment. */
     private static final int MOST_REPAIRS = 1024;
 
@@ -61,9 +65,9 @@ record Copy(Path folder, boolean hasGaps) {
     String topicId() {
         try {
             Matcher id = TOPIC_ID.matcher(Files.readString(folder.resolve("partition.metadata"), ISO_8859_1));
-            return id.find() ? id.group(1) : "unknown";
+            return id.matches() ? id.group(1) : NO_TOPIC;
         } catch (IOException unreadable) {
-            return "unknown";
+            return NO_TOPIC;
         }
     }
 
@@ -71,6 +75,27 @@ record Copy(Path folder, boolean hasGaps) {
     byte[] batch(long offset) throws IOException {
         Optional<Segment> segment = segmentOf(offset);
         return segment.isEmpty() ? new byte[0] : segment.get().batch(Epochs.read(folder, hasGaps), offset);
+    }
+
+    /** See {@link Segment#mark}. */
+    Segment.Mark mark(long offset) throws IOException {
+        Optional<Segment> segment = segmentOf(offset);
+        return segment.isEmpty() ? Segment.Mark.NONE : segment.get().mark(Epochs.read(folder, hasGaps), offset);
+    }
+
+    Proof.Extent extent(boolean leads) throws IOException {
+        List<Segment> segments = segments();
+        if (segments.isEmpty()) {
+            return Proof.Extent.NOTHING;
+        }
+        long start = segments.get(0).base();
+        var listed = Epochs.read(folder, hasGaps).byStart();
+        Position end = lastBatch().furthest(new Position(-1, start));
+        boolean mixed = false;
+        for (Segment segment : segments) {
+            mixed |= segment.beliesItsTimeIndex();
+        }
+        return new Proof.Extent(start, listed.isEmpty() ? start : listed.firstKey(), end, leads, mixed);
     }
 
     /** The end of the last intact batch. */
@@ -130,7 +155,7 @@ record Copy(Path folder, boolean hasGaps) {
     private boolean replaceBatch(Segment segment, Segment.Scan at, Epochs epochs, Others others) throws IOException {
         for (byte[] batch : others.batches(this, at.end().offset())) {
             if (segment.belongs(batch, at, epochs)) {
-                Files.write(setAside("repaired-at", at).resolve("batch"), segment.read(at.bytes(), batch.length));
+                Files.write(setAside("repaired-at", at.end().offset()).resolve("batch"), segment.read(at.bytes(), batch.length));
                 segment.write(at.bytes(), batch);
                 return true;
             }
@@ -138,41 +163,78 @@ record Copy(Path folder, boolean hasGaps) {
         return false;
     }
 
-    /** Has the next {@link #mend} read all of the copy, even if the node is killed first. */
-    void noteDamage() throws IOException {
-        Disk.replace(note(), new byte[0]);
-    }
-
     /**
-     * Repairs the copy, and cuts it at the first flaw that remains. Kafka must not be running.
-     *
-     * <p>Kafka will itself cut the copy at a flaw in a segment that goes beyond {@code recoveryPoint}, so those are
-     * read whole. Of older ones only the end is read, which shows a gap. A start then takes no longer for a long log.
+     * Reads all of the copy, repairs it, and cuts it at the first flaw that remains. Kafka must not be running. What is
+     * left is an unbroken run of intact batches, so Kafka's own recovery finds nothing more to cut.
      */
-    void mend(long recoveryPoint, Others others) throws IOException {
-        long thoroughFrom = Files.exists(note()) ? 0 : recoveryPoint;
+    void mend(Others others) throws IOException {
         Epochs epochs = Epochs.read(folder, hasGaps);
         List<Segment> segments = segments();
-        if (epochs.byStart().isEmpty()) {
+        if (!name().equals(Disk.METADATA) && (epochs.isLost() || topicId().equals(NO_TOPIC))) {
+            setAsideWhole("its list of epochs or its topic's id is unreadable");
+            return;
+        }
+        if (epochs.isLost()) {
             Files.deleteIfExists(folder.resolve(Epochs.FILE));
         }
         for (int i = 0; i < segments.size(); i++) {
             Segment segment = segments.get(i);
             List<Segment> later = segments.subList(i + 1, segments.size());
-            long next = later.isEmpty() ? Long.MAX_VALUE : later.get(0).base();
-            if (next <= thoroughFrom && segment.leadsTo(epochs, next)) {
-                continue;
+            Segment.Scan scan = segment.scan(epochs, Long.MAX_VALUE);
+            if (scan.flaw() != null || scan.badIndexEntry() >= 0) {
+                Files.deleteIfExists(segment.sibling(".index")); // Kafka makes it again.
+                scan = repair(segment, epochs, Long.MAX_VALUE, others);
             }
-            Segment.Scan scan = repair(segment, epochs, Long.MAX_VALUE, others);
-            if (scan.flaw() != null || (!later.isEmpty() && scan.end().offset() != next)) {
-                Path aside = setAside("cut-at", scan);
+            if (scan.flaw() != null || (!later.isEmpty() && scan.end().offset() != later.get(0).base())) {
+                Path aside = setAside("cut-at", scan.end().offset());
                 LOG.warn("Cutting {} {}. The rest is moved to {}", name(), scan.describe(), aside);
                 cut(segment, scan.bytes(), later, aside);
                 epochs.saveBefore(folder, scan.end().offset());
                 break;
             }
         }
-        Files.deleteIfExists(note());
+    }
+
+    /**
+     * Lists the epochs afresh if the list covers no batch. Kafka would empty it, and could then not tell a follower
+     * where their logs part. The copy must have been mended.
+     */
+    void completeEpochs() throws IOException {
+        var listed = Epochs.read(folder, hasGaps).byStart();
+        long end = lastBatch().offset();
+        if (end > 0 && listed.headMap(end).isEmpty()) {
+            var found = new TreeMap<Long, Integer>();
+            for (Segment segment : segments()) {
+                segment.listEpochs(found);
+            }
+            if (listed.getOrDefault(end, -1) > found.lastEntry().getValue()) {
+                found.put(end, listed.get(end));
+            }
+            new Epochs(found, hasGaps, false).saveBefore(folder, Long.MAX_VALUE);
+        }
+    }
+
+    /** Moves the whole copy away, newest segment first, so that its fault is found again if this is interrupted. */
+    void setAsideWhole(String fault) throws IOException {
+        List<Path> files = new ArrayList<>(segments().stream().map(Segment::file).toList());
+        Collections.reverse(files);
+        // A crash can leave a new folder half made, and that is no sign of a bad disk.
+        boolean isUnused = files.stream().allMatch(file -> file.toFile().length() == 0 && Segment.of(file).base() == 0);
+        files.addAll(Disk.list(folder, "(?!\\d{20}\\.log$).*"));
+        if (isUnused) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        } else {
+            Path aside = setAside("whole-from", segments().get(0).base());
+            LOG.warn("Moving all of {} to {}, because {}", name(), aside, fault);
+            for (Path file : files) {
+                Disk.sync(Files.move(file, aside.resolve(file.getFileName())));
+            }
+            Disk.sync(aside);
+        }
+        Files.delete(folder);
+        Disk.sync(folder.getParent());
     }
 
     /** Works back from the end, so that the flaw is found again if this is interrupted. */
@@ -201,12 +263,8 @@ record Copy(Path folder, boolean hasGaps) {
         }
     }
 
-    private Path setAside(String action, Segment.Scan at) throws IOException {
-        String name = String.join("-", name(), action, "" + at.end().offset(), "" + System.currentTimeMillis());
+    private Path setAside(String action, long offset) throws IOException {
+        String name = String.join("-", name(), action, "" + offset, "" + System.currentTimeMillis());
         return Files.createDirectories(folder.getParent().resolveSibling("set-aside").resolve(name));
-    }
-
-    private Path note() {
-        return folder.resolve("damaged");
     }
 }

@@ -39,13 +39,12 @@ record Disk(Path dir) {
         for (String name : UNTRUSTED) {
             Files.deleteIfExists(dir.resolve(name));
         }
-        Map<String, Long> recoveryPoints = offsets("recovery-point-offset-checkpoint");
-        if (recoveryPoints.isEmpty()) {
+        if (offsets("recovery-point-offset-checkpoint").isEmpty()) {
             Files.deleteIfExists(dir.resolve("recovery-point-offset-checkpoint"));
         }
         checkedCopies().parallelStream().forEach(copy -> {
             try {
-                copy.mend(recoveryPoints.getOrDefault(copy.name(), 0L), others);
+                copy.mend(others);
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
@@ -102,11 +101,11 @@ record Disk(Path dir) {
         return position;
     }
 
-    /** A partition's log. A folder left from an earlier topic of the same name counts as empty. */
+    /** A partition's log. Kafka discards a folder that does not have its topic's id, so that counts as empty. */
     Position partition(String name, String topicId) throws IOException {
         Path folder = dir.resolve(name);
         Copy checked = new Copy(folder, false);
-        if (Files.exists(folder.resolve("partition.metadata")) && !checked.topicId().equals(topicId)) {
+        if (!checked.topicId().equals(topicId)) {
             return Position.EMPTY;
         }
         return (checkedCopies().contains(checked) ? checked : new Copy(folder, true)).position();
@@ -116,6 +115,18 @@ record Disk(Path dir) {
     byte[] batch(String name, String topicId, long offset) throws IOException {
         Copy copy = new Copy(dir.resolve(name), false);
         return copy.topicId().equals(topicId) ? copy.batch(offset) : new byte[0];
+    }
+
+    /** See {@link Copy#extent}. */
+    Proof.Extent extent(String name, String topicId, boolean leads) throws IOException {
+        Copy copy = new Copy(dir.resolve(name), false);
+        return copy.topicId().equals(topicId) ? copy.extent(leads) : Proof.Extent.NOTHING;
+    }
+
+    /** See {@link Copy#mark}. */
+    Segment.Mark mark(String name, String topicId, long offset) throws IOException {
+        Copy copy = new Copy(dir.resolve(name), false);
+        return copy.topicId().equals(topicId) ? copy.mark(offset) : Segment.Mark.NONE;
     }
 
     private Map<String, Long> offsets(String file) throws IOException {

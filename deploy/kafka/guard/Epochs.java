@@ -9,10 +9,11 @@ import java.util.TreeMap;
  * The offset at which each leader epoch of a log began. Kafka saves an epoch here before any batch that has it, so
  * this is a second record of every batch's epoch. If the two disagree, neither is believed.
  *
- * @param byStart empty if the file is damaged
+ * @param byStart empty if the file is damaged, or if every batch has been trimmed
  * @param hasGaps whether offsets may be skipped, as in a compacted topic
+ * @param isLost whether the file is damaged or absent
  */
-record Epochs(NavigableMap<Long, Integer> byStart, boolean hasGaps) {
+record Epochs(NavigableMap<Long, Integer> byStart, boolean hasGaps, boolean isLost) {
     static final String FILE = "leader-epoch-checkpoint";
 
     static Epochs read(Path folder, boolean hasGaps) throws IOException {
@@ -26,17 +27,21 @@ record Epochs(NavigableMap<Long, Integer> byStart, boolean hasGaps) {
             }
             byStart.put(start, epoch);
         }
-        return new Epochs(byStart, hasGaps);
+        // The controllers' log is never trimmed to its end.
+        boolean isBlank = !folder.endsWith(Disk.METADATA) && Table.isBlank(folder.resolve(FILE));
+        return new Epochs(byStart, hasGaps, byStart.isEmpty() && !isBlank);
     }
 
     /** Whether a batch with this first offset and epoch can follow {@code before}. */
     boolean allow(Position before, long offset, int epoch) {
-        if (byStart.isEmpty() || epoch < before.epoch() || offset < before.offset()) {
+        if (isLost || epoch < before.epoch() || offset < before.offset()) {
             return false;
         }
         var listed = byStart.floorEntry(offset);
         // Trimming drops epochs from the list while their batches are still in the first segment.
-        boolean agrees = listed == null ? epoch <= byStart.firstEntry().getValue() : epoch == listed.getValue();
+        boolean agrees = listed == null
+                ? byStart.isEmpty() || epoch <= byStart.firstEntry().getValue()
+                : epoch == listed.getValue();
         return agrees && (hasGaps || offset == before.offset());
     }
 

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * GET  /report                       a {@link Report}
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
+ * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
@@ -46,6 +48,7 @@ public final class Guard {
     private final Disk disk;
     private final Node node;
     private final Peers peers;
+    private final Proof proof;
     private final BrokerGate brokerGate;
     private final List<Integer> others;
     private final Reach reach;
@@ -70,10 +73,12 @@ public final class Guard {
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
-        brokerGate = new BrokerGate(self, voters, peers, new Elections(brokers));
+        others = brokers.keySet().stream().filter(id -> id != self).toList();
+        proof = new Proof(disk, peers, others);
+        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
+        Elections.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
-        others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);
@@ -170,13 +175,21 @@ public final class Guard {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.startsWith("GET /position/") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark)/.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
+                if (!proof.isDone()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
                 answer = disk.partition(path[2], path[3]);
+            } else if (request.matches("GET /extent/[\\w.-]+-\\d{1,9}/[\\w-]+")) {
+                answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
+            } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
             } else if (request.equals("GET /fsyncs")) {

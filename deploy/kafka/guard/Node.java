@@ -28,7 +28,7 @@ import scala.Option;
 /**
  * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>This and {@link Fetches} are the only classes that use Kafka's internals. Check them when Kafka is upgraded.
+ * <p>Only this, {@link Fetches} and {@link Elections} use Kafka's internals. Check them when Kafka is upgraded.
  */
 final class Node {
     private final int id;
@@ -116,8 +116,16 @@ final class Node {
         return log(partition).map(log -> {
             var byStart = new TreeMap<Long, Integer>();
             log.leaderEpochCache().epochEntries().forEach(entry -> byStart.put(entry.startOffset(), entry.epoch()));
-            return new Epochs(byStart, false);
+            return new Epochs(byStart, false, false);
         });
+    }
+
+    /** Whether the broker believes that it leads this partition. */
+    boolean leads(String partition) {
+        return log(partition)
+                .map(log -> broker.get().replicaManager().onlinePartition(log.topicPartition()))
+                .filter(online -> online.isDefined() && online.get().isLeader())
+                .isPresent();
     }
 
     private Optional<UnifiedLog> log(String partition) {

@@ -76,6 +76,24 @@ final class Peers {
         }
     }
 
+    /** See {@link Copy#extent}. */
+    Optional<Proof.Extent> extent(int id, Copy copy) {
+        return get(id, "/extent/" + copy.name() + "/" + copy.topicId(), Proof.Extent.class, DISK_TIMEOUT_MS);
+    }
+
+    /** See {@link Copy#mark}. */
+    Segment.Mark mark(int id, Copy copy, long offset) throws Hold {
+        String path = "/mark/" + copy.name() + "/" + copy.topicId() + "/" + offset;
+        return get(id, path, Segment.Mark.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
+    }
+
+    /** Goes on without a silent node only if an operator has given up on it. */
+    void excuse(int id) throws Hold {
+        if (!gone.contains(id)) {
+            throw silence(id);
+        }
+    }
+
     /** What these nodes have as a batch. Unless one has it, each of {@code awaited} must have answered. */
     List<byte[]> batches(List<Integer> ids, List<Integer> awaited, Copy copy, long offset) throws Hold {
         List<byte[]> batches = new ArrayList<>();

@@ -130,7 +130,6 @@ final class Scrubber {
             String flaw = copy.name() + " is damaged " + scan.describe();
             if (!flaw.equals(damage.put(visit, flaw))) {
                 LOG.error("{}, and no other node has given a good copy", flaw);
-                copy.noteDamage();
             }
         } catch (NoSuchFileException trimmed) {
             damage.remove(visit);

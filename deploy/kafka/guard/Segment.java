@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
@@ -28,6 +30,7 @@ record Segment(Path file, long base) {
     private static final int CHECKSUM = 17;
     private static final int ATTRIBUTES = 21;
     static final int LAST_OFFSET_DELTA = 23;
+    private static final int LATEST_TIME = 35;
     static final int HEADER_BYTES = 61;
     private static final int MOST_VOID_ENTRIES = 1024;
 
@@ -45,6 +48,18 @@ record Segment(Path file, long base) {
             return "at offset " + end.offset() + ": " + (flaw == null ? otherwise : flaw);
         }
     }
+
+    /** Tells one batch from another. */
+    record Mark(long offset, int epoch, int checksum) {
+        static final Mark NONE = new Mark(-1, -1, 0);
+
+        /** Kafka has one leader in each epoch, so two copies of one log never differ in this way at an offset. */
+        boolean contradicts(Mark other) {
+            return epoch == other.epoch && !equals(other);
+        }
+    }
+
+    private record Found(long bytes, long offset, ByteBuffer header) {}
 
     /** Kafka starts at {@code bytes} to look for {@code offset} or any later one. */
     private record IndexEntry(long offset, long bytes) {
@@ -85,6 +100,62 @@ record Segment(Path file, long base) {
         Scan before = scan(epochs, 0, base, offset, List.of());
         Scan after = scan(epochs, before.bytes(), offset, offset + 1, List.of());
         return read(before.bytes(), before.end().offset() == offset ? (int) (after.bytes() - before.bytes()) : 0);
+    }
+
+    /** The mark of the batch that holds this offset, if it is intact. */
+    Mark mark(Epochs epochs, long offset) throws IOException {
+        Optional<Found> found = find(offset);
+        if (found.isEmpty()) {
+            return Mark.NONE;
+        }
+        Found batch = found.get();
+        boolean isIntact = scan(epochs, batch.bytes(), batch.offset(), offset + 1, List.of()).bytes() > batch.bytes();
+        return isIntact ? new Mark(batch.offset(), batch.header().getInt(LEADER_EPOCH), batch.header().getInt(CHECKSUM)) : Mark.NONE;
+    }
+
+    /** Whether the time index was made for other batches than these, going by its first entry. */
+    boolean beliesItsTimeIndex() throws IOException {
+        Path path = sibling(".timeindex");
+        ByteBuffer entry = ByteBuffer.allocate(Long.BYTES + Integer.BYTES);
+        if (Files.exists(path)) {
+            try (FileChannel channel = FileChannel.open(path)) {
+                channel.read(entry);
+            }
+        }
+        long time = entry.getLong(0);
+        return time > 0 && find(base + entry.getInt(Long.BYTES)).filter(it -> it.header().getLong(LATEST_TIME) != time).isPresent();
+    }
+
+    /** Goes from header to header, and checks nothing. */
+    private Optional<Found> find(long offset) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            for (long bytes = 0, first = base; readHeader(channel, header, bytes); ) {
+                long end = first + header.getInt(LAST_OFFSET_DELTA) + 1;
+                if (end > offset) {
+                    return Optional.of(new Found(bytes, first, header));
+                }
+                bytes += LEADER_EPOCH + (long) header.getInt(LENGTH);
+                first = end;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Adds the offset at which each new epoch begins. The segment must have been checked. */
+    void listEpochs(NavigableMap<Long, Integer> byStart) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            for (long bytes = 0; readHeader(channel, header, bytes); bytes += LEADER_EPOCH + header.getInt(LENGTH)) {
+                if (byStart.isEmpty() || header.getInt(LEADER_EPOCH) > byStart.lastEntry().getValue()) {
+                    byStart.put(header.getLong(0), header.getInt(LEADER_EPOCH));
+                }
+            }
+        }
+    }
+
+    private static boolean readHeader(FileChannel channel, ByteBuffer header, long bytes) throws IOException {
+        return channel.read(header.clear(), bytes) == HEADER_BYTES && header.getInt(LENGTH) >= HEADER_BYTES - LEADER_EPOCH;
     }
 
     /**

@@ -25,6 +25,11 @@ final class Table {
         return rows.stream().map(line -> line.split(" ")).toList();
     }
 
+    /** Whether the file is whole, and has no rows. */
+    static boolean isBlank(Path file) throws IOException {
+        return Files.exists(file) && Files.readString(file, ISO_8859_1).equals("0\n0\n");
+    }
+
     static void write(Path file, List<String> rows) throws IOException {
         StringBuilder text = new StringBuilder("0\n" + rows.size() + "\n");
         rows.forEach(row -> text.append(row).append('\n'));
