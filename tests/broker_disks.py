@@ -4,9 +4,9 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
 import struct
+import subprocess
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -124,7 +124,8 @@ class Brokers(Kafka):
         """A copy of a running node's disk."""
         backup = self.directory / "backup"
         with self.paused(node):
-            shutil.copytree(self.data(node), backup)
+            # A thread may still rename a file as the signal arrives.
+            eventually(lambda: subprocess.run(["cp", "-aT", self.data(node), backup]).returncode == 0)
         return backup
 
     def outage(self, last):
@@ -149,6 +150,12 @@ class Brokers(Kafka):
             return [label for file in self.segments(node, topic) for label in LABEL.findall(file.read_bytes())]
         return []
 
+    def holds(self, node, topic):
+        return set(self.acknowledged[topic].values()) <= set(self.labels_on_disk(node, topic)) <= self.sent
+
+    def await_copies(self, *nodes):
+        eventually(lambda: all(self.holds(node, topic) for node in nodes for topic in self.acknowledged))
+
     def read(self, topic):
         """All that a reader is given, by offset, and the offset at which the partition ends."""
         consumer = self.client(Consumer, **{"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True,
@@ -171,8 +178,7 @@ class Brokers(Kafka):
         wanted = self.acknowledged[topic]
         # A new leader shows its last records only once its followers have asked for more.
         eventually(lambda: wanted.items() <= self.read(topic)[0].items())
-        for node in nodes:
-            eventually(lambda: set(wanted.values()) <= set(self.labels_on_disk(node, topic)) <= self.sent)
+        eventually(lambda: all(self.holds(node, topic) for node in nodes))
 
 
 def batch_starts(segment):
@@ -194,4 +200,5 @@ def another_clusters_disk(directory):
         other.create({"other": NODES})
         other.write()
         other.write()
+        other.await_copies(1)
     return other.data(1)

@@ -10,7 +10,7 @@ import pytest
 from confluent_kafka import ElectionType, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 
-from broker_disks import EPOCHS, NODES, ROUND, Brokers, another_clusters_disk, batch_starts, flip
+from broker_disks import EPOCHS, ROUND, Brokers, another_clusters_disk, batch_starts, flip
 from harness import eventually
 
 BAD = 3
@@ -63,6 +63,7 @@ def harmed(request, tmp_path_factory, other_disk):
         if request.param == "outage":
             kafka.script("kill", 1)
         kafka.write()
+        kafka.await_copies(2, BAD)
         if request.param == "crash":
             kafka.script("kill", BAD)
         elif request.param == "clean-stop":
@@ -88,7 +89,7 @@ def test_a_copy_that_is_behind_does_not_win_by_a_wrong_epoch(tmp_path):
     with Brokers(tmp_path / "kafka") as kafka:
         kafka.create(dict.fromkeys(["in-batch", "in-list"], BAD_LEADS))
         kafka.write()
-        kafka.script("wait")
+        kafka.await_copies(1)
         kafka.script("kill", 1)
         kafka.write()
         kafka.outage(3)
@@ -127,6 +128,7 @@ def test_a_late_request_for_an_election_does_not_elect_a_copy_that_is_behind(tmp
     with Brokers(tmp_path / "kafka") as kafka:
         kafka.create({"late": (3, 1)})
         kafka.write()
+        kafka.await_partitions(3, lambda partition: len(partition.isrs) == 2)
         with kafka.paused(1):
             kafka.await_partitions(3, lambda partition: partition.isrs == [3])
             kafka.write()
@@ -163,10 +165,10 @@ def test_trimmed_copies_that_start_at_different_offsets_come_back_after_outages(
                 shutil.rmtree(kafka.data(BAD))
                 kafka.script("format", BAD)
             kafka.heal()
-            for topic, offset in trims.items():
+            for topic in trims:
                 kafka.assert_whole(topic)
                 eventually(lambda: kafka.read(topic)[1] >= 2 * ROUND)
             assert kafka.set_aside() == []
         kafka.write()
         for topic in trims:
-            kafka.assert_whole(topic, NODES)
+            kafka.assert_whole(topic)

@@ -73,12 +73,12 @@ public final class Guard {
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
-        others = brokers.keySet().stream().filter(id -> id != self).toList();
-        proof = new Proof(disk, peers, others);
+        proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
         brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
         Elections.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
+        others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);

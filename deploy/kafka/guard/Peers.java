@@ -2,6 +2,7 @@ package skewproof;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -76,9 +77,16 @@ final class Peers {
         }
     }
 
-    /** See {@link Copy#extent}. */
+    /** See {@link Copy#extent}. A guard that is too old to be asked is no witness, or an upgrade would never end. */
     Optional<Proof.Extent> extent(int id, Copy copy) {
-        return get(id, "/extent/" + copy.name() + "/" + copy.topicId(), Proof.Extent.class, DISK_TIMEOUT_MS);
+        try {
+            byte[] answer = fetch(id, "/extent/" + copy.name() + "/" + copy.topicId(), DISK_TIMEOUT_MS);
+            return Optional.of(JSON.readValue(answer, Proof.Extent.class));
+        } catch (FileNotFoundException tooOld) {
+            return Optional.of(Proof.Extent.NOTHING);
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
     }
 
     /** See {@link Copy#mark}. */
