@@ -71,7 +71,7 @@ def start(kafka, victim, file, content):
     kafka.heal()
 
 
-@pytest.mark.parametrize("seed", seeds())
+@pytest.mark.parametrize("seed", list(seeds()))
 def test_no_drawn_damage_to_one_broker_loses_a_record(tmp_path, other_disk, seed):
     random = Random(seed)
     victim, *others = random.sample(NODES, 3)
