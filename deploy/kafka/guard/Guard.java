@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
  * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
+ * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
@@ -49,6 +51,7 @@ public final class Guard {
     private final Disk disk;
     private final Node node;
     private final Peers peers;
+    private final Proof proof;
     private final BrokerGate brokerGate;
     private final List<Integer> others;
     private final Orders orders;
@@ -75,7 +78,9 @@ public final class Guard {
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
-        brokerGate = new BrokerGate(self, voters, peers, new Elections(brokers));
+        proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
+        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
+        Elections.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
@@ -187,13 +192,21 @@ public final class Guard {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.startsWith("GET /position/") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark)/.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
+                if (!proof.isDone()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
                 answer = disk.partition(path[2], path[3]);
+            } else if (request.matches("GET /extent/[\\w.-]+-\\d{1,9}/[\\w-]+")) {
+                answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
+            } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
             } else if (request.equals("GET /fsyncs")) {
