@@ -39,13 +39,12 @@ record Disk(Path dir) {
         for (String name : UNTRUSTED) {
             Files.deleteIfExists(dir.resolve(name));
         }
-        Map<String, Long> recoveryPoints = offsets("recovery-point-offset-checkpoint");
-        if (recoveryPoints.isEmpty()) {
+        if (offsets("recovery-point-offset-checkpoint").isEmpty()) {
             Files.deleteIfExists(dir.resolve("recovery-point-offset-checkpoint"));
         }
         checkedCopies().parallelStream().forEach(copy -> {
             try {
-                copy.mend(recoveryPoints.getOrDefault(copy.name(), 0L), others);
+                copy.mend(others);
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
@@ -68,26 +67,6 @@ record Disk(Path dir) {
         return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
     }
 
-    /**
-     * Moves a stopped controller past an epoch that it led. Kafka crashes if it is told that it leads an epoch
-     * that its disk does not remember. Entering a later epoch with no vote cast is always safe.
-     */
-    void abdicate(int epoch) throws IOException {
-        Path file = Files.createDirectories(dir.resolve(METADATA)).resolve("quorum-state");
-        if (Files.exists(file) && Peers.JSON.readTree(file.toFile()).path("leaderEpoch").asInt() > epoch) {
-            return;
-        }
-        var state = Map.of(
-                "data_version", 0,
-                "clusterId", "",
-                "leaderEpoch", epoch + 1,
-                "leaderId", -1,
-                "votedId", -1,
-                "appliedOffset", 0,
-                "currentVoters", List.of());
-        replace(file, Peers.JSON.writeValueAsBytes(state));
-    }
-
     /** The controller's log, or its latest snapshot. */
     Position metadata() throws IOException {
         Path folder = dir.resolve(METADATA);
@@ -102,11 +81,11 @@ record Disk(Path dir) {
         return position;
     }
 
-    /** A partition's log. A folder left from an earlier topic of the same name counts as empty. */
+    /** A partition's log. Kafka discards a folder that does not have its topic's id, so that counts as empty. */
     Position partition(String name, String topicId) throws IOException {
         Path folder = dir.resolve(name);
         Copy checked = new Copy(folder, false);
-        if (Files.exists(folder.resolve("partition.metadata")) && !checked.topicId().equals(topicId)) {
+        if (!checked.topicId().equals(topicId)) {
             return Position.EMPTY;
         }
         return (checkedCopies().contains(checked) ? checked : new Copy(folder, true)).position();
@@ -116,6 +95,18 @@ record Disk(Path dir) {
     byte[] batch(String name, String topicId, long offset) throws IOException {
         Copy copy = new Copy(dir.resolve(name), false);
         return copy.topicId().equals(topicId) ? copy.batch(offset) : new byte[0];
+    }
+
+    /** See {@link Copy#extent}. */
+    Proof.Extent extent(String name, String topicId, boolean leads) throws IOException {
+        Copy copy = new Copy(dir.resolve(name), false);
+        return copy.topicId().equals(topicId) ? copy.extent(leads) : Proof.Extent.NOTHING;
+    }
+
+    /** See {@link Copy#mark}. */
+    Segment.Mark mark(String name, String topicId, long offset) throws IOException {
+        Copy copy = new Copy(dir.resolve(name), false);
+        return copy.topicId().equals(topicId) ? copy.mark(offset) : Segment.Mark.NONE;
     }
 
     private Map<String, Long> offsets(String file) throws IOException {

@@ -28,8 +28,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * GET  /report                       a {@link Report}
+ * GET  /lineage                      its disk's {@link Lineage#mark}
+ * GET  /order/ID                     whether an operator here is recovering without that node: see {@link Orders}
+ * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
+ * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
@@ -46,8 +51,10 @@ public final class Guard {
     private final Disk disk;
     private final Node node;
     private final Peers peers;
+    private final Proof proof;
     private final BrokerGate brokerGate;
     private final List<Integer> others;
+    private final Orders orders;
     private final Reach reach;
     private final SlowDisk slowDisk;
     private final Scrubber scrubber;
@@ -67,14 +74,18 @@ public final class Guard {
         if (voters.size() != 3 || disk.dir().toString().contains(",") || settings.containsKey("metadata.log.dir")) {
             throw new IllegalArgumentException("the guard needs three controllers, and one directory for each node");
         }
+        MetadataFiles.mend(disk);
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
-        brokerGate = new BrokerGate(self, voters, peers, new Elections(brokers));
+        proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
+        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
+        Elections.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
+        orders = new Orders(disk.dir().getParent(), others, peers);
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);
 
@@ -97,7 +108,12 @@ public final class Guard {
     }
 
     private void run() throws IOException {
+        await(new Lineage(self, voters, peers, disk)::check);
+        waitingFor = "its disk to be checked";
         disk.mend(this::awaitBatches);
+        if (voters.contains(self)) {
+            await(() -> MetadataFiles.compare(disk, others.stream().filter(voters::contains).toList(), peers));
+        }
         isMended = true;
         if (voters.contains(self)) {
             await(new ControllerGate(self, voters, peers, disk)::check);
@@ -166,17 +182,31 @@ public final class Guard {
             if (request.equals("GET /report")) {
                 String awaited = node.awaited().stream().findFirst().orElse(waitingFor);
                 answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum(), scrubber.damage());
+            } else if (request.equals("GET /lineage")) {
+                answer = Lineage.mark(disk);
+            } else if (request.matches("GET /order/\\d{1,9}")) {
+                answer = orders.isGivenHere(Integer.parseInt(path[2]));
+            } else if (request.equals("GET /epoch")) {
+                answer = QuorumState.of(disk).epoch();
             } else if (request.equals("GET /ends")) {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.startsWith("GET /position/") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark)/.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
+                if (!proof.isDone()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
                 answer = disk.partition(path[2], path[3]);
+            } else if (request.matches("GET /extent/[\\w.-]+-\\d{1,9}/[\\w-]+")) {
+                answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
+            } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
             } else if (request.equals("GET /fsyncs")) {
@@ -186,6 +216,10 @@ public final class Guard {
                 }
                 answer = slowDisk.times();
             } else if (request.matches("POST /recover/\\d{1,9}")) {
+                if (!orders.isGiven(Integer.parseInt(path[2]))) {
+                    exchange.sendResponseHeaders(403, -1);
+                    return;
+                }
                 answer = recoverWithout(Integer.parseInt(path[2]));
             } else {
                 exchange.sendResponseHeaders(404, -1);

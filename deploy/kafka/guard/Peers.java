@@ -2,6 +2,7 @@ package skewproof;
 
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** Asks the cluster's guards, this node's among them. */
 final class Peers {
@@ -76,6 +78,31 @@ final class Peers {
         }
     }
 
+    /** See {@link Copy#extent}. A guard that is too old to be asked is no witness, or an upgrade would never end. */
+    Optional<Proof.Extent> extent(int id, Copy copy) {
+        try {
+            byte[] answer = fetch(id, "/extent/" + copy.name() + "/" + copy.topicId(), DISK_TIMEOUT_MS);
+            return Optional.of(JSON.readValue(answer, Proof.Extent.class));
+        } catch (FileNotFoundException tooOld) {
+            return Optional.of(Proof.Extent.NOTHING);
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
+    }
+
+    /** See {@link Copy#mark}. */
+    Segment.Mark mark(int id, Copy copy, long offset) throws Hold {
+        String path = "/mark/" + copy.name() + "/" + copy.topicId() + "/" + offset;
+        return get(id, path, Segment.Mark.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
+    }
+
+    /** Goes on without a silent node only if an operator has given up on it. */
+    void excuse(int id) throws Hold {
+        if (!gone.contains(id)) {
+            throw silence(id);
+        }
+    }
+
     /** What these nodes have as a batch. Unless one has it, each of {@code awaited} must have answered. */
     List<byte[]> batches(List<Integer> ids, List<Integer> awaited, Copy copy, long offset) throws Hold {
         List<byte[]> batches = new ArrayList<>();
@@ -89,6 +116,35 @@ final class Peers {
             throw hold;
         }
         return batches;
+    }
+
+    /** See {@link Orders#isGivenHere}. */
+    boolean hasOrder(int id, int gone) {
+        return get(id, "/order/" + gone, Boolean.class, REPORT_TIMEOUT_MS).orElse(false);
+    }
+
+    /** Each node's {@link Lineage#mark}. Unless those that answer are enough, all must. A guard too old to ask is left out. */
+    Map<Integer, String> marks(List<Integer> ids, Predicate<Map<Integer, String>> areEnough) throws Hold {
+        Map<Integer, String> marks = new HashMap<>();
+        Hold hold = null;
+        for (int id : ids) {
+            try {
+                marks.put(id, JSON.readValue(fetch(id, "/lineage", REPORT_TIMEOUT_MS), String.class));
+            } catch (FileNotFoundException tooOld) {
+                continue;
+            } catch (IOException silent) {
+                hold = hold != null || gone.contains(id) ? hold : silence(id);
+            }
+        }
+        if (hold != null && !areEnough.test(marks)) {
+            throw hold;
+        }
+        return marks;
+    }
+
+    /** See {@link QuorumState#epoch}. */
+    int controllerEpoch(int id) throws Hold {
+        return get(id, "/epoch", Integer.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
     }
 
     Map<Integer, Position> metadataPositions(List<Integer> voters) throws Hold {
