@@ -9,6 +9,7 @@ mod credentials;
 mod demo;
 mod deploy;
 mod node;
+mod output;
 mod private;
 mod process;
 mod tuning;
@@ -51,6 +52,8 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
+        // It would report a failed write with `eprintln!`, which panics when that write fails too.
+        .log_internal_errors(false)
         .with_ansi(std::io::stderr().is_terminal())
         .init();
     process::abort_on_panic();
@@ -58,7 +61,7 @@ fn main() -> ExitCode {
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::note(format_args!("error: {error:#}"));
             ExitCode::FAILURE
         }
     }

@@ -35,6 +35,9 @@ use crate::partition_reader::Closed;
 const MAX_BYTES: u64 = 128 << 20;
 /// Versions are routed together until they have this many records, to save round trips.
 const BATCH_RECORDS: usize = 32 << 10;
+/// Or until their records take this much when decoded. Each further this many bytes in a delivery
+/// also earn it as long again to be confirmed.
+const BATCH_BYTES: usize = 8 << 20;
 /// A batch of versions is also ended at this number, so that a costly view shows progress.
 const BATCH_VERSIONS: usize = 16;
 
@@ -44,6 +47,7 @@ struct Input {
     layout: Arc<Layout>,
     partitions: Vec<Closed>,
     records: usize,
+    decoded_bytes: usize,
     /// The size of all the input that had been deferred before this.
     bytes_before: u64,
 }
@@ -116,11 +120,13 @@ impl Deferred {
         let (bytes_before, records) = (self.bytes, entries().map(Fresh::records).sum());
         self.bytes += (size_of::<Input>() + entries().map(Fresh::bytes).sum::<usize>()) as u64;
         self.retain(|oldest, _| bytes_before - oldest.bytes_before < MAX_BYTES);
+        let decoded_bytes = entries().map(Fresh::decoded_bytes).sum();
         let input = Rc::new(Input {
             cut: cut.clone(),
             layout: layout.clone(),
             partitions,
             records,
+            decoded_bytes,
             bytes_before,
         });
         for &view in views {
@@ -188,9 +194,11 @@ impl Deferred {
     /// Starts a job for the oldest versions in `view`'s queue.
     fn start(&mut self, view: ViewId, mut compiled: CompiledView) {
         let (queue, mut batch, mut records) = (self.queues[&view].clone(), Vec::new(), 0);
+        let mut bytes = 0;
         for input in queue.borrow().iter().take(BATCH_VERSIONS) {
-            if records < BATCH_RECORDS {
+            if records < BATCH_RECORDS && bytes < BATCH_BYTES {
                 records += input.records;
+                bytes += input.decoded_bytes;
                 batch.push(input.clone());
             }
         }
@@ -257,12 +265,12 @@ async fn deliver(
             .filter(|_| cells.any(|(_, cell)| cell.worker == worker))
             .map(|it| it.node.address.clone())
     };
+    let sections = rows.iter().flat_map(|rows| &rows.sections);
+    let bytes: usize = sections.map(|section| section.rows.len()).sum();
+    let time_limit = timing::FIRST_LOAD_TIMEOUT * (1 + bytes / BATCH_BYTES) as u32;
     while let Some(address) = address(&control.state()) {
         let call = Call::Deferred(view, rows.clone());
-        if let Reply::Loaded = endpoint
-            .call(&address, call, timing::FIRST_LOAD_TIMEOUT)
-            .await
-        {
+        if let Reply::Loaded = endpoint.call(&address, call, time_limit).await {
             return;
         }
         sleep(timing::LOAD_RETRY_PAUSE).await;

@@ -13,12 +13,13 @@
 //! partition, without any other barrier (see the worker's `assembly.rs`).
 //!
 //! A view that would hold up the frames is left out of them, and they say so. Its rows follow later
-//! (see `deferred.rs`).
+//! (see `deferred.rs`). So is a view whose rows would make the frames too large to send.
 //!
 //! While a build runs, a record is routed under both the old and the new plan. A cell that is in
 //! both grids gets its usual rows once, and gets the rows that it gains under the new plan in
 //! separately marked sections.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -33,6 +34,12 @@ use crate::partition_reader::Closed;
 use crate::projection::{project, project_under};
 use crate::recent::{Recent, Routed};
 use crate::triage::{Cost, Triage};
+
+/// Every view has its own copy of a version's rows, so a bounded version can still make frames that
+/// no worker accepts. Once the frames hold this much in all, views that add to them are left out.
+const MAX_FRAMES_BYTES: usize = 128 << 20;
+/// A view with no more than this in the frames is never left out for their size.
+const SMALL_VIEW_BYTES: usize = 64 << 10;
 
 /// Builds frames. It holds each view's compiled routes and a sample of its traffic.
 #[derive(Default)]
@@ -145,14 +152,30 @@ impl Framer {
             }
         }
         let programs = Vec::from_iter(views.iter().map(|(view, ..)| view.program.clone()));
+        let (mut view_bytes, mut all_bytes) = (vec![0; views.len()], 0);
+        let is_too_large = vec![Cell::new(false); views.len()];
         for (part, closed) in partitions.iter().enumerate() {
             let route = |number: usize, routable| {
+                if is_too_large[number].get() {
+                    return;
+                }
                 let (view, fed, sections) = &mut views[number];
                 view.route(&routable, fed, |index, worker, section| {
+                    view_bytes[number] += section.rows.len();
+                    all_bytes += section.rows.len();
                     sections[part].push((index, worker, section));
                 });
+                if all_bytes > MAX_FRAMES_BYTES && view_bytes[number] > SMALL_VIEW_BYTES {
+                    is_too_large[number].set(true);
+                    all_bytes -= view_bytes[number];
+                    sections.clear();
+                }
             };
-            let supervise = |number: usize, work: &mut dyn FnMut()| costs[number].attempt(work);
+            let supervise = |number: usize, work: &mut dyn FnMut()| {
+                if !is_too_large[number].get() {
+                    costs[number].attempt(work);
+                }
+            };
             project_under(
                 &programs,
                 &closed.entries,
@@ -164,10 +187,10 @@ impl Framer {
         }
         let mut routed = BTreeMap::new();
         self.triage.note_input(records);
-        for ((view, _, sections), cost) in views.into_iter().zip(costs) {
+        for (number, ((view, _, sections), cost)) in views.into_iter().zip(costs).enumerate() {
             let id = view.program.view().id;
             self.triage.note_cost(id, &cost, records);
-            match cost.is_exhausted() {
+            match cost.is_exhausted() || is_too_large[number].get() {
                 true => deferred.push(id),
                 false => drop(routed.insert(id, sections)),
             }

@@ -31,6 +31,8 @@ use crate::recent::{Recent, Routed};
 /// How many records are combined in one step of a replay. This is enough for pre-aggregation to
 /// pay, and takes only a few milliseconds.
 const REPLAY_STEP_RECORDS: usize = 32 << 10;
+/// A step also ends once its records take this much when decoded.
+const REPLAY_STEP_BYTES: usize = 8 << 20;
 /// Cached sections are small, so they are resent in batches of about this size.
 const RESEND_STEP_BYTES: usize = 64 << 10;
 
@@ -214,13 +216,17 @@ impl History {
             _ => InputReader::new(self.log.clone(), partition, &state),
         };
         while state.position.offset < to.offset {
-            let (mut entries, mut records) = (Vec::new(), 0);
-            while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
+            let (mut entries, mut records, mut bytes) = (Vec::new(), 0, 0);
+            while records < REPLAY_STEP_RECORDS
+                && bytes < REPLAY_STEP_BYTES
+                && state.position.offset < to.offset
+            {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(Fault::Missing)?;
                 state.pass(&entry);
                 let fresh = state.seen.admit(entry.bytes).map_err(unreadable)?;
                 records += fresh.records();
+                bytes += fresh.decoded_bytes();
                 entries.push(fresh);
                 self.pace.step().await;
             }

@@ -14,6 +14,11 @@ use tokio::time::timeout;
 
 use crate::partition_reader::PartitionReader;
 
+/// A router reads no further ahead of the cuts once the records that wait would take this much when
+/// decoded. A cut names only what has been read, so this and one more entry bound the router's part
+/// of a version. The bound must hold before the cut is logged, because every replay repeats the cut.
+const MAX_UNCUT_BYTES: usize = 64 << 20;
+
 #[derive(Default)]
 pub struct Intake {
     /// A partition has its reader once its starting point has been found.
@@ -67,13 +72,15 @@ impl Intake {
     }
 
     /// The next event from a partition that a cut is waiting for. If `read_ahead` is set, any
-    /// partition whose reader has room is polled too.
+    /// partition whose reader has room is polled too, while the readers together have room.
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
         state: &ControlState,
         read_ahead: bool,
     ) -> Poll<(u32, Arrival)> {
+        let uncut_bytes = self.readers.values().map(PartitionReader::uncut_bytes);
+        let read_ahead = read_ahead && uncut_bytes.sum::<usize>() < MAX_UNCUT_BYTES;
         let mut inputs: Vec<_> = self.inputs.iter_mut().collect();
         inputs.sort_by_key(|(partition, _)| **partition <= self.turn);
         for (partition, input) in inputs {

@@ -15,9 +15,8 @@ use skewproof_follower::{ChecksummedEntry, PartitionState};
 use skewproof_input::{Fresh, Malformed, Seen};
 use skewproof_query::Catalog;
 
-/// These bound a reader's memory, and with it the size of a version.
+/// These bound one reader's part of a version. `intake.rs` bounds the bytes of all readers together.
 const MAX_UNCUT_RECORDS: usize = 256 << 10;
-const MAX_UNCUT_BYTES: usize = 64 << 20;
 const MAX_UNCUT_ENTRIES: usize = 1024;
 
 /// One version's part of a partition.
@@ -53,6 +52,7 @@ struct Uncut {
     /// The entry's new records, or `None` if every worker has already received them.
     fresh: Option<Fresh>,
     records: usize,
+    decoded_bytes: usize,
 }
 
 /// The partition does not hold the prefix that a cut names.
@@ -111,16 +111,13 @@ impl PartitionReader {
         self.uncut.iter().map(|entry| entry.records).sum()
     }
 
+    /// What the records that are in no closed version take once decoded.
+    pub fn uncut_bytes(&self) -> usize {
+        self.uncut.iter().map(|entry| entry.decoded_bytes).sum()
+    }
+
     pub fn has_room(&self) -> bool {
-        self.uncut.len() < MAX_UNCUT_ENTRIES
-            && self.uncut_records() < MAX_UNCUT_RECORDS
-            && self
-                .uncut
-                .iter()
-                .flat_map(|entry| &entry.fresh)
-                .map(Fresh::bytes)
-                .sum::<usize>()
-                < MAX_UNCUT_BYTES
+        self.uncut.len() < MAX_UNCUT_ENTRIES && self.uncut_records() < MAX_UNCUT_RECORDS
     }
 
     /// Takes the partition's next entry.
@@ -146,6 +143,7 @@ impl PartitionReader {
         self.uncut.push_back(Uncut {
             after,
             records: fresh.as_ref().map_or(0, Fresh::records),
+            decoded_bytes: fresh.as_ref().map_or(0, Fresh::decoded_bytes),
             fresh,
         });
         Ok(())

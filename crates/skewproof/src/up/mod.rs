@@ -29,6 +29,7 @@ use self::saved::Saved;
 use self::supervisor::Supervisor;
 use crate::checkpoints::Checkpoints;
 use crate::credentials::{AllowedHosts, Security};
+use crate::output;
 use crate::tuning::Tuning;
 use crate::{private, process};
 
@@ -102,13 +103,13 @@ impl Args {
 
 pub async fn run(args: Args) -> Result<()> {
     with_cluster(&args, async |endpoints| {
-        println!(
+        output::say(format_args!(
             "Ready with {} workers. Details are in {}.",
             args.workers,
             args.dir.join("cluster.json").display()
-        );
+        ));
         for (sql, http) in endpoints.sql.iter().zip(&endpoints.http) {
-            println!("  psql '{sql}'\n  {http}");
+            output::say(format_args!("  psql '{sql}'\n  {http}"));
         }
         std::future::pending().await
     })
@@ -151,13 +152,13 @@ pub async fn with_cluster(
     saved.first_port = ports.first();
     saved.store(&dir)?;
     if args.kafka.is_none() {
-        eprintln!(
+        output::note(format_args!(
             "Using the embedded log in {}. It is fsynced, but not replicated.",
             dir.join("log").display()
-        );
+        ));
     }
     if let Some(notice) = checkpoints.notice(args.kafka.is_some()) {
-        eprintln!("{notice}");
+        output::note(notice);
     }
 
     let mut supervisor = Supervisor::new(&dir, &layout, !args.no_restart)?;

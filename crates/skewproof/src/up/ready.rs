@@ -12,6 +12,7 @@ use tokio_postgres::SimpleQueryMessage;
 
 use super::layout::LocalCluster;
 use crate::node::Role;
+use crate::output;
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long one check may take, and how often the reason for waiting is printed.
@@ -43,7 +44,7 @@ async fn until(check: impl AsyncFn() -> Result<()>) {
             return;
         };
         if last_word.elapsed() >= CHECK_TIMEOUT {
-            eprintln!("Waiting: {reason:#}");
+            output::note(format_args!("Waiting: {reason:#}"));
             last_word = Instant::now();
         }
         tokio::time::sleep(PAUSE).await;

@@ -59,6 +59,14 @@ impl Block<Bytes> {
 }
 
 impl Block<&[u8]> {
+    /// The length of the original bytes. A false claim makes [`Self::expand`] fail.
+    pub fn expanded_bytes(&self) -> usize {
+        match self {
+            Self::Raw(bytes) => bytes.len(),
+            Self::Zstd { length, .. } => MAX_EXPANDED_BYTES.min(*length),
+        }
+    }
+
     /// The original bytes.
     pub fn expand(&self, allowance: &mut Allowance) -> Result<Buffer, Malformed> {
         match self {

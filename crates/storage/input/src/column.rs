@@ -102,6 +102,22 @@ impl<'a> Column<'a, Bytes> {
 }
 
 impl Column<'_, &[u8]> {
+    /// About the memory that its `rows` values take once decoded, found without decoding them.
+    pub fn decoded_bytes(&self, rows: usize) -> usize {
+        match &self.values {
+            Values::Boolean(_) => rows.div_ceil(8),
+            Values::Text { text: bytes, .. } | Values::Binary { bytes, .. } => {
+                4 * rows + bytes.expanded_bytes()
+            }
+            Values::Int(_) | Values::Date(_) => 4 * rows,
+            Values::BigInt(_)
+            | Values::Double(_)
+            | Values::Timestamp(_)
+            | Values::TimestampTz(_) => 8 * rows,
+            Values::Decimal { .. } => 16 * rows,
+        }
+    }
+
     /// Skips decoding, and returns a placeholder so that later columns keep their indexes.
     pub fn pass_over(self, rows: usize) -> (Field, ArrayRef) {
         let field = Field::new(self.name, DataType::Null, true);

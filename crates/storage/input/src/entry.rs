@@ -207,6 +207,19 @@ impl Entry {
         self.columns.len()
     }
 
+    /// About the memory that all its columns take once decoded, and never less than they take packed.
+    /// Columns that cannot be parsed count as packed, since [`Self::batches`] refuses them.
+    pub fn decoded_bytes(&self) -> usize {
+        let columns: Vec<Vec<Column<&[u8]>>> =
+            postcard::from_bytes(&self.columns).unwrap_or_default();
+        let of_section = |(section, columns): (&Section, Vec<Column<&[u8]>>)| -> usize {
+            let rows = section.rows();
+            columns.iter().map(|it| it.decoded_bytes(rows)).sum()
+        };
+        let decoded = self.sections.iter().zip(columns).map(of_section);
+        self.bytes().max(decoded.sum())
+    }
+
     /// Each section's records, decoded when they are asked for. A column that `is_wanted` refuses,
     /// by stream and index, has no values.
     pub fn batches(

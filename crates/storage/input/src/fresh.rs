@@ -37,6 +37,12 @@ impl Fresh {
         self.entry.bytes()
     }
 
+    /// About the memory that the entry takes once decoded, which may be thousands of times more.
+    /// Whatever is decoded or routed in one step must be bounded by this.
+    pub fn decoded_bytes(&self) -> usize {
+        self.entry.decoded_bytes()
+    }
+
     /// Gives `take` the records, a batch at a time with its stream's id. `is_wanted` is given a stream's
     /// id and a column's index. A column that it refuses keeps its place, and has Arrow's type `Null`.
     pub fn decode(
