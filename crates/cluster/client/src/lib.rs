@@ -43,7 +43,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 pub use skewproof_control::Owner;
-use skewproof_control::{Command, ControlState, Lifecycle, timing, try_definition};
+use skewproof_control::{Command, ControlState, Lifecycle, Version, timing, try_definition};
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
@@ -90,6 +90,8 @@ struct Shared {
     markers: mpsc::Sender<oneshot::Sender<()>>,
     /// When this gateway began to append the last marker that it has read back.
     marked_at: Mutex<Option<Instant>>,
+    /// The newest version that this gateway knows, and when it learnt of it.
+    newest: Mutex<(Version, Instant)>,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     topic_check: OnceLock<TopicCheck>,
 }
@@ -159,6 +161,7 @@ impl Client {
             backlog,
             markers,
             marked_at: Mutex::default(),
+            newest: Mutex::new((0, Instant::now())),
             subscribers,
             topic_check: OnceLock::new(),
         };
@@ -189,6 +192,7 @@ impl Client {
                 state = changes.changed() => {
                     self.0.pins.report();
                     self.report_lag(&state);
+                    self.note_version(state.head());
                 }
                 // Replies go straight to their callers, and only other gateways call a gateway.
                 incoming = self.0.endpoint.receive(&mut inbox) => {
@@ -435,6 +439,13 @@ impl Client {
         }
     }
 
+    fn note_version(&self, version: Version) {
+        let mut newest = lock(&self.0.newest);
+        if newest.0 != version {
+            *newest = (version, Instant::now());
+        }
+    }
+
     /// Whether the cluster is taking input and answering for every view, and if not, why.
     pub fn health(&self) -> Result<(), String> {
         let state = self.0.control.state();
@@ -447,14 +458,23 @@ impl Client {
         let mut views = layout.named();
         let broken =
             views.find(|view| view.serving().is_some_and(|grid| !layout.is_readable(grid)));
+        // Even an idle cluster cuts several versions a second.
+        let standstill = lock(&self.0.newest).1.elapsed();
         if state.head() == 0 {
             Err("there is no version yet".into())
         } else if !self.0.control.is_log_confirmed(&state) {
             Err(LOG_UNCONFIRMED.into())
+        } else if layout.assignment.iter().any(Option::is_none) {
+            Err("no router is reading the input".into())
         } else if let Some(deployment) = broken {
             Err(format!(
                 "view \"{}\" is recovering lost cells",
                 deployment.view.name
+            ))
+        } else if standstill > timing::LOG_DEADLINE {
+            let seconds = standstill.as_secs();
+            Err(format!(
+                "no version has come through the control log for {seconds} s"
             ))
         } else {
             let full = state.backpressure.values().next().cloned();

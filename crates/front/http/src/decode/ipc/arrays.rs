@@ -1,6 +1,5 @@
 //! The arrays of one IPC batch, built from buffers whose lengths have been checked.
 
-use std::io::Read;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -13,9 +12,12 @@ use arrow::datatypes::{DataType, Float64Type, Int32Type, Int64Type, UInt32Type};
 use arrow::ipc::{self, CompressionType};
 use skewproof_input::MAX_RECORDS_BYTES;
 
-use super::{length, malformed};
+use super::{length, lz4, malformed};
 use crate::Rejection;
 use crate::decode::too_many_records;
+
+/// What starting a decompressor is charged as, however little it then gives.
+const MIN_EXPANSION_BYTES: usize = 128;
 
 /// The bytes that one body may still be expanded to. Compression, dictionaries, views and
 /// overlapping buffers all let a few bytes stand for many.
@@ -199,7 +201,9 @@ impl<'a> Arrays<'a> {
                 .map(|()| buffer.slice(claimed.len())),
             0 => Ok(Buffer::default()),
             claimed => {
-                self.allowance.spend(length(claimed)?)?;
+                // Many buffers may name one long frame that holds next to nothing.
+                let work = length(claimed)?.max(bytes).max(MIN_EXPANSION_BYTES);
+                self.allowance.spend(work)?;
                 let expanded = expand(compression.codec(), frame, length(claimed)?);
                 Ok(Buffer::from_vec(expanded.ok_or_else(|| {
                     malformed("a buffer does not decompress")
@@ -236,13 +240,7 @@ fn numbers<T: ArrowPrimitiveType>(
 fn expand(codec: CompressionType, frame: &[u8], bytes: usize) -> Option<Vec<u8>> {
     match codec {
         CompressionType::ZSTD => zstd::bulk::decompress(frame, bytes).ok(),
-        CompressionType::LZ4_FRAME => {
-            let mut expanded = vec![0; bytes];
-            lz4_flex::frame::FrameDecoder::new(frame)
-                .read_exact(&mut expanded)
-                .ok()?;
-            Some(expanded)
-        }
+        CompressionType::LZ4_FRAME => lz4::expand(frame, bytes),
         _ => None,
     }
 }

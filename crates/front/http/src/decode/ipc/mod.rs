@@ -5,6 +5,7 @@
 //! that library, and checks each length before it is used. Aligned values are not copied.
 
 mod arrays;
+mod lz4;
 mod schema;
 
 use std::borrow::Cow;

@@ -1,0 +1,101 @@
+"""From tests/: python -m faults.partial CASE DIRECTORY. Cuts only some links, with healthy nodes to spare.
+
+It exits with 0 if the cluster goes on, with STALLED if it does not, and with 1 if the case could not be set up.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+import psycopg
+
+from harness import Cluster, eventually, ndjson
+from stalls import ends_within
+
+from .rig import ISOLATE, Rig
+
+STALLED = 3
+# Several times what it takes to replace a node that has died.
+SECONDS_TO_GO_ON = 12
+PRODUCERS = 24
+
+
+class Client(Cluster):
+    """The harness's requests, sent to a rig."""
+
+    def __init__(self, rig):
+        self.sql_urls, self.http_urls = rig.sql, rig.http
+        self.rounds = 0
+
+    def states(self):
+        try:
+            return dict(self.sql("SELECT node, state FROM skewproof.nodes"))
+        except psycopg.OperationalError:
+            return {}
+
+    def write_and_read(self):
+        """Saves records in every input partition, and reads them from every worker."""
+        for producer in range(PRODUCERS):
+            keys = range(100 * producer, 100 * producer + 100)
+            self.produce("s", f"p{producer}", 100 * self.rounds, ndjson({"k": k} for k in keys))
+        self.rounds += 1
+        self.await_rows("SELECT sum(n) FROM v", [(100 * PRODUCERS * self.rounds,)])
+
+
+def router(rig, client):
+    """One of two routers reaches only one of four workers."""
+    return rig.named("router-1").cut_off("from connections out", only=rig.all("worker")[:3]), client.write_and_read
+
+
+def gateway(rig, client):
+    """A gateway cannot reach one worker."""
+    return rig.named("gateway-1").cut_off("from connections out", only=rig.all("worker")[:1]), client.write_and_read
+
+
+def worker(rig, client):
+    """One worker cannot reach the gateways."""
+    return rig.named("worker-1").cut_off("from connections out", only=rig.all("gateway")), client.write_and_read
+
+
+def drain(rig, client):
+    """No other worker reaches one worker, and a third is drained."""
+
+    def drain_one():
+        client.sql("SELECT skewproof.drain('worker-4')")
+        eventually(lambda: client.states().get("worker-4") == "drained")
+
+    return rig.named("worker-1").cut_off("from connections in", only=rig.all("worker")[1:]), drain_one
+
+
+def broker(rig, client):
+    """Only the other brokers reach one broker."""
+    return rig.named("broker-1").cut_off(only=rig.nodes), client.write_and_read
+
+
+CASES = {case.__name__: case for case in (router, gateway, worker, drain, broker)}
+
+
+def goes_on(case, directory):
+    rig = Rig(directory, kafka=case is broker)
+    for host in rig.hosts:
+        host.start()
+    rig.await_brokers()
+    client = Client(rig)
+    members = [host.name for host in rig.nodes if host.role != "log"]
+    eventually(lambda: all(map(client.states().__contains__, members)))
+    client.sql("CREATE STREAM s (k INT)")
+    client.sql("CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n FROM s GROUP BY k")
+    client.write_and_read()
+    client.await_rows("SELECT count(*) FROM skewproof.workers WHERE cells > 0", [(4,)])
+    cut, action = case(rig, client)
+    with cut:
+        return ends_within(SECONDS_TO_GO_ON, action)
+
+
+if __name__ == "__main__":
+    if os.getppid() != 0:  # Not yet the first process of a namespace, and so still on the real network.
+        os.environ["SKEWPROOF_KAFKA_JAVA"] = "-Xms128m -Xmx384m -XX:-UsePerfData -XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+        os.environ["PATH"] += ":/usr/sbin:/sbin"
+        os.execvp(ISOLATE[0], [*ISOLATE, sys.executable, "-u", "-m", "faults.partial", *sys.argv[1:]])
+    # The kernel ends every node with this process.
+    os._exit(0 if goes_on(CASES[sys.argv[1]], Path(sys.argv[2]).resolve()) else STALLED)

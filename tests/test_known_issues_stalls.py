@@ -1,0 +1,111 @@
+"""Ways in which input, checkpoints or trimming stop while every node is up. Each has a page in the journal."""
+
+import contextlib
+import itertools
+import subprocess
+import time
+from pathlib import Path
+
+from harness import BINARY, CSV, Cluster, eventually
+from stalls import csv, known_issue, memory_mib
+
+
+def state_mib(cluster):
+    return sorted(size >> 20 for (size,) in cluster.sql("SELECT state_bytes FROM skewproof.workers"))
+
+
+def add_workers(cluster, count, *flags):
+    founder = cluster.node("worker-0")
+    coordinators = founder["command"][founder["command"].index("--coordinators") + 1]
+    for host in range(2, 2 + count):
+        # Each has a loopback address of its own, and a port that no other test can hold.
+        address, name = f"127.0.0.{host}:{founder['address'].split(':')[1]}", f"newcomer-{host}"
+        own = ["--name", name, "--listen", address, "--dir", cluster.directory / name, *flags]
+        command = [BINARY, "node", "--role", "worker", "--coordinators", coordinators, *own]
+        cluster.by_hand.append(subprocess.Popen(list(map(str, command))))
+
+
+@known_issue("plans are made from recent traffic alone, and not from the rows that are stored")
+def test_more_workers_do_not_gather_a_large_quiet_key_on_one(tmp_path):
+    with Cluster(tmp_path, workers=4) as cluster:
+        cluster.sql("CREATE STREAM jobs (job BIGINT); CREATE STREAM usage (job BIGINT, task BIGINT)")
+        cluster.sql("""CREATE MATERIALIZED VIEW tasks AS
+            SELECT u.job, u.task, count(*) FROM usage u JOIN jobs j ON j.job = u.job GROUP BY 1, 2""")
+        rounds = itertools.count()
+
+        def feed(new_tasks=0):
+            """Small jobs, whose rows repeat and so take no more room, and new tasks of job 0."""
+            n = next(rounds)
+            cluster.produce("jobs", f"p{n}", 0, csv("job", range(2000)), CSV)
+            rows = [f"{job},0" for job in range(1, 2000)] + [f"0,{n * new_tasks + it}" for it in range(new_tasks)]
+            cluster.produce("usage", f"p{n}", 0, csv("job,task", rows), CSV)
+            time.sleep(0.1)
+
+        for _ in range(60):
+            feed(new_tasks=6000)
+        spread = state_mib(cluster)
+        assert spread[-1] < sum(spread) / 2, "the hot job was not spread in the first place"
+        # This makes it forget the job's traffic, as it does by itself after a minute.
+        cluster.kill("coordinator-0")
+        for _ in range(30):
+            feed()
+        add_workers(cluster, 2)
+        in_use = "SELECT count(*) FROM skewproof.workers WHERE cells > 0"
+        eventually(lambda: feed() or cluster.sql(in_use) == [(6,)], 30)
+        for _ in range(30):
+            feed()
+        assert state_mib(cluster)[-1] <= spread[-1], f"the fullest worker holds more than it did of {spread} MiB"
+
+
+@known_issue("nothing bounds the sum of subscribers' backlogs")
+def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path):
+    groups, readers, budget_mib = 50_000, 80, 256
+    with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM usage (machine BIGINT, cpu BIGINT)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT machine, max(cpu) AS cpu, count(*) FROM usage GROUP BY 1")
+
+        def raise_every_row(cpu):
+            rows = (f"{machine},{cpu}" for machine in range(groups))
+            cluster.produce("usage", "p", cpu * groups, csv("machine,cpu", rows), CSV)
+            cluster.await_rows("SELECT cpu FROM v WHERE machine = 0", [(cpu,)])
+
+        raise_every_row(0)
+        for _ in range(readers):
+            connection = stack.enter_context(contextlib.closing(cluster.connect()))
+            connection.pgconn.send_query(b"COPY (SUBSCRIBE (SELECT * FROM v)) TO STDOUT")
+        before = memory_mib(cluster, "gateway-0")
+        for cpu in range(1, 30):
+            raise_every_row(cpu)
+            assert memory_mib(cluster, "gateway-0") - before < budget_mib
+
+
+@known_issue("any change of membership abandons the checkpoint that is under way, or puts off the next")
+def test_checkpoints_go_on_beside_a_worker_that_keeps_dying(tmp_path):
+    with Cluster(tmp_path, "--no-restart", "--checkpoint-interval-ms", 3000, workers=4) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM s GROUP BY k")
+        cluster.kill("worker-3")
+        saved = set()
+        for n in range(9):
+            cluster.produce("s", "p", 100 * n, csv("k", range(100)), CSV)
+            cluster.revive("worker-3")
+            time.sleep(1.4)
+            cluster.kill("worker-3")
+            time.sleep(1)
+            saved.update(cluster.sql("SELECT version FROM skewproof.checkpoints WHERE view = 'v'"))
+        assert len(saved) > 2
+
+
+@known_issue("a snapshot of the control state must fit in one entry of the log, and nothing bounds that state")
+def test_the_control_log_is_trimmed_however_long_the_definitions_are(tmp_path):
+    # A snapshot is taken after 2,048 entries, which frequent cuts and reads soon make.
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (t TEXT)")
+        for n in range(40):
+            query = f"SELECT count(*) FROM s WHERE t < '{n}{'x' * 400_000}'"
+            cluster.sql(f"CREATE MATERIALIZED VIEW v{n} AS {query}")
+        with cluster.connect() as connection:
+            for _ in range(2300):
+                connection.execute("SELECT current_version()")
+        time.sleep(2)
+        assert "the control log stays untrimmed" not in Path(cluster.node("coordinator-0")["output"]).read_text()
