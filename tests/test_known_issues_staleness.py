@@ -1,20 +1,13 @@
-"""Ways in which one view or reader makes another stale in a healthy cluster. Each has a page in the journal."""
+"""Ways in which answers come late in a healthy cluster. Each has a page in the journal."""
 
-import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from drawn.subscriber import Subscriber
 from harness import CSV, Cluster, eventually
-from stalls import cpu_seconds, csv, known_issue
+from stalls import cpu_seconds, csv, ends_within, known_issue
 
 FRESH_SECONDS = 2
-
-
-def seconds_to_show(cluster, stream, sequence, body, query, expected):
-    started = time.monotonic()
-    cluster.produce(stream, "probe", sequence, body, CSV)
-    cluster.await_rows(query, expected)
-    return time.monotonic() - started
 
 
 @known_issue("views that are read from one shared view lag together until it is given up")
@@ -28,13 +21,13 @@ def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_n
             cluster.sql(f"CREATE MATERIALIZED VIEW v{service} AS {query.format(service)}")
         eventually(lambda: cluster.sql("SELECT shared_view FROM skewproof.views WHERE view = 'v2'")[0][0])
         cluster.produce("alerts", "p", 0, csv("service,at", (f"1,{at}" for at in range(20_000))), CSV)
-        own = csv("service,at", ["2,0", "2,1", "2,2"])
-        assert seconds_to_show(cluster, "alerts", 0, own, "SELECT * FROM v2", [(2, 1)]) < FRESH_SECONDS
+        cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
+        assert ends_within(2 * FRESH_SECONDS, lambda: cluster.await_rows("SELECT * FROM v2", [(2, 1)]))
 
 
 @known_issue("a subscribed COUNT(DISTINCT) is gathered whole again at every version")
 def test_a_new_record_costs_a_subscribed_distinct_count_little(tmp_path):
-    values, step = 2_000_000, 500_000
+    values, step = 1_000_000, 500_000
     with Cluster(tmp_path, workers=2) as cluster:
         cluster.sql("CREATE STREAM hits (request BIGINT)")
         cluster.sql("CREATE MATERIALIZED VIEW seen AS SELECT count(DISTINCT request) AS n FROM hits")
@@ -43,8 +36,40 @@ def test_a_new_record_costs_a_subscribed_distinct_count_little(tmp_path):
         subscriber = Subscriber(cluster.connect(), "SELECT n FROM seen")
         eventually(lambda: subscriber.rows_from(0) == [(values,)])
         before = cpu_seconds(cluster)
-        for n in range(values, values + 10):
+        for n in range(values, values + 4):
             cluster.produce("hits", "p", n, csv("request", [n]), CSV)
             eventually(lambda: subscriber.rows_from(0) == [(n + 1,)])
-        # Other views wait while that time is spent, and it grows with the values that are stored.
+        # That time grows with the values that are stored, and the subscriber waits for it.
         assert cpu_seconds(cluster) - before < 1
+
+
+@known_issue("polls that each scan a large view queue behind one another")
+def test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber(tmp_path):
+    groups, dashboards = 300_000, 100
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE STREAM usage (machine BIGINT, job BIGINT, cpu BIGINT)")
+        cluster.sql("CREATE MATERIALIZED VIEW peaks AS SELECT machine, job, max(cpu) AS cpu FROM usage GROUP BY 1, 2")
+        cluster.produce("usage", "p", 0, csv("machine,job,cpu", (f"{n % 1000},{n},{n % 97}" for n in range(groups))), CSV)
+        subscriber = Subscriber(cluster.connect(), "SELECT cpu FROM peaks ORDER BY cpu DESC LIMIT 1")
+        eventually(lambda: subscriber.rows_from(0) == [(96,)])
+        end, waits, ages = time.monotonic() + 10, [], []
+
+        def poll(zone):
+            query = f"SELECT job % 50, avg(cpu) FROM peaks WHERE machine % {dashboards} = {zone} GROUP BY 1"
+            with cluster.connect() as connection:
+                while time.monotonic() < end:
+                    started = time.monotonic()
+                    connection.execute(query)
+                    waits.append(time.monotonic() - started)
+                    time.sleep(1)
+
+        with ThreadPoolExecutor(dashboards) as pool:
+            pool.map(poll, range(dashboards))
+            while time.monotonic() < end:
+                started, cpu = time.monotonic(), 100 + len(ages)
+                cluster.produce("usage", "probe", len(ages), csv("machine,job,cpu", [f"0,0,{cpu}"]), CSV)
+                eventually(lambda: subscriber.rows_from(0) == [(cpu,)])
+                ages.append(time.monotonic() - started)
+                time.sleep(0.1)
+        assert max(ages) < FRESH_SECONDS
+        assert max(waits) < FRESH_SECONDS

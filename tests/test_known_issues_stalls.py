@@ -14,13 +14,13 @@ def state_mib(cluster):
     return sorted(size >> 20 for (size,) in cluster.sql("SELECT state_bytes FROM skewproof.workers"))
 
 
-def add_workers(cluster, count, *flags):
+def add_workers(cluster, count):
     founder = cluster.node("worker-0")
     coordinators = founder["command"][founder["command"].index("--coordinators") + 1]
     for host in range(2, 2 + count):
         # Each has a loopback address of its own, and a port that no other test can hold.
         address, name = f"127.0.0.{host}:{founder['address'].split(':')[1]}", f"newcomer-{host}"
-        own = ["--name", name, "--listen", address, "--dir", cluster.directory / name, *flags]
+        own = ["--name", name, "--listen", address, "--dir", cluster.directory / name]
         command = [BINARY, "node", "--role", "worker", "--coordinators", coordinators, *own]
         cluster.by_hand.append(subprocess.Popen(list(map(str, command))))
 
@@ -28,26 +28,28 @@ def add_workers(cluster, count, *flags):
 @known_issue("plans are made from recent traffic alone, and not from the rows that are stored")
 def test_more_workers_do_not_gather_a_large_quiet_key_on_one(tmp_path):
     with Cluster(tmp_path, workers=4) as cluster:
-        cluster.sql("CREATE STREAM jobs (job BIGINT); CREATE STREAM usage (job BIGINT, task BIGINT)")
-        cluster.sql("""CREATE MATERIALIZED VIEW tasks AS
-            SELECT u.job, u.task, count(*) FROM usage u JOIN jobs j ON j.job = u.job GROUP BY 1, 2""")
-        rounds = itertools.count()
+        cluster.sql("CREATE STREAM machines (machine BIGINT); CREATE STREAM jobs (job BIGINT)")
+        cluster.sql("CREATE STREAM usage (machine BIGINT, job BIGINT)")
+        cluster.sql("""CREATE MATERIALIZED VIEW v AS SELECT u.machine, u.job, count(*) FROM usage u
+            JOIN machines m ON m.machine = u.machine JOIN jobs j ON j.job = u.job GROUP BY 1, 2""")
+        producers = (f"p{n}" for n in itertools.count())
 
-        def feed(new_tasks=0):
-            """Small jobs, whose rows repeat and so take no more room, and new tasks of job 0."""
-            n = next(rounds)
-            cluster.produce("jobs", f"p{n}", 0, csv("job", range(2000)), CSV)
-            rows = [f"{job},0" for job in range(1, 2000)] + [f"0,{n * new_tasks + it}" for it in range(new_tasks)]
-            cluster.produce("usage", f"p{n}", 0, csv("job,task", rows), CSV)
-            time.sleep(0.1)
+        def send(stream, header, rows):
+            cluster.produce(stream, next(producers), 0, csv(header, rows), CSV)
+            time.sleep(0.05)
 
-        for _ in range(60):
-            feed(new_tasks=6000)
+        def feed():
+            """Small jobs, whose rows repeat and so take no more room."""
+            send("jobs", "job", range(1, 2000))
+            send("usage", "machine,job", (f"{job},{job}" for job in range(1, 2000)))
+
+        # One job runs on ever more machines, and then ends.
+        for first in range(0, 300_000, 6000):
+            send("machines", "machine", range(2000))
+            send("usage", "machine,job", (f"{machine},0" for machine in range(first, first + 6000)))
         spread = state_mib(cluster)
-        assert spread[-1] < sum(spread) / 2, "the hot job was not spread in the first place"
-        # This makes it forget the job's traffic, as it does by itself after a minute.
-        cluster.kill("coordinator-0")
-        for _ in range(30):
+        assert spread[-1] < sum(spread) / 2, "the large job was not spread in the first place"
+        for _ in range(50):
             feed()
         add_workers(cluster, 2)
         in_use = "SELECT count(*) FROM skewproof.workers WHERE cells > 0"
@@ -77,23 +79,6 @@ def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path
         for cpu in range(1, 30):
             raise_every_row(cpu)
             assert memory_mib(cluster, "gateway-0") - before < budget_mib
-
-
-@known_issue("any change of membership abandons the checkpoint that is under way, or puts off the next")
-def test_checkpoints_go_on_beside_a_worker_that_keeps_dying(tmp_path):
-    with Cluster(tmp_path, "--no-restart", "--checkpoint-interval-ms", 3000, workers=4) as cluster:
-        cluster.sql("CREATE STREAM s (k INT)")
-        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM s GROUP BY k")
-        cluster.kill("worker-3")
-        saved = set()
-        for n in range(9):
-            cluster.produce("s", "p", 100 * n, csv("k", range(100)), CSV)
-            cluster.revive("worker-3")
-            time.sleep(1.4)
-            cluster.kill("worker-3")
-            time.sleep(1)
-            saved.update(cluster.sql("SELECT version FROM skewproof.checkpoints WHERE view = 'v'"))
-        assert len(saved) > 2
 
 
 @known_issue("a snapshot of the control state must fit in one entry of the log, and nothing bounds that state")

@@ -17,3 +17,14 @@ def test_a_gateway_is_not_ready_until_a_node_without_a_stand_in_is_back(tmp_path
         eventually(is_refused)
         cluster.revive(node)
         eventually(lambda: cluster.request("GET", "/readyz")[0] == 200)
+
+
+def test_a_gateway_is_ready_beside_a_view_that_reads_a_suspended_one(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        cluster.sql("CREATE MATERIALIZED VIEW source AS SELECT k, count(*) AS n FROM s GROUP BY k")
+        cluster.sql("CREATE MATERIALIZED VIEW dependent AS SELECT max(n) FROM source")
+        cluster.produce("s", "p", 0, b'{"k": 1}')
+        cluster.sql("ALTER MATERIALIZED VIEW source SET (memory_limit = '1 B')")
+        cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'source'", [("suspended",)])
+        eventually(lambda: cluster.request("GET", "/readyz")[0] == 200)

@@ -455,7 +455,8 @@ impl Client {
             return Err(damage.to_string());
         }
         let layout = &state.layout;
-        let mut views = layout.named();
+        // A view that reads a suspended one is waiting for its owner, and not for the cluster.
+        let mut views = (layout.named()).filter(|view| layout.suspended_source(view).is_none());
         let broken =
             views.find(|view| view.serving().is_some_and(|grid| !layout.is_readable(grid)));
         // Even an idle cluster cuts several versions a second.

@@ -26,7 +26,7 @@ impl ControlState {
         if self.layout.views.get(&view)?.build_needs(worker) {
             self.abort_build(view, why);
         }
-        self.checkpoint_attempt = None;
+        self.abandon_checkpoint_that_needs(worker);
         let deployment = self.edit_layout().views.get_mut(&view)?;
         for grid in &mut deployment.grids {
             grid.drop_copies(worker);
@@ -38,6 +38,15 @@ impl ControlState {
         }
         deployment.lifecycle.build_mut()?.grid.drop_copies(worker);
         Some(())
+    }
+
+    /// Gives up the running checkpoint attempt if `worker` had a cell when it began. Any other worker
+    /// has no part in it, and one that keeps joining and dying must not stop every attempt.
+    pub(crate) fn abandon_checkpoint_that_needs(&mut self, worker: WorkerId) {
+        self.checkpoint_attempt.take_if(|(_, layout)| {
+            let mut grids = layout.views.values().flat_map(|view| &view.grids);
+            grids.any(|grid| grid.copies().any(|(_, cell)| cell.worker == worker))
+        });
     }
 }
 

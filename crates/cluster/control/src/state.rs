@@ -379,7 +379,7 @@ impl ControlState {
         let Some(member) = self.edit_layout().workers.remove(&worker) else {
             return;
         };
-        self.checkpoint_attempt = None;
+        self.abandon_checkpoint_that_needs(worker);
         let why = format!("{} was lost", member.node.name);
         for view in Vec::from_iter(self.layout.views.keys().copied()) {
             self.drop_copies(view, worker, &why);

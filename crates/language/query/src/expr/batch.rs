@@ -16,7 +16,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 
-use super::{Arithmetic, Comparison, Expr, MathFunction, Operator, TextFunction};
+use super::{Arithmetic, Comparison, Expr, MathFunction, Operator, TextFunction, membership};
 use crate::value::canonical;
 use crate::{MAX_PRECISION, SqlError, Type, Value, to_array};
 
@@ -106,6 +106,13 @@ fn attempt(expr: &Expr, batch: &RecordBatch) -> Option<Operand> {
         {
             let result = row_by_row(expr, batch.columns(), rows);
             result.failures.is_empty().then_some(result.values)?
+        }
+        Expr::Call(Operator::In, args, _)
+            if let [sought, list @ ..] = &args[..]
+                && let Some(items) = membership::long_list(list) =>
+        {
+            let sought = attempt(sought, batch)?.spread(rows)?;
+            Arc::new(membership::look_up(&sought, &items))
         }
         Expr::Call(operator, args, _) => {
             let operands: Vec<_> = args

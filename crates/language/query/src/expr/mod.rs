@@ -12,6 +12,7 @@ mod inexact;
 mod json;
 mod list;
 mod math;
+mod membership;
 mod number;
 mod operator;
 mod pack;
