@@ -4,7 +4,8 @@
 
 **The cause.** Evicting any worker gave up the running attempt, and an attempt spreads its writing over a third of the interval.
 
-**The fix.** The attempt is given up only if the worker had a cell when it began. No other worker has a part in it.
+**The fix.** The attempt is given up only if the worker had a cell when it began, or has one by now. No other worker has a part in it.
+The other workers, which stopped saving at any eviction, now do so only when it has lost a cell.
 
 **The test.** [`test_failing_worker.py`](../tests/test_failing_worker.py), which then also recovers a cell. Before, no checkpoint completed in two minutes.
 

@@ -17,7 +17,9 @@
 //! **Invariant:** every twin is on a current member. A cell without a twin stays in its grid when
 //! its worker is evicted, as the record of what must be recovered.
 
-use crate::{Build, ControlState, Deployment, Grid, HistorySource, Lifecycle, ViewId, WorkerId};
+use crate::{
+    Build, ControlState, Deployment, Grid, HistorySource, Layout, Lifecycle, ViewId, WorkerId,
+};
 
 impl ControlState {
     /// Removes the copies that `worker` holds of `view`'s cells, wherever another copy remains.
@@ -40,13 +42,20 @@ impl ControlState {
         Some(())
     }
 
-    /// Gives up the running checkpoint attempt if `worker` had a cell when it began. Any other worker
-    /// has no part in it, and one that keeps joining and dying must not stop every attempt.
+    /// Gives up the running checkpoint attempt if `worker` had a cell when it began, or has one now.
+    /// Any other worker has no part in it, and one that keeps joining and dying must not stop every
+    /// attempt. Workers stop saving when a cell is lost, so that case must be among these.
     pub(crate) fn abandon_checkpoint_that_needs(&mut self, worker: WorkerId) {
-        self.checkpoint_attempt.take_if(|(_, layout)| {
-            let mut grids = layout.views.values().flat_map(|view| &view.grids);
-            grids.any(|grid| grid.copies().any(|(_, cell)| cell.worker == worker))
-        });
+        (self.checkpoint_attempt)
+            .take_if(|(_, then)| then.has_cell_on(worker) || self.layout.has_cell_on(worker));
+    }
+}
+
+impl Layout {
+    /// Whether a finished grid has a cell or a twin on `worker`, which may have been evicted.
+    pub fn has_cell_on(&self, worker: WorkerId) -> bool {
+        let mut grids = self.views.values().flat_map(|view| &view.grids);
+        grids.any(|grid| grid.copies().any(|(_, cell)| cell.worker == worker))
     }
 }
 

@@ -59,10 +59,11 @@ impl Background {
         }
     }
 
-    /// Stops saving if a worker has been evicted between two layouts. That has cancelled the attempt,
+    /// Stops saving if an eviction between two layouts has lost a cell. That has cancelled the attempt,
     /// and the recovery that follows needs the store's bandwidth.
     pub fn stop_cancelled_saves(&mut self, old: &Layout, new: &Layout) {
-        if !old.workers.keys().all(|id| new.workers.contains_key(id)) {
+        let mut evicted = (old.workers.keys()).filter(|id| !new.workers.contains_key(id));
+        if evicted.any(|id| new.has_cell_on(*id)) {
             self.jobs.retain(|job| !matches!(job, Job::Save(_)));
         }
     }
