@@ -1,8 +1,7 @@
-"""What the tests of known stalls share. Each of them is expected to fail, and is cut short if it hangs."""
+"""What the tests of stalls share."""
 
 import os
 import re
-import threading
 from pathlib import Path
 
 import pytest
@@ -11,29 +10,12 @@ LONGEST_SECONDS = 90
 
 
 def known_issue(reason):
+    """Marks a test that is expected to fail, and cuts it short if it hangs."""
+
     def mark(test):
         return pytest.mark.timeout(LONGEST_SECONDS)(pytest.mark.xfail(reason=reason, strict=False)(test))
 
     return mark
-
-
-def ends_within(seconds, action):
-    """Whether `action` ends in time. If it does not, it is left to end with its cluster."""
-    outcome = []
-
-    def attempt():
-        try:
-            action()
-            outcome.append(None)
-        except Exception as error:
-            outcome.append(error)
-
-    thread = threading.Thread(target=attempt, daemon=True)
-    thread.start()
-    thread.join(seconds)
-    if outcome and outcome[0]:
-        raise outcome[0]
-    return bool(outcome)
 
 
 def memory_mib(cluster, node):

@@ -1,11 +1,14 @@
 """Ways in which answers come late in a healthy cluster. Each has a page in the journal."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
+
 from drawn.subscriber import Subscriber
 from harness import CSV, Cluster, eventually
-from stalls import cpu_seconds, csv, ends_within, known_issue
+from stalls import cpu_seconds, csv, known_issue
 
 FRESH_SECONDS = 2
 
@@ -22,7 +25,12 @@ def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_n
         eventually(lambda: cluster.sql("SELECT shared_view FROM skewproof.views WHERE view = 'v2'")[0][0])
         cluster.produce("alerts", "p", 0, csv("service,at", (f"1,{at}" for at in range(20_000))), CSV)
         cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
-        assert ends_within(2 * FRESH_SECONDS, lambda: cluster.await_rows("SELECT * FROM v2", [(2, 1)]))
+        time.sleep(FRESH_SECONDS)
+        rows = None
+        with cluster.connect() as connection, contextlib.suppress(psycopg.errors.QueryCanceled):
+            connection.execute(f"SET statement_timeout = '{FRESH_SECONDS}s'")
+            rows = connection.execute("SELECT * FROM v2").fetchall()
+        assert rows == [(2, 1)]
 
 
 @known_issue("a subscribed COUNT(DISTINCT) is gathered whole again at every version")

@@ -83,7 +83,7 @@ def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path
 
 @known_issue("a snapshot of the control state must fit in one entry of the log, and nothing bounds that state")
 def test_the_control_log_is_trimmed_however_long_the_definitions_are(tmp_path):
-    # A snapshot is taken after 2,048 entries, which frequent cuts and reads soon make.
+    # A snapshot is taken after 2,048 entries, and each read adds one.
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (t TEXT)")
         for n in range(40):

@@ -5,12 +5,12 @@ It exits with 0 if the cluster goes on, with STALLED if it does not, and with 1 
 
 import os
 import sys
+import threading
 from pathlib import Path
 
 import psycopg
 
 from harness import Cluster, eventually, ndjson
-from stalls import ends_within
 
 from .rig import ISOLATE, Rig
 
@@ -73,6 +73,25 @@ def broker(rig, client):
 
 
 CASES = {case.__name__: case for case in (router, gateway, worker, drain, broker)}
+
+
+def ends_within(seconds, action):
+    """Whether `action` ends in time. If it does not, it is left to end with this process."""
+    outcome = []
+
+    def attempt():
+        try:
+            action()
+            outcome.append(None)
+        except Exception as error:
+            outcome.append(error)
+
+    thread = threading.Thread(target=attempt, daemon=True)
+    thread.start()
+    thread.join(seconds)
+    if outcome and outcome[0]:
+        raise outcome[0]
+    return bool(outcome)
 
 
 def goes_on(case, directory):
