@@ -21,4 +21,4 @@ Both first cases now end with every record counted.
 the bound is now for a router and not for a partition. The effect on throughput was not measured.
 
 **What remains.** Deferred views are routed side by side, so a router briefly holds a copy of a version for each: 2.5 GB for those 54 views. The bound does not
-see what a view's expressions add to a record. One view whose own rows for one worker pass 1 GiB in one version still cannot be delivered.
+see what a view's expressions add to a record. Nothing divides the rows of one view, should they pass 1 GiB for one worker in one version; that case has not been tried.
