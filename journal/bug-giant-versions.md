@@ -11,7 +11,7 @@ bounded their steps by records alone. And every view adds its own copy of the ro
 
 - An entry's headers already give the length of each column, so its decoded size is known without decoding it.
 - A router stops reading ahead once the records that wait, in all its partitions, would decode to 64 MiB. A cut names only what has been read.
-- A step of a replay, and a batch of a deferred view, end at 8 MiB. A large delivery of deferred rows is given longer to be confirmed.
+- A step of a replay, and a batch of a deferred view, end at 8 MiB. Large deliveries of deferred rows go two at a time, and are given longer to be confirmed.
 - Once a version's frames hold 128 MiB, the views that add to them are deferred, and get their rows in messages of their own.
 
 **The test.** [`test_wide_records.py`](../tests/test_wide_records.py). Before, 640 MiB took 2 versions, a replay of 1,000 MiB took the router to 1,226 MiB, and the 54 views never answered.

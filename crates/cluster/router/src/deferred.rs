@@ -26,6 +26,7 @@ use skewproof_hypercube::Traffic;
 use skewproof_input::{Fresh, Malformed};
 use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
 use skewproof_transfer::{Jobs, Pace, Workload};
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::frames::CompiledView;
@@ -38,6 +39,9 @@ const BATCH_RECORDS: usize = 32 << 10;
 /// Or until their records take this much when decoded. Each further this many bytes in a delivery
 /// also earn it as long again to be confirmed.
 const BATCH_BYTES: usize = 8 << 20;
+/// How many deliveries of more than [`BATCH_BYTES`] may be on their way. More would fill the queue to
+/// a worker, which then drops them and the frames behind them.
+const MAX_LARGE_DELIVERIES: usize = 2;
 /// A batch of versions is also ended at this number, so that a costly view shows progress.
 const BATCH_VERSIONS: usize = 16;
 
@@ -73,6 +77,7 @@ pub struct Deferred {
     traffic: Vec<(ViewId, Traffic)>,
     jobs: Jobs<ViewId, Result<Delivered, Malformed>>,
     bytes: u64,
+    large_deliveries: Rc<Semaphore>,
 }
 
 impl Deferred {
@@ -86,6 +91,7 @@ impl Deferred {
             traffic: Vec::new(),
             jobs: Jobs::default(),
             bytes: 0,
+            large_deliveries: Rc::new(Semaphore::new(MAX_LARGE_DELIVERIES)),
         }
     }
 
@@ -207,6 +213,7 @@ impl Deferred {
             self.control.clone(),
             self.pace.clone(),
         );
+        let turns = self.large_deliveries.clone();
         self.jobs.start(view, async move {
             let (versions, mut rows) = (batch.len(), BTreeMap::new());
             let is_critical = batch[0].layout.views[&view].is_never_suspended();
@@ -232,7 +239,7 @@ impl Deferred {
                 .in_turn(is_critical, pace.charged(view, routing))
                 .await?;
             let time = pace.charged_to(view).saturating_sub(before);
-            let deliver = |(worker, rows)| deliver(&endpoint, &control, view, worker, rows);
+            let deliver = |(worker, rows)| deliver(&endpoint, &control, &turns, view, worker, rows);
             join_all(rows.into_iter().map(deliver)).await;
             queue.borrow_mut().drain(..versions);
             Ok(Delivered {
@@ -249,6 +256,7 @@ impl Deferred {
 async fn deliver(
     endpoint: &Endpoint,
     control: &Control,
+    large_deliveries: &Semaphore,
     view: ViewId,
     worker: WorkerId,
     rows: Vec<DeferredRows>,
@@ -269,10 +277,15 @@ async fn deliver(
     let bytes: usize = sections.map(|section| section.rows.len()).sum();
     let time_limit = timing::FIRST_LOAD_TIMEOUT * (1 + bytes / BATCH_BYTES) as u32;
     while let Some(address) = address(&control.state()) {
+        let turn = match bytes > BATCH_BYTES {
+            true => large_deliveries.acquire().await.ok(),
+            false => None,
+        };
         let call = Call::Deferred(view, rows.clone());
         if let Reply::Loaded = endpoint.call(&address, call, time_limit).await {
             return;
         }
+        drop(turn);
         sleep(timing::LOAD_RETRY_PAUSE).await;
     }
 }
