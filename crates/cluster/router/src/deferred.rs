@@ -26,6 +26,7 @@ use skewproof_hypercube::Traffic;
 use skewproof_input::{Fresh, Malformed};
 use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
 use skewproof_transfer::{Jobs, Pace, Workload};
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::frames::CompiledView;
@@ -35,6 +36,12 @@ use crate::partition_reader::Closed;
 const MAX_BYTES: u64 = 128 << 20;
 /// Versions are routed together until they have this many records, to save round trips.
 const BATCH_RECORDS: usize = 32 << 10;
+/// Or until their records take this much when decoded. Each further this many bytes in a delivery
+/// also earn it as long again to be confirmed.
+const BATCH_BYTES: usize = 8 << 20;
+/// How many deliveries of more than [`BATCH_BYTES`] may be on their way. More would fill the queue to
+/// a worker, which then drops them and the frames behind them.
+const MAX_LARGE_DELIVERIES: usize = 2;
 /// A batch of versions is also ended at this number, so that a costly view shows progress.
 const BATCH_VERSIONS: usize = 16;
 
@@ -44,6 +51,7 @@ struct Input {
     layout: Arc<Layout>,
     partitions: Vec<Closed>,
     records: usize,
+    decoded_bytes: usize,
     /// The size of all the input that had been deferred before this.
     bytes_before: u64,
 }
@@ -69,6 +77,7 @@ pub struct Deferred {
     traffic: Vec<(ViewId, Traffic)>,
     jobs: Jobs<ViewId, Result<Delivered, Malformed>>,
     bytes: u64,
+    large_deliveries: Rc<Semaphore>,
 }
 
 impl Deferred {
@@ -82,6 +91,7 @@ impl Deferred {
             traffic: Vec::new(),
             jobs: Jobs::default(),
             bytes: 0,
+            large_deliveries: Rc::new(Semaphore::new(MAX_LARGE_DELIVERIES)),
         }
     }
 
@@ -116,11 +126,13 @@ impl Deferred {
         let (bytes_before, records) = (self.bytes, entries().map(Fresh::records).sum());
         self.bytes += (size_of::<Input>() + entries().map(Fresh::bytes).sum::<usize>()) as u64;
         self.retain(|oldest, _| bytes_before - oldest.bytes_before < MAX_BYTES);
+        let decoded_bytes = entries().map(Fresh::decoded_bytes).sum();
         let input = Rc::new(Input {
             cut: cut.clone(),
             layout: layout.clone(),
             partitions,
             records,
+            decoded_bytes,
             bytes_before,
         });
         for &view in views {
@@ -188,9 +200,11 @@ impl Deferred {
     /// Starts a job for the oldest versions in `view`'s queue.
     fn start(&mut self, view: ViewId, mut compiled: CompiledView) {
         let (queue, mut batch, mut records) = (self.queues[&view].clone(), Vec::new(), 0);
+        let mut bytes = 0;
         for input in queue.borrow().iter().take(BATCH_VERSIONS) {
-            if records < BATCH_RECORDS {
+            if records < BATCH_RECORDS && bytes < BATCH_BYTES {
                 records += input.records;
+                bytes += input.decoded_bytes;
                 batch.push(input.clone());
             }
         }
@@ -199,6 +213,7 @@ impl Deferred {
             self.control.clone(),
             self.pace.clone(),
         );
+        let turns = self.large_deliveries.clone();
         self.jobs.start(view, async move {
             let (versions, mut rows) = (batch.len(), BTreeMap::new());
             let is_critical = batch[0].layout.views[&view].is_never_suspended();
@@ -224,7 +239,7 @@ impl Deferred {
                 .in_turn(is_critical, pace.charged(view, routing))
                 .await?;
             let time = pace.charged_to(view).saturating_sub(before);
-            let deliver = |(worker, rows)| deliver(&endpoint, &control, view, worker, rows);
+            let deliver = |(worker, rows)| deliver(&endpoint, &control, &turns, view, worker, rows);
             join_all(rows.into_iter().map(deliver)).await;
             queue.borrow_mut().drain(..versions);
             Ok(Delivered {
@@ -241,6 +256,7 @@ impl Deferred {
 async fn deliver(
     endpoint: &Endpoint,
     control: &Control,
+    large_deliveries: &Semaphore,
     view: ViewId,
     worker: WorkerId,
     rows: Vec<DeferredRows>,
@@ -257,14 +273,19 @@ async fn deliver(
             .filter(|_| cells.any(|(_, cell)| cell.worker == worker))
             .map(|it| it.node.address.clone())
     };
+    let sections = rows.iter().flat_map(|rows| &rows.sections);
+    let bytes: usize = sections.map(|section| section.rows.len()).sum();
+    let time_limit = timing::FIRST_LOAD_TIMEOUT * (1 + bytes / BATCH_BYTES) as u32;
     while let Some(address) = address(&control.state()) {
+        let turn = match bytes > BATCH_BYTES {
+            true => large_deliveries.acquire().await.ok(),
+            false => None,
+        };
         let call = Call::Deferred(view, rows.clone());
-        if let Reply::Loaded = endpoint
-            .call(&address, call, timing::FIRST_LOAD_TIMEOUT)
-            .await
-        {
+        if let Reply::Loaded = endpoint.call(&address, call, time_limit).await {
             return;
         }
+        drop(turn);
         sleep(timing::LOAD_RETRY_PAUSE).await;
     }
 }

@@ -32,6 +32,8 @@ use crate::turns::{Queue, TurnTaker};
 /// How many records are combined in one step of a replay. This is enough for pre-aggregation to
 /// pay, and takes only a few milliseconds.
 const REPLAY_STEP_RECORDS: usize = 32 << 10;
+/// A step also ends once its records take this much when decoded.
+const REPLAY_STEP_BYTES: usize = 8 << 20;
 /// Cached sections are small, so they are resent in batches of about this size.
 const RESEND_STEP_BYTES: usize = 64 << 10;
 
@@ -225,13 +227,17 @@ impl History {
         let mut reader = TurnTaker::new(reader, self.queue.clone());
         while state.position.offset < to.offset {
             reader.take_turn().await;
-            let (mut entries, mut records) = (Vec::new(), 0);
-            while records < REPLAY_STEP_RECORDS && state.position.offset < to.offset {
+            let (mut entries, mut records, mut bytes) = (Vec::new(), 0, 0);
+            while records < REPLAY_STEP_RECORDS
+                && bytes < REPLAY_STEP_BYTES
+                && state.position.offset < to.offset
+            {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(Fault::Missing)?;
                 state.pass(&entry);
                 let fresh = state.seen.admit(entry.bytes).map_err(unreadable)?;
                 records += fresh.records();
+                bytes += fresh.decoded_bytes();
                 entries.push(fresh);
                 self.pace.step().await;
             }
