@@ -49,6 +49,9 @@ impl Checkpoints {
 
     pub fn open(&self) -> Result<Store> {
         let location = self.location();
+        if let (None, Location::Folder(default)) = (&self.checkpoints, &location) {
+            crate::private::claim_dir(default).context("give this node --checkpoints")?;
+        }
         skewproof_checkpoint::open(&location, self.checkpoints_settings.as_deref())
             .with_context(|| format!("opening the checkpoint store {location}"))
     }

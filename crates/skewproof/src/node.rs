@@ -247,7 +247,10 @@ impl Args {
             .dir
             .clone()
             .unwrap_or_else(|| std::env::temp_dir().join(format!("skewproof-{name}")));
-        private::create_dir(&dir)?;
+        match self.dir {
+            Some(_) => private::create_dir(&dir)?,
+            None => private::claim_dir(&dir).context("give this node a --dir")?,
+        }
         let memory_limit = self.memory_limit_mib.map(|mib| u64::from(mib) << 20);
         Ok(NodeConfig {
             name,

@@ -22,6 +22,10 @@ pub struct Tuning {
     /// be the only one to know that the log has lost entries [default: 30000].
     #[arg(long, env = "SKEWPROOF_WITNESS_WAIT_MS")]
     witness_wait_ms: Option<u64>,
+    /// Ends the halt that has this number in its message, although the control log still lacks what
+    /// a node remembered. Use it only if that node was mistaken.
+    #[arg(long, env = "SKEWPROOF_LIFT_HALT", value_name = "NUMBER")]
+    lift_halt: Option<u32>,
     /// A view that is not critical is suspended once it is this far behind [default: 60000].
     #[arg(long, env = "SKEWPROOF_SUSPEND_AFTER_MS", value_parser = clap::value_parser!(u64).range(1..))]
     suspend_after_ms: Option<u64>,
@@ -46,6 +50,7 @@ impl Tuning {
             witness_timeout: self
                 .witness_wait_ms
                 .map_or(default.witness_timeout, Duration::from_millis),
+            lift_halt: self.lift_halt,
             suspend_after: (self.suspend_after_ms)
                 .map_or(default.suspend_after, Duration::from_millis),
             ..default
@@ -66,6 +71,7 @@ impl Tuning {
                 millis(self.checkpoint_interval_ms),
             ),
             ("--witness-wait-ms", millis(self.witness_wait_ms)),
+            ("--lift-halt", self.lift_halt.map(|it| it.to_string())),
             ("--suspend-after-ms", millis(self.suspend_after_ms)),
             ("--shuffle-plans-ms", millis(self.shuffle_plans_ms)),
         ];

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The format of control entries and of a node's note on its disk. Raise it whenever the encoding
+/// The format of control entries. Raise it whenever the encoding
 /// or the meaning of an [`Entry`](crate::Entry), or of anything that one holds, changes.
 pub const STORED: Format = Format(22);
 

@@ -8,13 +8,16 @@
 //! check later whether exactly those entries are back, and other entries at the same offsets do not
 //! pass. A `Resume` command names the entry that reported the loss, so a late or repeated one
 //! cannot clear a newer loss. The halt ends when no loss remains.
+//!
+//! A loss of control entries rests on one node's word, which no other node can check. An operator
+//! who knows better can therefore [lift](Halt::lifted_by) it, by the number in the halt's message.
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mark, Position};
+use crate::{ClusterId, Mark, Position};
 
 /// Losses beyond this number are not recorded. A node that knows of one reports it again later.
 const MAX_LOSSES: usize = 64;
@@ -49,6 +52,17 @@ pub enum Lacking {
     /// A snapshot from which the trimmed control log can be read. This loss is never logged,
     /// because no node could read the log. Each node detects it for itself.
     Snapshot,
+    /// The whole log of this other cluster. Either that was emptied, or the node that remembers it
+    /// has an old disk. So this halts only a log in which nothing has been defined, and only for as
+    /// long as a node keeps reporting it.
+    Cluster(ClusterId),
+}
+
+impl Lacking {
+    /// Whether it is the log of another cluster.
+    pub fn is_other_cluster(self) -> bool {
+        matches!(self, Self::Cluster(_))
+    }
 }
 
 /// The losses that have not been repaired. Each is stored with the prefix of the control log that
@@ -75,6 +89,22 @@ impl Halt {
         }
     }
 
+    /// The reports that an operator withdraws by giving `number`: those of lost control entries, up
+    /// to the one that has this checksum. The number therefore says nothing about later reports.
+    pub fn lifted_by(&self, number: u32) -> Vec<Mark> {
+        let mut reports = Vec::from_iter(self.liftable());
+        let last = reports.iter().rposition(|it| it.checksum == number);
+        reports.truncate(last.map_or(0, |last| last + 1));
+        reports
+    }
+
+    /// A loss that only this node knows of has no report in the log.
+    fn liftable(&self) -> impl Iterator<Item = Mark> {
+        self.losses().filter_map(|(report, lacking)| {
+            (matches!(lacking, Lacking::Control(_)) && report.offset > 0).then_some(report)
+        })
+    }
+
     /// The halt that remains, if any, once the loss that was reported at `report` has been
     /// repaired.
     pub(crate) fn without(mut self, report: Mark) -> Option<Self> {
@@ -86,6 +116,10 @@ impl Halt {
 impl fmt::Display for Halt {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let first = self.0.first().map_or("", |(_, loss)| &loss.why);
-        write!(out, "{first}. It carries on when the log is whole again")
+        write!(out, "{first}. It carries on when the log is whole again")?;
+        match self.liftable().last() {
+            Some(report) => write!(out, " (halt number {})", report.checksum),
+            None => Ok(()),
+        }
     }
 }

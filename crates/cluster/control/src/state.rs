@@ -115,6 +115,11 @@ impl ControlState {
         self.cuts.back().map_or(0, |cut| cut.version)
     }
 
+    /// Whether a definition or a drain has ever been logged. Until then the log holds no records.
+    pub fn is_in_use(&self) -> bool {
+        !self.executed.is_empty()
+    }
+
     /// The newest version's time.
     pub fn time_micros(&self) -> i64 {
         self.cuts.back().map_or(0, |cut| cut.time_micros)
@@ -244,6 +249,7 @@ impl ControlState {
                 let answer = self.drain(&name).map(|()| None);
                 self.remember(id, answer)
             }
+            Command::Halt(loss) if loss.lacking.is_other_cluster() && self.is_in_use() => Ok(None),
             Command::Halt(loss) => {
                 self.halted.get_or_insert_default().add(self.mark, loss);
                 Ok(None)

@@ -284,6 +284,10 @@ pub const BOUNDS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
 /// How often a node notes on its disk how far the control log reaches.
 pub const WITNESS_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a node that remembers another cluster's log looks whether that is back.
+pub const OTHER_LOG_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// An unused log stops waiting for another cluster's once no node has asked for that for this long.
+pub const OTHER_LOG_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
 // The transport
 

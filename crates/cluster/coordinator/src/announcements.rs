@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use skewproof_control::{ControlState, Deployment, Grid, Layout, Migration, Subject};
 
+use crate::histories;
 use crate::liveness::Liveness;
 
 /// A line for each thing that has happened between two states.
@@ -31,7 +32,7 @@ pub fn news(old: &ControlState, new: &ControlState, liveness: &Liveness) -> Vec<
         views(old, new, &mut lines);
     }
     if old.layout.epoch != new.layout.epoch {
-        workers(&old.layout, &new.layout, liveness, &mut lines);
+        workers(&old.layout, new, liveness, &mut lines);
         routers(&old.layout, &new.layout, liveness, &mut lines);
         laggards(&old.layout, &new.layout, &mut lines);
         migrations(old, new, &mut lines);
@@ -75,15 +76,16 @@ fn views(old: &ControlState, new: &ControlState, lines: &mut Vec<String>) {
     }
 }
 
-fn workers(old: &Layout, new: &Layout, liveness: &Liveness, lines: &mut Vec<String>) {
+fn workers(old: &Layout, state: &ControlState, liveness: &Liveness, lines: &mut Vec<String>) {
+    let new = &state.layout;
     let evicted = (old.workers.iter()).filter(|(id, _)| !new.workers.contains_key(id));
     for (_, member) in evicted {
         let node = &member.node;
-        lines.push(format!(
-            "evicted {}: {}",
-            node.name,
-            liveness.eviction_reason(node)
-        ));
+        let why = match histories::is_ahead(node, state, liveness) {
+            true => "it has versions that this log lacks, and must be restarted".into(),
+            false => liveness.eviction_reason(node),
+        };
+        lines.push(format!("evicted {}: {why}", node.name));
     }
     let mut admitted = (new.workers.iter()).filter(|(id, _)| !old.workers.contains_key(id));
     if let Some((_, first)) = admitted.next() {

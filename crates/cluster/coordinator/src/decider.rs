@@ -15,7 +15,7 @@ use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
 use crate::views::Views;
-use crate::{Policy, checkpoints, cuts, membership, witnesses};
+use crate::{Policy, checkpoints, cuts, histories, membership, witnesses};
 
 pub struct Decider {
     node: Node,
@@ -153,6 +153,7 @@ impl Decider {
         let mut changes = if review { self.review() } else { Vec::new() };
         if now >= self.next_cut_at()
             && self.hears_a_router()
+            && histories::are_all_ours(&self.state, &self.liveness)
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
             let interval = self.policy.checkpoint_interval;
@@ -242,6 +243,10 @@ impl Decider {
         let Self {
             state, liveness, ..
         } = &*self;
+        let evictions = histories::evictions(state, liveness);
+        if !evictions.is_empty() {
+            return evictions;
+        }
         let mut changes = membership::changes(&state.layout, liveness, self.positions.len());
         let members = state.layout.workers.len().min(1000) as u32;
         if liveness.now < self.last.admission + timing::ADMISSION_SPACING * members {

@@ -20,6 +20,7 @@ mod controller;
 mod cuts;
 mod decider;
 mod gauges;
+mod histories;
 mod janitor;
 mod lag;
 mod laggards;
@@ -74,6 +75,8 @@ pub struct Policy {
     pub entries_between_snapshots: u64,
     /// After a full outage, how long to wait for a node that may have seen a longer log.
     pub witness_timeout: Duration,
+    /// The number of a halt that the operator knows to be mistaken.
+    pub lift_halt: Option<u32>,
     /// A view is suspended once a version has waited this long for it.
     pub suspend_after: Duration,
 }
@@ -89,6 +92,7 @@ impl Default for Policy {
             replanning: Arc::new(ByTraffic),
             entries_between_snapshots: 2048,
             witness_timeout: Duration::from_secs(30),
+            lift_halt: None,
             suspend_after: Duration::from_secs(60),
         }
     }
@@ -103,6 +107,7 @@ pub async fn run(
     policy: Policy,
 ) -> anyhow::Result<()> {
     let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
     let janitor = Janitor::new(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
@@ -128,6 +133,7 @@ pub async fn run(
         biased;
         result = follower.run() => result,
         never = coordinator.run(inbox) => match never {},
+        never = lifter.lift_halt(mistaken_halt) => match never {},
     }
 }
 
@@ -226,7 +232,10 @@ impl Coordinator {
     /// Records a heartbeat. If it comes from a worker that seems to have missed a layout, sends the
     /// whole layout, even if this coordinator is a standby.
     fn hear(&mut self, heartbeat: Heartbeat) {
-        let (now, address) = (self.decider.liveness.now, heartbeat.node.address.clone());
+        let (now, node) = (self.decider.liveness.now, heartbeat.node.clone());
+        if node.role == Role::Worker && self.decider.liveness.heard(&node).is_none() {
+            self.endpoint.invite(&node);
+        }
         let is_behind = heartbeat.node.role == Role::Worker
             && heartbeat.report.epoch < self.decider.state.layout.epoch;
         if let Some(heard) = self.decider.liveness.hear(heartbeat) {
@@ -234,9 +243,11 @@ impl Coordinator {
                 heard.layout_sent_at = now;
             } else if now >= heard.layout_sent_at + timing::RESEND_LAYOUT_AFTER {
                 heard.layout_sent_at = now;
+                // The worker may have refused the layout because the first invitation was lost.
+                self.endpoint.invite(&node);
                 self.endpoint
                     .host()
-                    .send(&address, self.encoded_layout.clone());
+                    .send(&node.address, self.encoded_layout.clone());
             }
         }
     }

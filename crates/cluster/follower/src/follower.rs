@@ -12,6 +12,9 @@
 //! acted on have been lost, and the node halts the cluster. The coordinator's `witnesses.rs`
 //! explains why no new decision is made before the witnesses have checked.
 //!
+//! A note about another cluster's log halts only the node that has it, unless the log that the node
+//! finds is unused. `other_log.rs` explains that.
+//!
 //! # Resuming
 //!
 //! An operator ends such a halt by replacing the short log with a complete copy. The copy does not
@@ -32,35 +35,40 @@ use std::convert::Infallible;
 use anyhow::Context;
 use bytes::Bytes;
 use skewproof_control::{
-    Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, pause_after_check, timing,
+    ClusterId, Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, Unreadable,
+    pause_after_check, timing,
 };
 use skewproof_hash::Seed;
 use skewproof_log::{LogError, Partition, Reader};
-use skewproof_net::{WitnessReport, lock};
+use skewproof_net::{Note, WitnessReport, lock};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Control;
 use crate::input::next_entry;
+use crate::other_log::{self, Reminders};
 
 /// The task that reads the control log for a node. [`Control::new`] creates it.
 pub struct Follower {
     control: Control,
     state: ControlState,
-    /// The longest prefix that this node may have acted on.
-    witnessed: Option<Mark>,
-    /// The witnessed prefix, until the current pass over the log has found it.
-    unconfirmed: Option<Mark>,
+    /// The longest prefix that this node may have acted on, and of which log.
+    witnessed: Option<Note>,
+    /// The same, until the current pass over the log has found that prefix.
+    unconfirmed: Option<Note>,
     /// The id of the marker that ends catching up, until it has been read back.
     catching_up: Option<u64>,
     /// The prefixes that were reported as lost when the current pass began, each with whether the
     /// pass has found it.
     lost_prefixes: Vec<(Mark, bool)>,
+    reminders: Reminders,
 }
 
 /// Why a pass over the log has ended.
 enum Interruption {
     Log(LogError),
     Shortened(Mark),
+    /// The node remembers the log of this other cluster.
+    OtherLog(ClusterId),
     NoSnapshot,
     /// The cluster has been halted for long enough that the log may have been restored.
     Halted,
@@ -75,6 +83,7 @@ impl Follower {
             unconfirmed: None,
             catching_up: None,
             lost_prefixes: Vec::new(),
+            reminders: Reminders::default(),
         }
     }
 
@@ -117,6 +126,10 @@ impl Follower {
                         Err(_) => timing::CONTROL_RETRY_PAUSE,
                     }
                 }
+                Interruption::OtherLog(cluster) => {
+                    self.refuse_log(cluster).await;
+                    timing::OTHER_LOG_CHECK_INTERVAL
+                }
                 Interruption::Halted => {
                     self.withdraw_false_losses().await;
                     continue;
@@ -134,21 +147,40 @@ impl Follower {
     /// Makes this node act as halted until it has next caught up.
     fn halt_this_node(&self, lacking: Lacking, evidence: &str) -> Loss {
         let why = format!("the control log has been shortened: {evidence}");
-        let mut state = ControlState::clone(&self.control.state());
-        if state.halted.is_none() {
+        if self.control.state().halted.is_none() {
             tracing::error!("halting the cluster: {why}");
         }
         let loss = Loss { lacking, why };
-        (state.halted.insert(Halt::default())).add(Mark::default(), loss.clone());
-        self.control.latest.set(state);
+        self.share_only(loss.clone());
         loss
+    }
+
+    fn share_only(&self, loss: Loss) {
+        let mut state = ControlState::clone(&self.control.state());
+        (state.halted.insert(Halt::default())).add(Mark::default(), loss);
+        self.control.latest.set(state);
+    }
+
+    /// Keeps this node out of a log that is not the one that it remembers.
+    async fn refuse_log(&self, remembered: ClusterId) {
+        let loss = other_log::loss(&self.control.endpoint.node().name, remembered, &self.state);
+        if self.control.state().halted.is_none() {
+            tracing::error!("{}", loss.why);
+        }
+        self.share_only(loss.clone());
+        if !self.state.is_in_use() {
+            // If this fails, the next pass tries again.
+            let _ = self.append(Command::Halt(loss)).await;
+        }
     }
 
     /// Clears the reported losses that the last pass has disproved. A report that was in flight
     /// while the log was being restored can land in the restored log.
-    async fn withdraw_false_losses(&self) {
+    async fn withdraw_false_losses(&mut self) {
+        let is_forgotten = self.reminders.have_ceased();
         for (report, lacking) in self.state.halted.iter().flat_map(Halt::losses) {
             if matches!(lacking, Lacking::Control(mark) if self.lost_prefixes.contains(&(mark, true)))
+                || (lacking.is_other_cluster() && is_forgotten)
             {
                 // If this fails, the next pass tries again.
                 let _ = self.append(Command::Resume(report)).await;
@@ -164,7 +196,7 @@ impl Follower {
         let losses = self.state.halted.iter().flat_map(Halt::losses);
         self.lost_prefixes = Vec::from_iter(losses.filter_map(|(_, lacking)| match lacking {
             Lacking::Control(mark) => Some((mark, false)),
-            Lacking::Input { .. } | Lacking::Snapshot => None,
+            Lacking::Input { .. } | Lacking::Snapshot | Lacking::Cluster(_) => None,
         }));
         let control = self.control.clone();
         let (mut reader, backlog) = match self.open().await {
@@ -210,6 +242,9 @@ impl Follower {
     /// Resets the state to the earliest one available, which is the empty state or a snapshot.
     /// Returns a reader, and the entries between that state and the reader's position. Returns
     /// `None` if the log is trimmed and holds no snapshot.
+    ///
+    /// Unless the log is empty, this reads at least one entry. A log in another build's format is
+    /// thus refused before this build appends to it, which would make it unreadable for both.
     async fn open(&mut self) -> Result<Option<(Box<dyn Reader>, Vec<Bytes>)>, LogError> {
         let log = self.control.log.clone();
         let start = log.bounds(Partition::CONTROL).await?.start;
@@ -223,13 +258,24 @@ impl Follower {
                 return Ok(None);
             }
             let entry = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
-            if let Ok(Entry::Snapshot(state)) = STORED.decode(&entry.bytes)
-                && state.mark.offset <= entry.offset
-                && state.is_sound(&ControlState::default())
-            {
-                self.state = *state;
+            match STORED.decode(&entry.bytes) {
+                Ok(Entry::Snapshot(state))
+                    if state.mark.offset <= entry.offset
+                        && state.is_sound(&ControlState::default()) =>
+                {
+                    self.state = *state;
+                }
+                Err(Unreadable::Format(..)) => {
+                    self.state.mark.offset = entry.offset;
+                    return Ok(Some((reader, vec![entry.bytes])));
+                }
+                _ => {}
             }
             read.push(entry.bytes);
+        }
+        if start == 0 && end > 0 {
+            let first = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
+            read.push(first.bytes);
         }
         read.drain(..read.len().min((self.state.mark.offset - start) as usize));
         Ok(Some((reader, read)))
@@ -240,6 +286,7 @@ impl Follower {
         let entry = STORED
             .decode(bytes)
             .with_context(|| format!("control entry {offset}"))?;
+        self.reminders.note(offset, &entry);
         let answer = self.state.apply(entry, bytes);
         let mark = self.state.mark;
         if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
@@ -248,7 +295,13 @@ impl Follower {
         for (lost_prefixes, is_found) in &mut self.lost_prefixes {
             *is_found |= *lost_prefixes == mark;
         }
-        if let Some(witnessed) = self.unconfirmed {
+        if let Some(note) = (self.unconfirmed).filter(|note| note.cluster != self.state.cluster) {
+            if !other_log::matters(note, &self.control.endpoint) {
+                self.unconfirmed = None;
+            } else if self.state.is_in_use() || self.catching_up.is_none() {
+                return Ok(Some(Interruption::OtherLog(note.cluster)));
+            }
+        } else if let Some(witnessed) = self.unconfirmed.map(|note| note.prefix) {
             // If the witnessed prefix ends before the snapshot that this pass started from, it
             // cannot be compared. The snapshot shows that the log did reach further.
             if witnessed == mark || witnessed.offset < mark.offset {
@@ -301,9 +354,10 @@ impl Follower {
         if state.binding.offset > 0 {
             control.endpoint.join(state.cluster);
         }
-        if state.halted.is_none() && self.witnessed != Some(state.binding) {
-            self.witnessed = Some(state.binding);
-            control.endpoint.host().witness(state.binding);
+        let note = Note::of(state);
+        if state.halted.is_none() && self.witnessed != Some(note) {
+            self.witnessed = Some(note);
+            control.endpoint.host().witness(note);
         }
         control.latest.set(state.clone());
     }

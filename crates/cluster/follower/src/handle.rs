@@ -120,6 +120,27 @@ impl Control {
         *offset < self.state().retention.first_kept(partition.index)
     }
 
+    /// Withdraws the reports of lost control entries that an operator has named by `number`,
+    /// whenever the cluster is halted for them.
+    pub async fn lift_halt(&self, number: Option<u32>) -> std::convert::Infallible {
+        let Some(number) = number else {
+            return std::future::pending().await;
+        };
+        let named = |state: &ControlState| {
+            (state.halted.as_ref()).map_or_else(Vec::new, |halt| halt.lifted_by(number))
+        };
+        loop {
+            let state = self.until(|state| !named(state).is_empty()).await;
+            tracing::warn!("lifting halt number {number}, as the operator has asked");
+            for report in named(&state) {
+                let (id, command) = (self.endpoint.unique(), Command::Resume(report));
+                // If this fails, the halt is still there after the pause.
+                let _ = self.append(&Entry::Command { id, command }).await;
+            }
+            sleep(timing::READ_BACK_TIMEOUT).await;
+        }
+    }
+
     /// Halts the cluster until `partition` again holds both the newest cut's prefix and the prefix
     /// `read`.
     pub async fn halt(&self, partition: u32, read: Position, why: String) {

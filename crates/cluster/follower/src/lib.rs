@@ -14,6 +14,7 @@ mod handle;
 mod high_water;
 mod input;
 mod latest;
+mod other_log;
 mod partition_state;
 
 pub use archive::{Archive, ArchivedEntries, Segment};

@@ -4,8 +4,13 @@
 //! only messages from its own. A process belongs to one cluster for its whole life. A worker joins
 //! the cluster of the first coordinator that answers its heartbeat, and every other role joins the
 //! cluster of its log.
+//!
+//! A copy of the log has the same cluster id, and lists the original's workers. But its
+//! coordinators get no heartbeats from them. So a worker takes layouts only from its *own*
+//! coordinators: those at the addresses that it was given, and those that have answered its
+//! heartbeat with an invitation, since they may advertise their addresses in another spelling.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -28,6 +33,8 @@ struct Shared {
     /// When this node last warned that another cluster is sending to it.
     warned_at: Mutex<Option<Instant>>,
     coordinators: Vec<Address>,
+    /// The advertised addresses of the coordinators of its cluster that have invited this node.
+    inviters: Mutex<BTreeSet<Address>>,
     host: Arc<dyn Host>,
     calls: Mutex<Calls>,
     /// Other nodes' calls that the role has yet to answer, and how long each caller has been silent.
@@ -94,6 +101,7 @@ impl Endpoint {
                 .iter()
                 .map(|address| address.as_str().into())
                 .collect(),
+            inviters: Mutex::default(),
             host,
             open_calls: Mutex::default(),
             report: Mutex::default(),
@@ -235,7 +243,14 @@ impl Endpoint {
         }
         let Envelope { from, body, .. } = envelope;
         match body {
-            Body::Notice(Notice::Invitation(_)) => None,
+            Body::Notice(Notice::Invitation(invited)) => {
+                lock(&self.0.inviters).extend((invited == self.node().incarnation).then_some(from));
+                None
+            }
+            Body::Notice(Notice::Layout(_) | Notice::Patch(_)) if !self.reports_to(&from) => {
+                self.warn_of(&from, "is not one of this node's coordinators");
+                None
+            }
             Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
             Body::Call(id, call) => {
                 lock(&self.0.open_calls).insert((from.clone(), id), Duration::ZERO);
@@ -272,24 +287,37 @@ impl Endpoint {
         }
     }
 
+    fn reports_to(&self, coordinator: &Address) -> bool {
+        self.0.coordinators.contains(coordinator) || lock(&self.0.inviters).contains(coordinator)
+    }
+
+    /// Tells `worker` that this coordinator gets its heartbeats.
+    pub fn invite(&self, worker: &Node) {
+        let invitation = self.encode_notice(Notice::Invitation(worker.incarnation));
+        self.host().send(&worker.address, invitation);
+    }
+
+    fn warn_of(&self, sender: &str, why: &str) {
+        let mut warned_at = lock(&self.0.warned_at);
+        if warned_at.is_none_or(|at| at.elapsed() >= timing::FOREIGN_CLUSTER_WARNING_INTERVAL) {
+            *warned_at = Some(Instant::now());
+            tracing::warn!("refusing messages from {sender}, which {why}");
+        }
+    }
+
     /// Handles a message from outside the cluster. All are dropped except a worker's heartbeat and
     /// a coordinator's invitation, which are how a worker joins. An invitation is passed to the
     /// role only if the worker already belongs to another cluster.
     fn handle_foreign(&self, envelope: Envelope) -> Option<Incoming> {
         let (own, node, from) = (self.0.cluster.get(), self.node(), envelope.from);
-        let mut warned_at = lock(&self.0.warned_at);
-        if own.and(envelope.cluster).is_some()
-            && warned_at.is_none_or(|at| at.elapsed() >= timing::FOREIGN_CLUSTER_WARNING_INTERVAL)
-        {
-            *warned_at = Some(Instant::now());
-            tracing::warn!("refusing messages from {from}, which belongs to another cluster");
+        if own.and(envelope.cluster).is_some() {
+            self.warn_of(&from, "belongs to another cluster");
         }
         match (envelope.body, node.role, own) {
             (Body::Notice(Notice::Heartbeat(beat)), Role::Coordinator, Some(_))
                 if beat.node.role == Role::Worker =>
             {
-                let invitation = self.encode_notice(Notice::Invitation(beat.node.incarnation));
-                self.host().send(&from, invitation);
+                self.invite(&beat.node);
             }
             (Body::Notice(notice @ Notice::Invitation(invited)), Role::Worker, _)
                 if invited == node.incarnation =>

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skewproof_control::Mark;
 use tokio::time::Instant;
+
+use crate::Note;
 
 /// The machine under a node: a real one, or the simulator's.
 pub trait Host: Send + Sync + 'static {
@@ -37,12 +38,11 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
-    /// The prefix of the control log that is recorded on this node's disk, if there is one.
-    fn witnessed(&self) -> Option<Mark>;
+    /// What this node's disk records about the control log, if anything.
+    fn witnessed(&self) -> Option<Note>;
 
-    /// Records on the node's disk that the control log reached `mark`. The write happens in the
-    /// background.
-    fn witness(&self, mark: Mark);
+    /// Records `note` on the node's disk. The write happens in the background.
+    fn witness(&self, note: Note);
 }
 
 /// An amount of CPU work, in units that do not depend on the machine.

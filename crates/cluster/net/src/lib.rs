@@ -14,6 +14,7 @@ mod endpoint;
 mod host;
 mod machine;
 mod message;
+mod note;
 mod patch;
 mod status;
 mod tcp;
@@ -21,12 +22,13 @@ mod tcp;
 pub use activity::{Activity, ConnectionState, Signal};
 pub use endpoint::{Caller, Endpoint, Incoming, lock};
 pub use host::{Host, Usage, Work};
-pub use machine::{Machine, keep_witness, read_witness};
+pub use machine::Machine;
 pub use message::{
     Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, Load,
     NodeReport, Notice, Outcome, Reply, Section, Setback, SourceAttempt, SourceReport, ViewWork,
     WitnessReport, hangup,
 };
+pub use note::{Note, keep_notes, read_note};
 pub use patch::{Patch, Patched};
 pub use status::{
     Admission, CheckpointStatus, CopyProgress, Copying, NodeStatus, PlanStatus, Status,

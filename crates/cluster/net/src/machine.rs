@@ -1,21 +1,14 @@
 //! The [`Host`] of a real process. It uses TCP and the system clock, and keeps the witnessed prefix
 //! of the control log in a file.
 
-use std::fs::File;
-use std::io::Write;
-use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use skewproof_control::{Address, Mark, STORED, timing};
+use skewproof_control::Address;
 use tokio::sync::{mpsc, watch};
 
 use crate::tcp::Urgency;
-use crate::{Host, Outbound, Usage};
-
-const WITNESS_FILE: &str = "witness";
-/// The fixed size of an encoded mark in the file, which is more than any mark needs.
-const WITNESS_BYTES: usize = 28;
+use crate::{Host, Note, Outbound, Usage};
 
 /// A machine is short of memory when less than one part in this many is available.
 const MEMORY_RESERVE_DIVISOR: u64 = 10;
@@ -26,10 +19,10 @@ pub struct Machine {
     pub outbound: Outbound,
     /// The node's own address and inbox. Messages to that address bypass the network.
     pub own: (Address, mpsc::Sender<Bytes>),
-    /// The mark that [`read_witness`] found when the process started.
-    pub witnessed: Option<Mark>,
-    /// Passes new marks to [`keep_witness`].
-    pub marks: watch::Sender<Mark>,
+    /// The note that [`read_note`](crate::read_note) found when the process started.
+    pub witnessed: Option<Note>,
+    /// Passes new notes to [`keep_notes`](crate::keep_notes).
+    pub notes: watch::Sender<Note>,
 }
 
 impl Host for Machine {
@@ -64,12 +57,12 @@ impl Host for Machine {
         pools.any(|(available, total)| available < total / MEMORY_RESERVE_DIVISOR)
     }
 
-    fn witnessed(&self) -> Option<Mark> {
+    fn witnessed(&self) -> Option<Note> {
         self.witnessed
     }
 
-    fn witness(&self, mark: Mark) {
-        self.marks.send_replace(mark);
+    fn witness(&self, note: Note) {
+        self.notes.send_replace(note);
     }
 }
 
@@ -100,39 +93,4 @@ fn container_memory() -> Option<(u64, u64)> {
     let limit = field(&read("memory.max")?, "")?;
     let used = field(&read("memory.stat")?, "anon ")?;
     Some((limit.saturating_sub(used), limit))
-}
-
-/// Reads the mark in `dir`. A missing or damaged file gives `None`, because a node must be able to
-/// start with an empty disk.
-pub fn read_witness(dir: &Path) -> Option<Mark> {
-    let bytes = std::fs::read(dir.join(WITNESS_FILE)).ok()?;
-    let (body, checksum) = bytes.split_last_chunk()?;
-    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| STORED.decode(body).ok())?
-}
-
-/// Writes the newest mark to `dir` a few times a second, off the node's own thread.
-pub async fn keep_witness(dir: PathBuf, mut marks: watch::Receiver<Mark>) {
-    while marks.changed().await.is_ok() {
-        let (dir, mark) = (dir.clone(), *marks.borrow_and_update());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_witness(&dir, mark)).await
-        {
-            tracing::debug!("cannot note the control log's length on disk: {error}");
-        }
-        tokio::time::sleep(timing::WITNESS_INTERVAL).await;
-    }
-}
-
-/// Overwrites the file in place, within one sector, so that this works on a full disk too.
-fn write_witness(dir: &Path, mark: Mark) -> std::io::Result<()> {
-    let mut bytes = STORED.encode(&mark).to_vec();
-    bytes.resize(WITNESS_BYTES, 0);
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    std::fs::create_dir_all(dir)?;
-    let mut file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .open(dir.join(WITNESS_FILE))?;
-    file.write_all(&bytes)?;
-    file.sync_data()
 }

@@ -59,7 +59,8 @@ pub enum Notice {
     /// Made by a coordinator's own transport, in the name of a node that has closed its connection.
     Hangup,
     /// Coordinator to worker: join my cluster. It answers a heartbeat that named no cluster or a
-    /// different one, and carries that worker's incarnation.
+    /// different one, and carries that worker's incarnation. To a worker of its own cluster, it
+    /// shows that the coordinator hears it.
     Invitation(u64),
     /// Router to coordinators: how far it has read its input partitions, and any traffic that it has
     /// sampled.

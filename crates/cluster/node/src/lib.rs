@@ -17,11 +17,11 @@ use anyhow::Context;
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
 use skewproof_client::Client;
-use skewproof_control::{Mark, Node, Role};
+use skewproof_control::{Node, Role};
 use skewproof_coordinator as coordinator;
 use skewproof_coordinator::Policy;
 use skewproof_log::Log;
-use skewproof_net::{Endpoint, Machine, Outbound, keep_witness, listen, read_witness};
+use skewproof_net::{Endpoint, Machine, Note, Outbound, keep_notes, listen, read_note};
 use skewproof_router as router;
 use skewproof_security::{Listener, NodeTls};
 use skewproof_worker as worker;
@@ -84,7 +84,7 @@ pub async fn run_coordinator(
 /// gateway can do nothing without it.
 pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result<Client> {
     let memory_limit = config.memory_limit;
-    let (setup, inbox) = NodeSetup::new(config, Role::Gateway);
+    let (setup, inbox) = NodeSetup::new(config, Role::Gateway)?;
     let endpoint = setup.open()?;
     tokio::spawn(endpoint.clone().heartbeats(setup.machine()));
     let (client, tasks) = Client::new(endpoint, inbox, log);
@@ -110,7 +110,7 @@ async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
     role: Role,
     run: impl FnOnce(Endpoint, mpsc::Receiver<Bytes>) -> F + Send + 'static,
 ) -> anyhow::Result<()> {
-    let (setup, inbox) = NodeSetup::new(config, role);
+    let (setup, inbox) = NodeSetup::new(config, role)?;
     let (heartbeat_host, caller) = (setup.machine(), tokio::runtime::Handle::current());
     let (finished, result) = oneshot::channel();
     let start = move || {
@@ -135,11 +135,16 @@ struct NodeSetup {
     config: NodeConfig,
     node: Node,
     inbox: mpsc::Sender<Bytes>,
-    marks: watch::Sender<Mark>,
+    witnessed: Option<Note>,
+    notes: watch::Sender<Note>,
 }
 
 impl NodeSetup {
-    fn new(config: NodeConfig, role: Role) -> (Self, mpsc::Receiver<Bytes>) {
+    fn new(config: NodeConfig, role: Role) -> anyhow::Result<(Self, mpsc::Receiver<Bytes>)> {
+        let witnessed = match role {
+            Role::Worker => None,
+            Role::Coordinator | Role::Gateway | Role::Router => read_note(&config.dir)?,
+        };
         let (name, address) = (
             config.name.as_str().into(),
             config.advertise.as_str().into(),
@@ -151,17 +156,16 @@ impl NodeSetup {
             address,
         };
         let (inbox, receiver) = mpsc::channel(INBOX_MESSAGES);
-        let (marks, to_keep) = watch::channel(Mark::default());
-        tokio::spawn(keep_witness(config.dir.clone(), to_keep));
-        (
-            Self {
-                config,
-                node,
-                inbox,
-                marks,
-            },
-            receiver,
-        )
+        let (notes, to_keep) = watch::channel(Note::default());
+        tokio::spawn(keep_notes(config.dir.clone(), to_keep));
+        let setup = Self {
+            config,
+            node,
+            inbox,
+            witnessed,
+            notes,
+        };
+        Ok((setup, receiver))
     }
 
     /// A host whose connections run on the current runtime.
@@ -169,8 +173,8 @@ impl NodeSetup {
         Arc::new(Machine {
             outbound: Outbound::new(self.config.tls.clone()),
             own: (self.node.address.clone(), self.inbox.clone()),
-            witnessed: read_witness(&self.config.dir),
-            marks: self.marks.clone(),
+            witnessed: self.witnessed,
+            notes: self.notes.clone(),
         })
     }
 

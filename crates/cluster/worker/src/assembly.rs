@@ -12,7 +12,9 @@
 
 use std::collections::BTreeMap;
 
-use skewproof_control::{CheckpointAttempt, Hold, Layout, Version, ViewId, WorkerId, timing};
+use skewproof_control::{
+    CellId, CheckpointAttempt, Hold, Layout, Version, ViewId, WorkerId, timing,
+};
 use skewproof_net::{Frame, Section};
 use tokio::time::Instant;
 
@@ -43,12 +45,25 @@ pub struct Assembly {
 pub struct VersionInput {
     /// The newest layout that routed any of it.
     epoch: u64,
+    /// The layout that routed each partition.
+    epochs: BTreeMap<u32, u64>,
     pub time_micros: i64,
     pub hold: Hold,
     pub checkpoint_attempt: Option<CheckpointAttempt>,
     pub partitions: BTreeMap<u32, Vec<Section>>,
     /// For each view, the partitions whose rows are still to come.
     pub deferred: BTreeMap<ViewId, Vec<u32>>,
+}
+
+impl VersionInput {
+    /// A cell that gets rows under `layout` itself, and yet is not known. Rows that were routed under
+    /// an earlier layout prove nothing, because their cell may have been removed since.
+    pub fn stray_cell(&self, layout: &Layout, is_known: impl Fn(CellId) -> bool) -> Option<CellId> {
+        (self.partitions.iter())
+            .filter(|(partition, _)| self.epochs.get(partition) == Some(&layout.epoch))
+            .flat_map(|(_, sections)| sections.iter().map(|section| section.cell))
+            .find(|cell| !is_known(*cell))
+    }
 }
 
 impl Assembly {
@@ -91,6 +106,7 @@ impl Assembly {
         } = frame;
         let empty = VersionInput {
             epoch,
+            epochs: BTreeMap::new(),
             time_micros,
             hold,
             checkpoint_attempt,
@@ -105,6 +121,7 @@ impl Assembly {
                 self.large_frame_at = Some(now);
             }
             input.partitions.entry(partition).or_insert_with(|| {
+                input.epochs.insert(partition, epoch);
                 for view in &deferred {
                     input.deferred.entry(*view).or_default().push(partition);
                 }

@@ -142,6 +142,11 @@ impl Cells {
         self.cells.contains_key(&cell)
     }
 
+    /// Whether the layout gives `cell` to this worker, even if it has since been dropped.
+    pub fn knows(&self, cell: CellId) -> bool {
+        self.has(cell) || self.dropped.contains_key(&cell)
+    }
+
     /// The view that `cell` belongs to, and the last version that the cell has applied.
     pub fn applied_by(&self, cell: CellId) -> Option<(ViewId, Version)> {
         (self.cells.get(&cell)).map(|hosted| (hosted.view, hosted.applied))

@@ -25,6 +25,7 @@ mod reads;
 mod repartition;
 mod resync;
 mod schedule;
+mod senders;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
-use skewproof_control::{CellId, Layout, Version, ViewId, WorkerId, timing};
+use skewproof_control::{Address, CellId, Layout, Version, ViewId, WorkerId, timing};
 use skewproof_net::{
     Call, Caller, DeferredRows, DerivedFrame, Endpoint, Incoming, Load, Notice, Patched, Reply,
     ViewWork,
@@ -50,6 +51,7 @@ use crate::changes::Changes;
 use crate::hosted::{CutInfo, Done};
 use crate::reads::Reads;
 use crate::schedule::{Kind, Schedule};
+use crate::senders::Senders;
 
 const MAX_MESSAGES_AT_ONCE: usize = 256;
 /// Bounds the memory of derived frames that wait for a layout. A dropped one is sent again.
@@ -74,6 +76,7 @@ pub async fn run(
         member: None,
         invited_since: None,
         ticked_at: Instant::now(),
+        senders: Senders::default(),
         assembly: Assembly::default(),
         cells: Cells::default(),
         schedule: Schedule::default(),
@@ -128,13 +131,14 @@ struct Worker {
     /// does not name its cluster.
     invited_since: Option<(Instant, Instant)>,
     ticked_at: Instant,
+    senders: Senders,
     assembly: Assembly,
     cells: Cells,
     schedule: Schedule,
     reads: Reads,
     changes: Changes,
     /// The derived frames that have come in this turn, or that wait for the layout that routed them.
-    derived_frames: Vec<DerivedFrame>,
+    derived_frames: Vec<(Address, DerivedFrame)>,
     /// The loads that have come in this turn. They may be for cells of a layout that came with them.
     loads: Vec<(Caller, Load)>,
     /// The deferred rows whose frames had not been received when they were last looked at.
@@ -172,8 +176,14 @@ impl Worker {
                 let now = Instant::now();
                 self.invited_since = Some((invited_since.map_or(now, |(first, _)| first), now));
             }
-            Incoming::Notice(_, Notice::Frame(frame)) => self.assembly.add(frame, Instant::now()),
-            Incoming::Notice(_, Notice::Derived(frame)) => self.derived_frames.push(frame),
+            Incoming::Notice(router, Notice::Frame(frame)) => {
+                if let Some(frame) = self.senders.admit(router, frame, &self.layout) {
+                    self.assembly.add(frame, Instant::now());
+                }
+            }
+            Incoming::Notice(router, Notice::Derived(frame)) => {
+                self.derived_frames.push((router, frame));
+            }
             Incoming::Notice(router, Notice::Probe) => self.tell(&router, Notice::Probe),
             Incoming::Notice(
                 router,
@@ -240,6 +250,9 @@ impl Worker {
         if let Some((id, member)) = member {
             self.assembly.join(id, member.joined);
         }
+        for frame in self.senders.adopt(&layout) {
+            self.assembly.add(frame, Instant::now());
+        }
         self.cells.adopt(&layout, self.member);
         self.changes.adopt(&layout);
         self.background.stop_cancelled_saves(&self.layout, &layout);
@@ -254,6 +267,12 @@ impl Worker {
     /// Queues the complete versions, the deferred rows and the loads that have come, for their cells.
     fn hand_out_input(&mut self) -> anyhow::Result<()> {
         while let Some((version, input)) = self.assembly.take(&self.layout, self.member) {
+            if let Some(cell) = input.stray_cell(&self.layout, |cell| self.cells.knows(cell)) {
+                anyhow::bail!(
+                    "version {version} has rows for cell {cell}, which this worker's layout lacks \
+                     though it has the same number as the router's: they follow different logs"
+                );
+            }
             if input.checkpoint_attempt.is_some() {
                 self.background.begin_attempt(version);
             }
@@ -264,20 +283,26 @@ impl Worker {
             all.iter().all(|it| it.version <= received)
         };
         for (caller, view, all) in self.deferred.extract_if(.., is_due) {
+            if !self.senders.is_router(&caller.address) {
+                let refusal = Reply::Refused("no layout here names the sender".into());
+                self.endpoint.reply(&caller, refusal);
+                continue;
+            }
             for rows in all {
                 self.cells.receive_deferred(view, rows)?;
             }
             self.endpoint.reply(&caller, Reply::Loaded);
         }
-        let is_routable = |frame: &mut DerivedFrame| frame.epoch <= self.layout.epoch;
-        for frame in self.derived_frames.extract_if(.., is_routable) {
-            if Some(frame.worker) == self.member {
+        let is_routable = |(_, frame): &mut (_, DerivedFrame)| frame.epoch <= self.layout.epoch;
+        for (router, frame) in self.derived_frames.extract_if(.., is_routable) {
+            if Some(frame.worker) == self.member && self.senders.is_router(&router) {
                 self.cells.receive_derived(frame);
             }
         }
         self.derived_frames.truncate(MAX_EARLY_FRAMES);
         for (caller, load) in std::mem::take(&mut self.loads) {
-            match self.cells.has(load.cell) {
+            match self.cells.has(load.cell) && self.senders.is_source(&caller.address, &self.layout)
+            {
                 true => self.cells.receive_load(caller, load),
                 false => self.answer_load(&caller, Loading::Refused),
             }

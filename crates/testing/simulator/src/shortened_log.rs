@@ -45,7 +45,7 @@ pub async fn play(clients: &Clients, setup: &Setup, random: &Random) -> Outcome<
         let (partition, length) = match inputs.is_empty() || random.chance(0.5) {
             true => (
                 Partition::CONTROL,
-                witness.witnessed().map_or(1, |m| m.offset),
+                witness.witnessed().map_or(1, |note| note.prefix.offset),
             ),
             false => random.pick(&inputs),
         };

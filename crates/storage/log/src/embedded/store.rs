@@ -27,6 +27,8 @@ const WAITING_APPENDS: usize = 1024;
 
 /// Starts the label's file, and gives the version of the directory's layout. A checksum ends the file.
 const LABEL_MAGIC: &[u8] = b"SKEWDIR2";
+/// The same for the layout before this one.
+const EARLIER_LABEL_MAGIC: &[u8] = b"SKEWDIR1";
 
 /// What never changes about a log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,6 +44,12 @@ impl Label {
             postcard::to_extend(self, LABEL_MAGIC.to_vec()).map_err(io::Error::other)?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         Ok(bytes)
+    }
+
+    /// Whether `bytes` are a label of the earlier layout, and not a damaged one of this.
+    fn is_earlier(bytes: &[u8]) -> bool {
+        let rest = bytes.strip_prefix(EARLIER_LABEL_MAGIC);
+        rest.is_some_and(|rest| Self::decode(&[LABEL_MAGIC, rest].concat()).is_none())
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -63,6 +71,13 @@ impl Store {
         let ownership = Arc::new(take_ownership(dir)?);
         let path = dir.join("label");
         let label = match fs::read(&path) {
+            Ok(bytes) if Label::is_earlier(&bytes) => {
+                return Err(LogError::Misconfigured(format!(
+                    "{} was written by an earlier build, in a format that this one does not read. \
+                     Nothing in it has been changed",
+                    dir.display()
+                )));
+            }
             Ok(bytes) => Label::decode(&bytes).ok_or_else(|| {
                 segment::damaged(&path, "it is unreadable, or of another version")
             })?,

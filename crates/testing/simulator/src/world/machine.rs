@@ -3,8 +3,8 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use skewproof_control::{Mark, Role};
-use skewproof_net::{Host, Usage, Work, hangup};
+use skewproof_control::Role;
+use skewproof_net::{Host, Note, Usage, Work, hangup};
 use tokio::time::Instant;
 
 use super::network::Network;
@@ -20,8 +20,8 @@ pub struct Machine {
     network: Network,
     started: Instant,
     skew_micros: Mutex<i64>,
-    /// Every mark that the disk has held.
-    marks: Mutex<Vec<Mark>>,
+    /// Every note that the disk has held.
+    notes: Mutex<Vec<Note>>,
     last_sent: Mutex<Bytes>,
     rows_read: Mutex<usize>,
 }
@@ -34,7 +34,7 @@ impl Machine {
             network,
             started: Instant::now(),
             skew_micros: Mutex::default(),
-            marks: Mutex::default(),
+            notes: Mutex::default(),
             last_sent: Mutex::default(),
             rows_read: Mutex::default(),
         }
@@ -73,14 +73,14 @@ impl Machine {
     }
 
     pub fn empty_disk(&self) {
-        lock(&self.marks).clear();
+        lock(&self.notes).clear();
     }
 
     /// Puts the disk back as it was at some earlier time.
     pub fn age_disk(&self, random: &Random) {
-        let mut marks = lock(&self.marks);
-        let kept = random.within(0..marks.len() + 1);
-        marks.truncate(kept);
+        let mut notes = lock(&self.notes);
+        let kept = random.within(0..notes.len() + 1);
+        notes.truncate(kept);
     }
 }
 
@@ -98,11 +98,11 @@ impl Host for Machine {
         Usage::default()
     }
 
-    fn witnessed(&self) -> Option<Mark> {
-        lock(&self.marks).last().copied()
+    fn witnessed(&self) -> Option<Note> {
+        lock(&self.notes).last().copied()
     }
 
-    fn witness(&self, mark: Mark) {
-        lock(&self.marks).push(mark);
+    fn witness(&self, note: Note) {
+        lock(&self.notes).push(note);
     }
 }

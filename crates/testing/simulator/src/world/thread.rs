@@ -11,8 +11,7 @@ use std::task::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
-use skewproof_control::Mark;
-use skewproof_net::{Host, Usage, Work};
+use skewproof_net::{Host, Note, Usage, Work};
 use tokio::time::{Instant, sleep_until};
 
 use super::Machine;
@@ -101,11 +100,11 @@ impl Host for Thread {
         self.machine.usage()
     }
 
-    fn witnessed(&self) -> Option<Mark> {
+    fn witnessed(&self) -> Option<Note> {
         self.machine.witnessed()
     }
 
-    fn witness(&self, mark: Mark) {
-        self.machine.witness(mark);
+    fn witness(&self, note: Note) {
+        self.machine.witness(note);
     }
 }

@@ -1,0 +1,51 @@
+//! A control log that an earlier build wrote is refused, and is left as that build can read it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use skewproof_control::{Node, Role};
+use skewproof_follower::Control;
+use skewproof_log::{Log, MemoryLog, Partition, Partitions};
+use skewproof_net::{Endpoint, Machine, Note, Outbound};
+use tokio::sync::{mpsc, watch};
+
+/// A marker with the id 1, in format 7.
+const MARKER: &[u8] = &[7, 2, 1, 0];
+const ENTRIES: u64 = 4;
+
+fn endpoint() -> Endpoint {
+    let node = Node {
+        name: "router".into(),
+        incarnation: 1,
+        role: Role::Router,
+        address: "router".into(),
+    };
+    let machine = Machine {
+        outbound: Outbound::new(None),
+        own: (node.address.clone(), mpsc::channel(1).0),
+        witnessed: None,
+        notes: watch::channel(Note::default()).0,
+    };
+    Endpoint::new(node, &[], Arc::new(machine))
+}
+
+#[tokio::test]
+async fn it_is_refused_before_anything_is_appended_whether_or_not_it_is_trimmed() {
+    for start in [0, 2] {
+        let log = Arc::new(MemoryLog::new(Partitions { input: 1 }));
+        for _ in 0..ENTRIES {
+            let appended = log.append(Partition::CONTROL, Bytes::from_static(MARKER));
+            appended.await.unwrap();
+        }
+        log.trim(Partition::CONTROL, start).await.unwrap();
+
+        let (_control, follower) = Control::new(log.clone(), endpoint());
+        let outcome = tokio::time::timeout(Duration::from_secs(60), follower.run()).await;
+        let error = format!("{:#}", outcome.expect("it gives up").unwrap_err());
+        let reason = format!("control entry {start}: it has format Some(7)");
+        assert!(error.contains(&reason), "{error}");
+        let held = log.bounds(Partition::CONTROL).await.unwrap();
+        assert_eq!(held, start..ENTRIES);
+    }
+}
