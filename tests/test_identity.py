@@ -4,12 +4,14 @@ import contextlib
 import os
 import re
 import shutil
-import struct
 import subprocess
-import zlib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import psycopg
 import pytest
+from confluent_kafka import KafkaException
+from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness import BINARY, CSV, PATIENCE, Cluster, eventually
 
@@ -18,9 +20,8 @@ VIEW = "CREATE MATERIALIZED VIEW {} AS SELECT k, COUNT(*) AS n FROM s GROUP BY k
 # So that the log alone is a whole backup.
 NO_CHECKPOINTS = ("--checkpoint-interval-ms", 3_600_000)
 # As the build before notes named their logs wrote them.
-EARLIER_LABEL = b"SKEWDIR1" + bytes.fromhex("b5a4c1e7d3f2a68b5c 04 04")
-EARLIER_NOTE = bytes([7, 0x90, 0x03, 0xAB, 0xCD, 0xEF, 0x01]).ljust(28, b"\0")
-EARLIER_NOTE += struct.pack("<I", zlib.crc32(EARLIER_NOTE))
+EARLIER_LABEL = b"SKEWDIR1" + bytes.fromhex("ffadcafffe9d8694c6010405")
+EARLIER_NOTE = bytes.fromhex("0713f89ec3e90c0000000000000000000000000000000000000000007c1f2d7c")
 
 
 def small(directory, *flags):
@@ -203,10 +204,47 @@ def test_a_copy_that_runs_beside_its_original_disturbs_neither(tmp_path):
         with small(tmp_path / "copy") as copy:
             feed(original, 1)
             assert_holds(copy, 1)
-        original.sql(VIEW.format("later"))
+        with ThreadPoolExecutor(1) as pool:
+            creating = pool.submit(original.sql, VIEW.format("later"))
+            try:
+                creating.result(PATIENCE)
+            except BaseException:
+                original.crash()
+                raise
         feed(original, 2)
         assert_holds(original, 3)
         assert_holds(original, 3, "later")
+
+
+def checkpointed(cluster):
+    def attempt():
+        with contextlib.suppress(psycopg.OperationalError):
+            return cluster.sql("SELECT max(version) FROM skewproof.checkpoints WHERE view = 'v'")
+
+    return eventually(attempt)[0][0] or 0
+
+
+def await_checkpoints(cluster, count):
+    for _ in range(count):
+        before = checkpointed(cluster)
+        cluster.produce("s", os.urandom(8).hex(), 0, "k\n0\n", CSV)
+        eventually(lambda: checkpointed(cluster) > before)
+
+
+def test_a_copy_that_shares_the_store_keeps_the_checkpoints_that_its_original_has_made_since(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        back_up(original, tmp_path / "copy")
+        await_checkpoints(original, 3)
+        newest = checkpointed(original)
+    originals = set(tmp_path.glob("store/*/*-*.*.?"))
+    with small(tmp_path / "copy", *flags) as copy:
+        while checkpointed(copy) <= newest:
+            await_checkpoints(copy, 1)
+        await_checkpoints(copy, 5)
+    assert originals and originals <= set(tmp_path.glob("store/*/*"))
 
 
 def refusal(tmp_path, *flags):
@@ -253,3 +291,18 @@ def test_an_embedded_log_of_an_earlier_build_is_refused_and_left_alone(tmp_path)
     ended = subprocess.run(Cluster(tmp_path).command(), capture_output=True, text=True, timeout=PATIENCE)
     assert ended.returncode == 1 and "written by an earlier build" in ended.stderr
     assert {file.name: file.read_bytes() for file in (tmp_path / "log").iterdir()} == {"label": EARLIER_LABEL, "lock": b""}
+
+
+def test_kafka_topics_of_an_earlier_build_are_refused(tmp_path, kafka):
+    flags = ["--kafka-prefix", f"earlier-{os.urandom(4).hex()}"]
+    admin, name = AdminClient({"bootstrap.servers": kafka.bootstrap}), f"{flags[1]}-checkpoints"
+
+    def is_known():
+        with contextlib.suppress(KafkaException):
+            admin.create_topics([NewTopic(name, 1, 3)])[name].result()
+        return name in admin.list_topics(timeout=PATIENCE).topics
+
+    eventually(is_known)
+    command = Cluster(tmp_path, *flags, workers=1, kafka=kafka).command()
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+    assert ended.returncode == 1 and "written by an earlier build" in ended.stderr

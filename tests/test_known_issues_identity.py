@@ -1,26 +1,19 @@
 """What is still wrong when a cluster runs on a copy of another's log."""
 
-import shutil
-import time
-from pathlib import Path
-
 import pytest
 
-from harness import Cluster
+from test_identity import await_checkpoints, back_up, define, small
 
 
-@pytest.mark.xfail(reason="copies of one log use one folder of a shared checkpoint store", strict=False)
-def test_a_copy_that_shares_the_checkpoint_store_deletes_nothing_that_the_original_needs(tmp_path):
-    flags = ["--no-restart", "--checkpoints", tmp_path / "store"]
-    with Cluster(tmp_path / "original", *flags, "--checkpoint-interval-ms", 1000, workers=1) as original:
-        original.sql("CREATE STREAM s (k INT)")
-        original.sql("CREATE MATERIALIZED VIEW v AS SELECT k, COUNT(*) FROM s GROUP BY k")
-        original.sql("INSERT INTO s VALUES (1)")
-        original.kill("log-0")
-        shutil.copytree(original.directory / "log", tmp_path / "copy/log")
-        original.revive("log-0")
-        with Cluster(tmp_path / "copy", *flags, "--checkpoint-interval-ms", 200, workers=1) as copy:
-            deadline = time.monotonic() + 20
-            while time.monotonic() < deadline:
-                copy.sql("INSERT INTO s VALUES (2)")
-                assert "damaged or missing" not in Path(original.node("coordinator-0")["output"]).read_text()
+@pytest.mark.xfail(reason="such a copy looks just like a cluster that has been moved", strict=False)
+def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        original.kill("coordinator-0")
+        back_up(original, tmp_path / "copy")
+    originals = set(tmp_path.glob("store/*/*-*.*.?"))
+    with small(tmp_path / "copy", *flags) as copy:
+        await_checkpoints(copy, 5)
+    assert originals & set(tmp_path.glob("store/*/*")) == originals

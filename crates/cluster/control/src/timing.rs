@@ -192,6 +192,9 @@ pub const CHECKPOINT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The time between sweeps of the checkpoint store while nothing changes, and the least between
 /// two checks of its contents.
 pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// Another cluster that writes to the same checkpoint folder counts as gone once it has written
+/// nothing for this long, in addition to two intervals between checkpoints.
+pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A node that has waited this long for one blob uses the log instead, if the log still can serve.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first wait before trying the store again. It doubles each time.

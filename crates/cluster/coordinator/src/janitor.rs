@@ -34,6 +34,8 @@ use skewproof_follower::Archive;
 use skewproof_transfer::{Blobs, Manifest};
 use tokio::time::Instant;
 
+use crate::writers::Strangers;
+
 /// How much one pass reads in order to find damage in blobs that nothing else is reading.
 const SCRUB_BYTES: u64 = 8 << 20;
 /// A small blob counts as this much, since each request has a cost.
@@ -51,6 +53,7 @@ pub struct Janitor {
     blobs: Blobs,
     /// Whether checkpoints in this store may be the only copy of input.
     is_durable: bool,
+    strangers: Strangers,
     /// The blobs that each kept manifest refers to.
     manifests: BTreeMap<Blob, BTreeSet<Blob>>,
     /// The segments of each archive that is in use, or is about to be.
@@ -64,10 +67,11 @@ pub struct Janitor {
 type Uses = BTreeMap<Blob, Vec<(Subject, Version)>>;
 
 impl Janitor {
-    pub fn new(blobs: Blobs, is_durable: bool) -> Self {
+    pub fn new(blobs: Blobs, is_durable: bool, strangers: Strangers) -> Self {
         Self {
             blobs,
             is_durable,
+            strangers,
             manifests: BTreeMap::new(),
             archives: BTreeMap::new(),
             to_scrub: VecDeque::new(),
@@ -121,6 +125,7 @@ impl Janitor {
                 .map_or(state.head() + 1, |(cut, _)| cut.version);
             let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
             let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
+            let listing = self.strangers.spare(listing, state.head());
             store
                 .collect(&listing, &uses.into_keys().collect(), horizon)
                 .await?;

@@ -35,6 +35,7 @@ mod twins;
 mod views;
 mod width;
 mod witnesses;
+mod writers;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -54,6 +55,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
+use crate::writers::{Strangers, Writers};
 
 /// What an operator can choose about a cluster's decisions.
 #[derive(Clone, Debug)]
@@ -108,9 +110,11 @@ pub async fn run(
 ) -> anyhow::Result<()> {
     let (control, follower) = Control::new(log.clone(), endpoint.clone());
     let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
+    let writers = Writers::default();
     let janitor = Janitor::new(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
+        Strangers::new(writers.clone(), policy.checkpoint_interval),
     );
     let coordinator = Coordinator {
         decider: Decider::new(
@@ -119,6 +123,7 @@ pub async fn run(
             log.partitions(Topic::Input),
         ),
         janitor: Some(janitor),
+        writers,
         last_pass: None,
         endpoint,
         log,
@@ -145,6 +150,7 @@ struct Coordinator {
     jobs: Jobs<Job, Option<(Janitor, Findings)>>,
     /// The janitor, or `None` while it is making a pass.
     janitor: Option<Janitor>,
+    writers: Writers,
     /// When the janitor's last pass began, and the newest checkpoint at that time.
     last_pass: Option<(Duration, Option<Version>)>,
     /// Until when to wait for the last entry to be read back.
@@ -233,6 +239,7 @@ impl Coordinator {
     /// whole layout, even if this coordinator is a standby.
     fn hear(&mut self, heartbeat: Heartbeat) {
         let (now, node) = (self.decider.liveness.now, heartbeat.node.clone());
+        self.writers.add(&node);
         if node.role == Role::Worker && self.decider.liveness.heard(&node).is_none() {
             self.endpoint.invite(&node);
         }

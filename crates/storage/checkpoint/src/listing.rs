@@ -7,6 +7,7 @@ use crate::format::blob_of;
 use crate::store::MARKER;
 
 /// The names of one cluster's objects.
+#[derive(Clone)]
 pub struct Listing(pub(crate) BTreeSet<String>);
 
 impl Listing {
@@ -18,6 +19,18 @@ impl Listing {
     /// Whether every object of `blob` is there, parity included.
     pub fn has(&self, blob: Blob) -> bool {
         blob.stripes().flatten().all(|name| self.0.contains(&name))
+    }
+
+    /// Leaves out the blobs whose ids are `chosen`, so that they are no garbage. Returns the
+    /// version and the id of each.
+    pub fn take_out(&mut self, chosen: impl Fn(u64) -> bool) -> BTreeSet<(u64, u64)> {
+        let mut blobs = BTreeSet::new();
+        self.0.retain(|name| {
+            let blob = blob_of(name).filter(|(_, id)| chosen(*id));
+            blobs.extend(blob);
+            blob.is_none()
+        });
+        blobs
     }
 
     /// The objects of the blobs that were written for versions before `horizon` and are not `live`.

@@ -84,6 +84,7 @@ impl Topics {
     /// partition counts.
     pub async fn check(&self) -> Result<Partitions, LogError> {
         retry(|| self.check_topic(Topic::Control)).await?;
+        retry(|| self.refuse_earlier_format()).await?;
         Ok(Partitions {
             input: retry(|| self.check_topic(Topic::Input)).await?,
         })
@@ -164,6 +165,22 @@ impl Topics {
         let trimmed = trimmed.map_err(unavailable)?;
         let mut results = trimmed.elements().into_iter().map(|result| result.error());
         results.try_for_each(|result| result.map_err(unavailable))
+    }
+
+    /// Earlier builds kept checkpoints in a third topic. Their entries have no checksums, and would
+    /// all be taken for damaged.
+    async fn refuse_earlier_format(&self) -> Result<(), LogError> {
+        let (name, metadata) = (
+            format!("{}-checkpoints", self.prefix),
+            self.metadata().await?,
+        );
+        match metadata.topics().iter().any(|topic| topic.name() == name) {
+            true => Err(LogError::Misconfigured(format!(
+                "the topic {name} shows that this log was written by an earlier build, in a format \
+                 that this one does not read. Nothing in it has been changed"
+            ))),
+            false => Ok(()),
+        }
     }
 
     async fn metadata(&self) -> Result<Metadata, LogError> {
