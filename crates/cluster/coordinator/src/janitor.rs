@@ -81,6 +81,7 @@ impl Janitor {
 
     pub async fn pass(mut self, state: Arc<ControlState>) -> (Self, Findings) {
         let mut findings = Findings::default();
+        self.strangers.begin_pass(state.head());
         if let Err(error) = self.tend(&state, &mut findings).await {
             findings.trouble = Some(error.to_string());
         }
@@ -125,7 +126,7 @@ impl Janitor {
                 .map_or(state.head() + 1, |(cut, _)| cut.version);
             let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
             let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
-            let listing = self.strangers.spare(listing, state.head());
+            let listing = self.strangers.spare(listing);
             store
                 .collect(&listing, &uses.into_keys().collect(), horizon)
                 .await?;

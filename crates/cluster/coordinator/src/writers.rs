@@ -38,7 +38,7 @@ impl Writers {
 pub struct Strangers {
     writers: Writers,
     kept_for: Duration,
-    /// The newest version when the first listing was made.
+    /// The newest version when the first pass began.
     first_head: Option<Version>,
     /// The versions and ids of their blobs for later versions, in the last listing.
     later_blobs: BTreeSet<(Version, u64)>,
@@ -57,11 +57,16 @@ impl Strangers {
         }
     }
 
-    /// The part of a listing, made when `head` was the newest version, whose garbage may be deleted.
-    pub fn spare(&mut self, listing: Listing, head: Version) -> Listing {
-        let (first_head, mut own) = (*self.first_head.get_or_insert(head), listing.clone());
+    /// Notes that the janitor begins a pass, which may fail, while `head` is the newest version.
+    pub fn begin_pass(&mut self, head: Version) {
+        self.first_head.get_or_insert(head);
+    }
+
+    /// The part of a pass's listing whose garbage may be deleted.
+    pub fn spare(&mut self, listing: Listing) -> Listing {
+        let mut own = listing.clone();
         let mut blobs = own.take_out(|id| !self.writers.has_written(id));
-        blobs.retain(|(version, _)| *version > first_head);
+        blobs.retain(|(version, _)| Some(*version) > self.first_head);
         if !blobs.is_subset(&self.later_blobs) && self.seen_at.replace(Instant::now()).is_none() {
             tracing::warn!(
                 "unknown nodes have written to this cluster's checkpoint folder, and their objects \
@@ -92,13 +97,15 @@ mod tests {
         let mut strangers = Strangers::new(writers, Duration::ZERO);
         let own = store.put(1, 1, "own").await.unwrap();
         let old = store.put(1, u64::MAX, "a stranger's").await.unwrap();
-        assert!(strangers.spare(store.list().await.unwrap(), 1).has(old));
+        strangers.begin_pass(1);
+        assert!(strangers.spare(store.list().await.unwrap()).has(old));
+        strangers.begin_pass(9);
         for version in [2, 3] {
             store.put(version, u64::MAX, "later").await.unwrap();
-            let listing = strangers.spare(store.list().await.unwrap(), 9);
+            let listing = strangers.spare(store.list().await.unwrap());
             assert!(listing.has(own) && !listing.has(old));
             tokio::time::sleep(timing::STRANGERS_BLOBS_KEPT_FOR).await;
         }
-        assert!(strangers.spare(store.list().await.unwrap(), 9).has(old));
+        assert!(strangers.spare(store.list().await.unwrap()).has(old));
     }
 }
