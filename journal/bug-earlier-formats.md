@@ -2,7 +2,7 @@
 
 ## How it showed
 This build was started on what commit 8b66c61 had stored. A node's note counted as absent, and was overwritten. The embedded log was called damaged.
-On Kafka, every entry was called damaged, and the nodes waited for a good copy for ever. They also appended markers to that log before reading it,
+On Kafka, every entry was called damaged, and the nodes waited for a good copy for ever. By reading, they also appended markers to that log before reading it,
 which the earlier build cannot read.
 
 ## The cause

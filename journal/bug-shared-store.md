@@ -14,7 +14,7 @@ until ten minutes have passed without another (`coordinator/src/writers.rs`).
 ## What remains
 A copy whose original is down, and has written nothing since, looks just like a cluster that has been restarted or moved, and that must delete its old
 checkpoints. The same holds ten minutes after the original has stopped, or once the copy's leader restarts with later versions than the original's.
-Keeping all unknown nodes' blobs for a while after every start was tried. It only delays the loss, and keeps a store from shrinking after a restart.
+Keeping all unknown nodes' blobs for a while after every start was written, and dropped. It only delays the loss, and keeps a store from shrinking after a restart.
 The original, for its part, deletes the checkpoints from before the copy was made, which the copy may need. A full cure needs a copy to be declared as one.
 
 ## The test
