@@ -195,6 +195,9 @@ pub const CHECKPOINT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The time between sweeps of the checkpoint store while nothing changes, and the least between
 /// two checks of its contents.
 pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// Another cluster that writes to the same checkpoint folder counts as gone once it has written
+/// nothing for this long, in addition to two intervals between checkpoints.
+pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A node that has waited this long for one blob uses the log instead, if the log still can serve.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first wait before trying the store again. It doubles each time.
@@ -287,6 +290,10 @@ pub const BOUNDS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 pub const DAMAGE_PAUSE: Duration = Duration::from_secs(1);
 /// How often a node notes on its disk how far the control log reaches.
 pub const WITNESS_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a node that remembers another cluster's log looks whether that is back.
+pub const OTHER_LOG_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// An unused log stops waiting for another cluster's once no node has asked for that for this long.
+pub const OTHER_LOG_FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
 // The transport
 

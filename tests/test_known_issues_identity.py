@@ -1,0 +1,19 @@
+"""What is still wrong when a cluster runs on a copy of another's log."""
+
+import pytest
+
+from test_identity import await_checkpoints, back_up, define, small
+
+
+@pytest.mark.xfail(reason="such a copy looks just like a cluster that has been moved", strict=False)
+def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        original.kill("coordinator-0")
+        back_up(original, tmp_path / "copy")
+    originals = set(tmp_path.glob("store/*/*-*.*.?"))
+    with small(tmp_path / "copy", *flags) as copy:
+        await_checkpoints(copy, 5)
+    assert originals & set(tmp_path.glob("store/*/*")) == originals
