@@ -4,7 +4,6 @@ use futures::future::try_join;
 use skewproof_control::{ControlState, timing};
 use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack};
 use skewproof_log::{Log, Partition};
-use skewproof_net::lock;
 use skewproof_query::{SqlError, Stream, Table};
 use tokio::time::sleep;
 
@@ -68,16 +67,13 @@ impl Client {
         outcome
     }
 
-    /// Checks, against a sufficiently recent catalog, that `stream` has not been dropped. Otherwise
-    /// the records might have been meant for a new stream with the same name.
+    /// Checks that `stream` had not been dropped when the records came. Otherwise they might have
+    /// been meant for a new stream with the same name. Only a marker that is appended afterwards can
+    /// show that: this gateway's clock would not notice if its machine had been suspended.
     async fn confirm(&self, stream: u64) -> Result<(), Refusal> {
-        let marked_at = *lock(&self.0.marked_at);
-        if marked_at.is_none_or(|at| at.elapsed() >= timing::CATALOG_TRUSTED_FOR) {
-            // The future is boxed so that the many requests that skip this branch stay small.
-            let fresh = Box::pin(self.fresh_state()).await;
-            fresh.map_err(|error| Refusal::Unknown(error.message))?;
-        }
-        match self.catalog().streams().any(|known| known.id == stream) {
+        let state = self.state_after_marker(&self.0.confirmations).await;
+        let state = state.map_err(|error| Refusal::Unknown(error.message))?;
+        match state.catalog.streams().any(|known| known.id == stream) {
             true => Ok(()),
             false => Err(dropped()),
         }

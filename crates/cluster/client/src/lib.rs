@@ -33,11 +33,12 @@ mod producers;
 mod remote;
 mod snapshot;
 mod streams;
+mod submission;
 mod subscriptions;
 mod summary;
 mod writer;
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,11 +48,11 @@ use skewproof_control::{Command, ControlState, Lifecycle, timing, try_definition
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
-use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
+use skewproof_net::{Call, Endpoint, Incoming, Reply, Status};
 use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
 use skewproof_serve::{ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backlog::Backlog;
 use crate::backoff::Backoff;
@@ -67,6 +68,8 @@ use crate::remote::Remote;
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
+use crate::submission::outcome_unknown;
+pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
 pub use crate::writer::Writer;
@@ -87,12 +90,15 @@ struct Shared {
     connections: Connections,
     appender: Appender,
     backlog: Arc<Backlog>,
-    markers: mpsc::Sender<oneshot::Sender<()>>,
-    /// When this gateway began to append the last marker that it has read back.
-    marked_at: Mutex<Option<Instant>>,
+    markers: MarkerQueue,
+    /// The same for saved records, whose markers are spaced out because they never stop coming.
+    confirmations: MarkerQueue,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     topic_check: OnceLock<TopicCheck>,
 }
+
+/// Takes the callers that wait for the next marker to be read back.
+type MarkerQueue = mpsc::Sender<oneshot::Sender<()>>;
 
 /// Something that must be polled for a [`Client`] to work. If one fails, the client is broken.
 pub type Task = BoxFuture<'static, anyhow::Result<()>>;
@@ -143,6 +149,7 @@ impl Client {
             time_micros: writer.host().wall_micros(),
         });
         let (markers, waiting) = mpsc::channel(MAX_WAITING);
+        let (confirmations, unconfirmed) = mpsc::channel(MAX_WAITING);
         let (subscribers, requests): (_, Vec<_>) = (0..=lanes::PRODUCERS_TASK)
             .map(|_| mpsc::unbounded_channel())
             .unzip();
@@ -158,14 +165,16 @@ impl Client {
             appender,
             backlog,
             markers,
-            marked_at: Mutex::default(),
+            confirmations,
             subscribers,
             topic_check: OnceLock::new(),
         };
         let client = Self(Arc::new(shared));
+        let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();
         let mut tasks = vec![
             client.clone().listen(follower, inbox).boxed(),
-            client.clone().log_markers(waiting).map(Ok).boxed(),
+            marking(waiting, Duration::ZERO),
+            marking(unconfirmed, timing::CONFIRMATION_SPACING),
             appending.map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
@@ -200,7 +209,11 @@ impl Client {
         }
     }
 
-    async fn log_markers(self, mut requests: mpsc::Receiver<oneshot::Sender<()>>) {
+    async fn log_markers(
+        self,
+        mut requests: mpsc::Receiver<oneshot::Sender<()>>,
+        spacing: Duration,
+    ) {
         // Wait until the follower has caught up. A marker that it read while catching up would get
         // no answer, and would be appended again only after a timeout.
         let control = &self.0.control;
@@ -210,20 +223,24 @@ impl Client {
             let started = Instant::now();
             // A marker is never refused, and a reader that has given up needs no answer.
             let _ = self.0.control.command(Command::Marker).await;
-            let state = self.0.control.state();
-            let is_trusted = self.0.control.is_log_confirmed(&state) && state.halted.is_none();
-            *lock(&self.0.marked_at) = is_trusted.then_some(started);
             for reader in waiting.drain(..) {
                 let _ = reader.send(());
+            }
+            if started.elapsed() < spacing {
+                sleep_until(started + spacing).await;
             }
         }
     }
 
     /// The control state, at least as new as when this was called.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
+        self.state_after_marker(&self.0.markers).await
+    }
+
+    async fn state_after_marker(&self, queue: &MarkerQueue) -> Result<Arc<ControlState>, SqlError> {
         let marked = async {
             let (sender, receiver) = oneshot::channel();
-            self.0.markers.send(sender).await.ok()?;
+            queue.send(sender).await.ok()?;
             receiver.await.ok()?;
             // The log may have been shortened while this gateway was down.
             let control = &self.0.control;
@@ -246,7 +263,7 @@ impl Client {
         let unknown = "the control log does not answer, so the statement may yet take effect";
         timeout(timing::LOG_DEADLINE, self.0.control.command(command))
             .await
-            .map_err(|_| unavailable(unknown))?
+            .map_err(|_| SqlError::new(OUTCOME_UNKNOWN, unknown))?
     }
 
     fn remote<'a>(&'a self, pin: &'a Pin) -> Remote<'a> {
@@ -272,11 +289,16 @@ impl Client {
     /// one that turns out to need trimmed input is dropped again. A replacement returns once it has
     /// taken over.
     pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
-        self.define_as(None, sql).await
+        self.define_as(None, sql, &Submission::default()).await
     }
 
     /// The same for a user who may change only its own views. `None` stands for an administrator.
-    pub async fn define_as(&self, author: Option<Owner>, sql: &str) -> Result<Defined, SqlError> {
+    pub async fn define_as(
+        &self,
+        author: Option<Owner>,
+        sql: &str,
+        submission: &Submission,
+    ) -> Result<Defined, SqlError> {
         // Trying it here first keeps mistakes out of the log.
         let state = self.fresh_state().await?;
         let (catalog, tried) = try_definition(&state.catalog, sql)?;
@@ -285,67 +307,69 @@ impl Client {
         }
         (tried.unforced.iter()).try_for_each(|view| state.check_rebuildable(view))?;
         self.check_topic(&tried).await?;
+        submission.begin();
         let answer = self.command(Command::Define(sql.into(), author)).await;
         if let (Err(_), Some(broken)) = (&answer, self.catalog().broken_by(sql)) {
             // A concurrent definition made this one fail in the log, which left a broken view. The
             // caller gets the error, so the broken view is removed.
-            self.drop_view(&broken.name).await?;
+            (self.command(Command::Discard(broken.id)).await).map_err(outcome_unknown)?;
         }
         let defined = answer?.unwrap_or_default();
-        if matches!(&*defined.tag, "CREATE STREAM" | "CREATE TABLE") && self.catalog().has_dropped()
-        {
-            // Another gateway may still map this name to a dropped stream until its catalog
-            // expires. Wait that long, plus a margin for differences in clock rate.
-            sleep(timing::CATALOG_TRUSTED_FOR + timing::CATALOG_TRUSTED_FOR / 10).await;
-        }
         if let Some(id) = defined.replacement {
-            self.fresh_state().await?;
-            let outcome = |state: &ControlState| {
-                halted(state)
-                    .err()
-                    .map(Err)
-                    .or(state.replacement_outcome(id))
-            };
-            let state = self.0.control.until(|state| outcome(state).is_some()).await;
-            outcome(&state).transpose()?;
+            let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
+            state.await?.replacement_outcome(id).transpose()?;
         }
         let built = [&defined.view, &defined.existing_view, &defined.resumed];
         if let Some(view) = built.into_iter().flatten().next() {
-            self.fresh_state().await?;
-            let settled = |state: &ControlState| {
-                let deployment = state.provider(view.id);
-                state.halted.is_some()
-                    || deployment.is_none_or(|d| {
-                        !d.lifecycle.is_active()
-                            || state.layout.suspended_source(d).is_some()
-                            || (d.grid_at(state.head())).is_some_and(|it| !it.is_interrupted())
-                    })
-            };
-            let state = self.0.control.until(settled).await;
-            halted(&state)?;
-            if let Some(deployment) = state.provider(view.id)
-                && let Err(refusal) = readable(&state, view)
-            {
-                let has_failed = deployment.lifecycle.failure().is_some();
-                if has_failed && defined.view.is_some() && view.table().is_none() {
-                    self.drop_view(&view.name).await?;
-                }
-                return Err(refusal);
-            }
+            self.until_built(view, defined.view.is_some()).await?;
         }
         Ok(defined)
     }
 
-    async fn drop_view(&self, name: &str) -> Result<(), SqlError> {
-        let name = name.replace('"', "\"\"");
-        let removal = format!("DROP MATERIALIZED VIEW IF EXISTS \"{name}\"");
-        self.command(Command::Define(removal, None)).await.map(drop)
+    /// Waits, for a definition that is in the log, until the state satisfies `holds`.
+    async fn until_logged(
+        &self,
+        holds: impl Fn(&ControlState) -> bool,
+    ) -> Result<Arc<ControlState>, SqlError> {
+        self.fresh_state().await.map_err(outcome_unknown)?;
+        let has_ended = |state: &ControlState| state.halted.is_some() || holds(state);
+        let state = self.0.control.until(has_ended).await;
+        halted(&state).map_err(outcome_unknown)?;
+        Ok(state)
+    }
+
+    /// Waits until `view` can be read, or fails with the reason why it will not be. If the caller has
+    /// just created it, the error says whether it stays.
+    async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
+        let settled = |state: &ControlState| {
+            state.provider(view.id).is_none_or(|d| {
+                !d.lifecycle.is_active()
+                    || state.layout.suspended_source(d).is_some()
+                    || (d.grid_at(state.head())).is_some_and(|it| !it.is_interrupted())
+            })
+        };
+        let state = self.until_logged(settled).await?;
+        let (Some(deployment), Err(mut refusal)) =
+            (state.provider(view.id), readable(&state, view))
+        else {
+            return Ok(());
+        };
+        if is_new && deployment.lifecycle.failure().is_some() && view.table().is_none() {
+            (self.command(Command::Discard(view.id)).await).map_err(outcome_unknown)?;
+            if self.catalog().views().any(|it| it.id == view.id) {
+                return Err(outcome_unknown(refusal));
+            }
+        } else if is_new {
+            refusal.message += " (it has been created, and stays)";
+        }
+        Err(refusal)
     }
 
     /// Starts moving all cells off a worker. `skewproof.nodes` shows it as `drained` when that is done.
-    pub async fn drain(&self, worker: &str) -> Result<(), SqlError> {
+    pub async fn drain(&self, worker: &str, submission: &Submission) -> Result<(), SqlError> {
         // A command that is read while catching up gets no answer.
         self.fresh_state().await?;
+        submission.begin();
         self.command(Command::Drain(worker.into())).await.map(drop)
     }
 

@@ -9,22 +9,24 @@ use skewproof_input::{Receipt, Records, Refusal};
 use skewproof_query::SqlError;
 use tokio::time::sleep;
 
-use crate::Client;
+use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
 /// The writes of one statement to one stream.
 pub struct Writer {
     client: Client,
     stream: u64,
+    submission: Submission,
     saved: usize,
     last: Option<Receipt>,
 }
 
 impl Client {
     /// Begins a statement that writes to the stream with this id.
-    pub fn writer(&self, stream: u64) -> Writer {
+    pub fn writer(&self, stream: u64, submission: &Submission) -> Writer {
         Writer {
             client: self.clone(),
             stream,
+            submission: submission.clone(),
             saved: 0,
             last: None,
         }
@@ -44,6 +46,7 @@ impl Writer {
                 skipped: 0,
                 batch,
             };
+            self.submission.begin();
             self.last = Some(loop {
                 match self.client.save(records.clone()).await {
                     Ok(receipt) => break receipt,
@@ -55,7 +58,7 @@ impl Writer {
                     }
                     Err(Refusal::Unknown(why)) => {
                         let message = format!("the rows may be saved: {why}");
-                        return Err(self.qualify(SqlError::new("08007", message)));
+                        return Err(self.qualify(SqlError::new(OUTCOME_UNKNOWN, message)));
                     }
                 }
             });
@@ -64,9 +67,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Adds to the statement's error how much of it has taken effect, if any has.
+    /// Adds to the statement's error how much of it has taken effect, if any has. The error's own
+    /// code would then wrongly say that the statement can be run again.
     pub fn qualify(&self, mut error: SqlError) -> SqlError {
         if self.saved > 0 {
+            error.code = OUTCOME_UNKNOWN.into();
             error.message += &format!(" (the first {} rows are saved)", self.saved);
         }
         error
@@ -79,7 +84,7 @@ impl Writer {
         };
         self.client.until_visible(receipt).await.map_err(|error| {
             let message = format!("the rows are saved, but cannot be read: {}", error.message);
-            SqlError::new("08007", message)
+            SqlError::new(OUTCOME_UNKNOWN, message)
         })
     }
 }

@@ -66,6 +66,8 @@ pub enum Command {
     Hold(Arc<str>, Hold),
     /// Asks for a view to be kept for an aggregate that is read again and again, or kept for longer.
     Keep(Keep),
+    /// Drops the view with this id, whose CREATE is being refused, if it is still of no use to anyone.
+    Discard(ViewId),
 }
 
 /// A set of changes from a coordinator. They take effect together, and only if the coordinator is
@@ -76,7 +78,7 @@ pub struct Decision {
     pub term: u64,
     /// The value of [`ControlState::chain`] on which the decision was based.
     pub follows: u32,
-    /// The leader's wall clock, in microseconds since the Unix epoch.
+    /// The time on which most nodes agree, in microseconds since the Unix epoch.
     pub time_micros: i64,
     /// The changes, in order. There are none when the leader only shows that it is alive.
     pub changes: Vec<Change>,

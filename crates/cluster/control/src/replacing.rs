@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Replacement, SqlError, View};
+use skewproof_query::{Replacement, SqlError, View, quote_identifier};
 
 use crate::state::push_bounded;
 use crate::{ControlState, Cut, Subject, Version, ViewId, ViewState};
@@ -114,6 +114,20 @@ impl ControlState {
             }
         }
         is_ready.then_some(Ok(()))
+    }
+
+    /// The statement that drops the view with this id, if that view is broken or has failed, and
+    /// nobody is replacing it. Ids are never reused, so however late this is asked, it cannot name
+    /// another view.
+    pub(crate) fn removal_of_failed(&self, id: ViewId) -> Option<String> {
+        let has_failed = (self.provider(id)).is_some_and(|it| it.lifecycle.failure().is_some());
+        let mut replaced = self.catalog.replacements().iter().flat_map(|it| &it.views);
+        let is_useless = has_failed && replaced.all(|(old, _)| *old != id);
+        let failed = self.catalog.views().find(|it| it.id == id && is_useless);
+        let broken = self.catalog.broken_views().find(|it| it.id == id);
+        let name = (failed.map(|it| &it.name)).or(broken.map(|it| &it.name))?;
+        let name = quote_identifier(name);
+        Some(format!("DROP MATERIALIZED VIEW {name} FORCE"))
     }
 
     /// Fails if `view` holds something that would be lost with it, because some of its input has

@@ -240,6 +240,10 @@ impl ControlState {
                 self.owners = Arc::new(owners);
                 self.remember(id, answer)
             }
+            Command::Discard(view) => match self.removal_of_failed(view) {
+                Some(sql) => self.execute(id, Command::Define(sql, None))?,
+                None => Ok(None),
+            },
             Command::Drain(name) => {
                 let answer = self.drain(&name).map(|()| None);
                 self.remember(id, answer)
@@ -280,6 +284,8 @@ impl ControlState {
         if let Some(author) = author {
             (self.owners).check(author, (&self.catalog, &catalog), &defined)?;
         }
+        // The gateway has checked this too, but the name may have meant another view then.
+        (defined.unforced.iter()).try_for_each(|view| self.check_rebuildable(view))?;
         let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         let births = Arc::make_mut(&mut self.births);
         births.retain(|stream, _| !defined.dropped.contains(stream));

@@ -2,8 +2,8 @@
 //! other. A few that concern only one module, such as the spacing of input entries, are beside it.
 //!
 //! No answer depends on these. They decide only how soon a fault is noticed, how soon work is tried
-//! again, and how much is batched. The one that bears on safety is [`CATALOG_TRUSTED_FOR`], and
-//! `docs/guarantees.md` states what it assumes. What an operator can set is in the coordinator's
+//! again, and how much is batched. Two also say when clocks are believed, and `docs/guarantees.md`
+//! states what those assume. What an operator can set is in the coordinator's
 //! `Policy`. Values that must keep their order are checked when this is compiled, at the end.
 
 use std::ops::RangeInclusive;
@@ -65,6 +65,10 @@ pub const ADMISSION_SPACING: Duration = Duration::from_micros(100);
 /// A coordinator's clock advances by at most this much at a time, so that after a pause it does
 /// not find every node silent.
 pub const MAX_CLOCK_TICK: Duration = Duration::from_millis(100);
+/// Clocks that differ by no more than this agree.
+pub const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
+/// When most clocks jump together, versions follow them only once the jump has lasted this long.
+pub const CLOCK_JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(10);
 /// A decision that has not been read back in this time is made again. At most one of the two takes
 /// effect.
 pub const DECISION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -237,8 +241,9 @@ pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
 /// The list of connections leaves out a gateway that has not answered in this time.
 pub const GATEWAY_CALL_DEADLINE: Duration = Duration::from_secs(2);
-/// A gateway acknowledges records only by a catalog that was the newest at most this long ago.
-pub const CATALOG_TRUSTED_FOR: Duration = Duration::from_millis(250);
+/// The least time between the markers by which a gateway confirms records' streams. It bounds the
+/// load that ingest puts on the control log.
+pub const CONFIRMATION_SPACING: Duration = Duration::from_millis(10);
 /// What is kept for a read is dropped once nobody has asked for it for this long. It is more than a
 /// minute, which is a common time between a dashboard's refreshes.
 pub const KEPT_FOR: Duration = Duration::from_secs(90);

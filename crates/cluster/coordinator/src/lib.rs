@@ -16,6 +16,7 @@
 mod announcements;
 mod builds;
 mod checkpoints;
+mod clock;
 mod controller;
 mod cuts;
 mod decider;
@@ -51,6 +52,7 @@ use skewproof_transfer::{Blobs, Jobs};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
 
@@ -113,6 +115,8 @@ pub async fn run(
             policy,
             log.partitions(Topic::Input),
         ),
+        clock: Clock::default(),
+        started: Instant::now(),
         janitor: Some(janitor),
         last_pass: None,
         endpoint,
@@ -136,6 +140,8 @@ struct Coordinator {
     log: Arc<dyn Log>,
     control: Control,
     decider: Decider,
+    clock: Clock,
+    started: Instant,
     jobs: Jobs<Job, Option<(Janitor, Findings)>>,
     /// The janitor, or `None` while it is making a pass.
     janitor: Option<Janitor>,
@@ -329,6 +335,11 @@ impl Coordinator {
 
     fn decide(&mut self) {
         let now = self.decider.liveness.now;
+        let own = OwnTime {
+            wall_micros: self.endpoint.host().wall_micros(),
+            steady: self.started.elapsed(),
+        };
+        let time_micros = (self.clock).read(own, &self.decider.state, &self.decider.liveness);
         if self.awaiting.is_some_and(|until| now < until) {
             return;
         }
@@ -336,10 +347,7 @@ impl Coordinator {
         if !is_log_confirmed && !self.has_input.get() {
             return;
         }
-        let Some(entry) = self
-            .decider
-            .decide(self.endpoint.host().wall_micros(), is_log_confirmed)
-        else {
+        let Some(entry) = self.decider.decide(time_micros, is_log_confirmed) else {
             return;
         };
         self.awaiting = Some(now + timing::DECISION_TIMEOUT);

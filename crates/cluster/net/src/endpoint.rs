@@ -105,6 +105,7 @@ impl Endpoint {
     /// another thread than the role, with its own `host`, so that a busy node is not taken for dead.
     pub async fn heartbeats(self, host: Arc<dyn Host>) {
         for beat in 0.. {
+            self.report().wall_micros = host.wall_micros();
             let heartbeat = Heartbeat {
                 node: self.node().clone(),
                 beat,

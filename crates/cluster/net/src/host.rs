@@ -16,8 +16,8 @@ pub trait Host: Send + Sync + 'static {
         self.send(to, message);
     }
 
-    /// The time of day in microseconds since the Unix epoch. It may jump, and safety never depends
-    /// on it.
+    /// The time of day in microseconds since the Unix epoch. It may jump, so versions follow
+    /// it only as far as other nodes agree.
     fn wall_micros(&self) -> i64;
 
     /// The monotonic clock, as the role's thread sees it. It includes the time of all noted work.

@@ -19,7 +19,7 @@ use skewproof_input::{Progress, Tally};
 use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(13);
+pub(crate) const MESSAGES: Format = Format(14);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -303,6 +303,8 @@ pub struct Heartbeat {
 /// What a node has done. Each role fills in the parts that concern it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// The sender's time of day, in microseconds since the Unix epoch. Each heartbeat fills it in.
+    pub wall_micros: i64,
     /// The last version that a worker has received in full; for other roles, the last cut that they
     /// have read.
     pub version: Version,

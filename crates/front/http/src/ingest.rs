@@ -63,7 +63,7 @@ struct Head {
 }
 
 /// The query string. An unknown name is refused, so that a misspelt one cannot turn off deduplication.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Parameters {
     /// Present exactly if `sequence` is.
@@ -143,20 +143,14 @@ impl Ingest {
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
         let body = self.bodies.read(head.expects_continue, body).await;
-        let stream = self.stream(&head.stream).await?;
-        if let Some(user) = &head.user {
-            user.rights.check(Action::Produce(&stream.name))?;
-        }
+        let bytes = body.as_ref().map(|body| &body.bytes);
+        let (stream, records) = self.resolve(&head, bytes).await?;
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
-        let count_rejection = |rejection: Rejection| {
+        let records = records.inspect_err(|rejection| {
             if rejection.is_malformed() {
                 self.client.report_rejected_request(stream.id);
             }
-            rejection
-        };
-        let body = body.map_err(count_rejection)?;
-        let records = self.records(head, &stream, &body.bytes).await;
-        let records = records.map_err(count_rejection)?;
+        })?;
 
         let count = records.batch.num_rows() as u64;
         let saved = Saved {
@@ -175,15 +169,45 @@ impl Ingest {
         Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
     }
 
+    /// Finds a request's stream, and what the request amounts to for that stream.
+    ///
+    /// This gateway's catalog may be old. It is relied on only for records that fit a stream of
+    /// exactly that name, since saving them confirms the stream, and harms nothing if it has been
+    /// dropped. Every other answer waits for a catalog that is newer than the request.
+    async fn resolve(
+        &self,
+        head: &Head,
+        body: Result<&Bytes, &Rejection>,
+    ) -> Result<(Arc<Stream>, Result<Records, Rejection>), Rejection> {
+        let mut tried = None;
+        if let Some(stream) = self.client.catalog().stream(&head.stream) {
+            let records = self.records(head, stream, body).await;
+            if records.as_ref().is_ok_and(|it| it.batch.num_rows() > 0) {
+                return Ok((stream.clone(), records));
+            }
+            tried = Some((stream.id, records));
+        }
+        let stream = self.stream(&head.stream).await?;
+        let records = match tried {
+            Some((id, records)) if id == stream.id => records,
+            _ => Box::pin(self.records(head, &stream, body)).await,
+        };
+        Ok((stream, records))
+    }
+
     /// A request's records, checked and numbered.
     async fn records(
         &self,
-        head: Head,
+        head: &Head,
         stream: &Arc<Stream>,
-        body: &Bytes,
+        body: Result<&Bytes, &Rejection>,
     ) -> Result<Records, Rejection> {
-        let parameters = head.parameters?;
-        let batch = self.decode(head.format?, stream, body).await?;
+        if let Some(user) = &head.user {
+            user.rights.check(Action::Produce(&stream.name))?;
+        }
+        let body = body.map_err(Rejection::clone)?;
+        let parameters = head.parameters.clone()?;
+        let batch = self.decode(head.format.clone()?, stream, body).await?;
         let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
         let records = Records {
             stream: stream.id,
@@ -231,12 +255,8 @@ impl Ingest {
         decoder
     }
 
-    /// Finds a stream. Before reporting it as unknown, this refreshes the catalog, so that it sees
-    /// every CREATE that has returned.
+    /// Finds a stream in a catalog that has every definition which has returned on any gateway.
     async fn stream(&self, name: &str) -> Result<Arc<Stream>, Rejection> {
-        if let Some(stream) = find(&self.client.catalog(), name) {
-            return Ok(stream);
-        }
         let catalog = Box::pin(self.client.fresh_catalog()).await;
         let catalog =
             catalog.map_err(|error| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))?;

@@ -11,7 +11,7 @@ use skewproof_query::{Column, SqlError};
 use skewproof_security::Forbidden;
 
 /// Why a request was not carried out.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Rejection {
     /// The HTTP status.
     #[serde(skip)]

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use skewproof_client::{Client, Owner};
+use skewproof_client::{Client, OUTCOME_UNKNOWN, Owner, Submission};
 use skewproof_query::ast::{self, TransactionAccessMode, TransactionMode};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;
@@ -69,6 +69,8 @@ pub(crate) struct Session {
     pub settings: Settings,
     rights: Rights,
     pub transaction: Option<Transaction>,
+    /// Whether the statement that has yet to be answered has handed anything to the log.
+    pub submission: Submission,
 }
 
 impl Session {
@@ -79,6 +81,7 @@ impl Session {
             settings,
             rights,
             transaction: None,
+            submission: Submission::default(),
         }
     }
 
@@ -94,7 +97,7 @@ impl Session {
         match self.settings.statement_timeout() {
             Some(limit) => tokio::time::timeout(limit, self.run(command))
                 .await
-                .map_err(|_| timed_out())?,
+                .map_err(|_| self.submission.interrupted(timed_out()))?,
             None => self.run(command).await,
         }
     }
@@ -125,7 +128,10 @@ impl Session {
             ),
             Command::Define(sql) => {
                 self.allow_write()?;
-                let defined = self.client.define_as(self.author(), &sql).await?;
+                let defined = self
+                    .client
+                    .define_as(self.author(), &sql, &self.submission)
+                    .await?;
                 self.wrote(defined.tag)
             }
             Command::Write(statement) => {
@@ -135,12 +141,19 @@ impl Session {
                     ast::Statement::Insert(_) => self.reading(),
                     _ => Reading::of_statement(&self.client),
                 };
-                let tag = write::run(&statement, reading, &self.settings, &self.engine).await?;
+                let tag = write::run(
+                    &statement,
+                    reading,
+                    &self.settings,
+                    &self.engine,
+                    &self.submission,
+                )
+                .await?;
                 self.wrote(tag)
             }
             Command::CopyFrom(copy) => {
                 self.allow_write()?;
-                let copy = CopyIn::begin(&self.client, copy).await?;
+                let copy = CopyIn::begin(&self.client, copy, &self.submission).await?;
                 self.note_write();
                 Outcome::CopyIn(Box::new(copy))
             }
@@ -148,7 +161,7 @@ impl Session {
                 self.allow_write()?;
                 let worker = parameter::string_constant(&worker)
                     .ok_or_else(|| SqlError::new("22023", "drain takes a worker's name"))?;
-                self.client.drain(&worker).await?;
+                self.client.drain(&worker, &self.submission).await?;
                 text_rows("drain", vec![worker])
             }
             Command::Begin(modes) => {
@@ -227,8 +240,9 @@ impl Session {
     }
 
     /// Marks any open transaction as failed. It can read nothing more, so it lets go of its version.
-    pub fn fail_transaction(&mut self) {
+    pub fn fail_transaction(&mut self, error: &SqlError) {
         if let Some(transaction) = &mut self.transaction {
+            transaction.wrote |= error.code == OUTCOME_UNKNOWN;
             transaction.failed = true;
             transaction.reading = Reading::of_transaction(&self.client);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use skewproof_client::{Client, Writer};
+use skewproof_client::{Client, Submission, Writer};
 use skewproof_query::{SqlError, Stream, Type, Write, ast, copy_target, insert_rows};
 
 use crate::command::{CopyFormat, CopyFrom};
@@ -21,11 +21,15 @@ pub(crate) struct CopyIn {
 }
 
 impl CopyIn {
-    pub async fn begin(client: &Client, copy: CopyFrom) -> Result<Self, SqlError> {
+    pub async fn begin(
+        client: &Client,
+        copy: CopyFrom,
+        submission: &Submission,
+    ) -> Result<Self, SqlError> {
         let catalog = client.fresh_catalog().await?;
         let (stream, targets) = copy_target(&catalog, &copy.name, &copy.columns)?;
         Ok(Self {
-            writer: client.writer(stream.id),
+            writer: client.writer(stream.id, submission),
             stream,
             targets,
             format: copy.format,
@@ -39,10 +43,11 @@ pub(crate) async fn run(
     reading: Reading,
     settings: &Settings,
     engine: &Engine,
+    submission: &Submission,
 ) -> Result<String, SqlError> {
     let catalog = reading.client.fresh_catalog().await?;
     let write = Write::new(&catalog, statement)?;
-    let mut writer = reading.client.writer(write.stream.id);
+    let mut writer = reading.client.writer(write.stream.id, submission);
     let (batches, tag) = match &write.query {
         None => {
             let (_, batch) = insert_rows(&catalog, statement)?;

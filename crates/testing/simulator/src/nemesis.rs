@@ -257,7 +257,9 @@ impl<'a> Nemesis<'a> {
                 let worker = random.pick(&world.machines_of(Role::Worker)).name.clone();
                 tracing::info!("draining {worker}");
                 world.verdict.count("drains ordered", 1);
-                let drain = |client: Client| async move { client.drain(&worker).await };
+                let drain = |client: Client| async move {
+                    client.drain(&worker, &Default::default()).await
+                };
                 // The last worker cannot be drained, and a gateway may be down.
                 let _ = timeout_at(self.end, world.ask(&world.any_gateway(), drain)).await;
             }

@@ -50,7 +50,7 @@ pub async fn play(world: &World, random: &Random) -> Outcome<Duration> {
         log.trim(partition, end).await.expect("the log is healthy");
     }
 
-    // It has then just confirmed its list of streams, and trusts that for a while.
+    // It has then just confirmed its list of streams, which must not count for the next record.
     if random.chance(0.7) {
         save_in_old().await?;
         sleep(random.millis(0..250)).await;

@@ -10,7 +10,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use skewproof_client::{Client, Registration};
+use skewproof_client::{Client, Registration, Submission};
 use skewproof_query::{Column, Row, SqlError};
 use skewproof_security::Rights;
 
@@ -86,7 +86,8 @@ pub(super) async fn run(
     let reason = tokio::select! {
         biased;
         () = registration.terminated() => {
-            Some(SqlError::new("57P01", "terminating connection due to administrator command"))
+            let reason = SqlError::new("57P01", "terminating connection due to administrator command");
+            Some(connection.session.submission.interrupted(reason))
         }
         reason = connection.converse() => reason?,
     };
@@ -126,19 +127,21 @@ impl Connection {
                 Ok(message) => tokio::select! {
                     biased;
                     () = registration.cancelled() => {
-                        Err(SqlError::new("57014", "canceling statement due to user request").into())
+                        let reason = SqlError::new("57014", "canceling statement due to user request");
+                        Err(self.session.submission.interrupted(reason).into())
                     }
                     result = self.carry_out(message) => result,
                 },
                 Err(error) => Err(error.into()),
             };
+            self.session.submission = Submission::default();
             match result {
                 Ok(()) => self.socket.flush_if_full().await?,
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
                     self.socket.report("ERROR", &error);
                     self.socket.flush().await?;
-                    self.session.fail_transaction();
+                    self.session.fail_transaction(&error);
                     skipping = true;
                 }
             }
@@ -203,6 +206,7 @@ impl Connection {
                     .send(values::describe(&table.columns, &Formats::default()));
             }
             self.deliver(outcome).await?;
+            self.session.submission = Submission::default();
         }
         Ok(())
     }

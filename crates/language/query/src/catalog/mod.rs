@@ -173,11 +173,6 @@ impl Catalog {
         Vec::from_iter(streams.filter(|id| *id <= self.last_id && !existing.contains(id)))
     }
 
-    /// Whether any stream or view has ever been dropped.
-    pub fn has_dropped(&self) -> bool {
-        self.last_id > self.relations() as u64
-    }
-
     /// Applies one CREATE, ALTER or DROP. An error changes nothing.
     pub fn apply(&mut self, sql: &str) -> Result<Defined, SqlError> {
         let [source] = tokens::split(sql)?

@@ -76,7 +76,7 @@ impl Clients {
                     self.world.verdict.count("views refused", 1);
                     return false;
                 }
-                Some(Err(error)) if !["57P03", "XX001"].contains(&error.code.as_str()) => {
+                Some(Err(error)) if !["08007", "57P03", "XX001"].contains(&error.code.as_str()) => {
                     self.oracle
                         .verdict
                         .broken(Promise::Answers, format!("{sql}: {error}"));
@@ -218,7 +218,8 @@ impl Clients {
         match self.world.ask(&self.world.any_gateway(), replace).await {
             Some(Ok(_)) => self.world.verdict.count("views replaced", 1),
             Some(Err(error))
-                if !["53000", "55000", "57P03", "XX001"].contains(&error.code.as_str()) =>
+                if !["08007", "53000", "55000", "57P03", "XX001"]
+                    .contains(&error.code.as_str()) =>
             {
                 (self.oracle.verdict)
                     .broken(Promise::Answers, format!("replacing {name}: {error}"));

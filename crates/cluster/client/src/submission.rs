@@ -1,0 +1,42 @@
+//! Keeps a statement's error true when the statement is interrupted.
+//!
+//! Nothing takes back an append. So once a statement has handed anything to the log, it may end
+//! only in success, in a refusal that the log itself has confirmed, or in [`OUTCOME_UNKNOWN`]. Any
+//! other error would invite a retry that counts twice.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use skewproof_query::SqlError;
+
+/// The SQLSTATE of a statement that may have taken effect, wholly or in part.
+pub const OUTCOME_UNKNOWN: &str = "08007";
+
+/// Whether a statement has handed anything to the log. Clones share the answer, so it outlives the
+/// future that runs the statement.
+#[derive(Clone, Default)]
+pub struct Submission(Arc<AtomicBool>);
+
+impl Submission {
+    /// Call this before the statement's first append.
+    pub(crate) fn begin(&self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+
+    /// The error to report for a statement that was abandoned because of `reason`.
+    pub fn interrupted(&self, reason: SqlError) -> SqlError {
+        match self.0.load(Ordering::SeqCst) {
+            true => outcome_unknown(reason),
+            false => reason,
+        }
+    }
+}
+
+/// The error of a statement that met `error` after it had appended to the log.
+pub(crate) fn outcome_unknown(error: SqlError) -> SqlError {
+    if error.code == OUTCOME_UNKNOWN {
+        return error;
+    }
+    let message = format!("the statement may have taken effect: {}", error.message);
+    SqlError::new(OUTCOME_UNKNOWN, message)
+}

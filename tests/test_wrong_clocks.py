@@ -1,0 +1,117 @@
+"""One node's clocks are wrong, while the machine's stay right. Nothing may be lost by that."""
+
+import http.client
+import mmap
+import signal
+import subprocess
+import time
+from datetime import datetime, timezone
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import NDJSON, PATIENCE, Cluster, eventually, ndjson
+
+DAY = 86_400
+
+
+class Clocks:
+    """Wrong clocks, for the processes that are started within `lend`."""
+
+    def __init__(self, directory, monkeypatch):
+        self.library, self.file, self.monkeypatch = directory / "shift_clock.so", directory / "shifts", monkeypatch
+        source = Path(__file__).with_name("shift_clock.c")
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", self.library, source], check=True)
+        self.file.write_bytes(bytes(16))
+        with open(self.file, "r+b") as file:
+            self.shifts = memoryview(mmap.mmap(file.fileno(), 16)).cast("q")
+
+    def shift(self, time_of_day=0, steady=0):
+        self.shifts[0], self.shifts[1] = int(time_of_day * 1e9), int(steady * 1e9)
+
+    def lend(self, start):
+        with self.monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(self.library))
+            patch.setenv("CLOCK_SHIFTS", str(self.file))
+            start()
+
+    def restart(self, cluster, name):
+        cluster.kill(name)
+        self.lend(lambda: cluster.revive(name))
+
+
+@pytest.fixture
+def clocks(tmp_path_factory, monkeypatch):
+    return Clocks(tmp_path_factory.mktemp("clocks"), monkeypatch)
+
+
+def version_time(cluster):
+    cluster.await_rows("SELECT current_version() > 0", [(True,)])
+    return float(cluster.sql("SELECT extract(epoch FROM current_version_time())")[0][0])
+
+
+def test_versions_keep_true_time_whatever_the_leaders_clock_says(tmp_path, clocks):
+    with Cluster(tmp_path, "--no-restart", "--checkpoint-interval-ms", 200, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (at TIMESTAMPTZ) WITH (retention = '2 hours')")
+        cluster.sql("CREATE MATERIALIZED VIEW recent AS SELECT count(*) FROM s WHERE at >= now() - INTERVAL '1 hour'")
+        sent = 0
+
+        def check_for_a_second():
+            nonlocal sent
+            cluster.produce("s", "p", sent, ndjson([{"at": datetime.now(timezone.utc).isoformat()}]))
+            sent, until = sent + 1, time.time() + 1
+            eventually(lambda: version_time(cluster) > until)
+            assert version_time(cluster) < time.time() + 60
+            cluster.await_rows("SELECT * FROM recent", [(sent,)])
+
+        check_for_a_second()
+        for at_start, later in [(DAY, -DAY), (-DAY, DAY)]:
+            clocks.shift(time_of_day=at_start)
+            for coordinator in cluster.nodes("coordinator"):
+                clocks.restart(cluster, coordinator["id"])
+            check_for_a_second()
+            clocks.shift(time_of_day=later)
+            check_for_a_second()
+        cluster.sql("CREATE MATERIALIZED VIEW everything AS SELECT count(*) FROM s")
+        assert cluster.sql("SELECT * FROM everything") == [(sent,)]
+
+
+def test_versions_catch_up_after_an_outage_of_a_day(tmp_path, clocks):
+    with Cluster(tmp_path, workers=2) as cluster:
+        version_time(cluster)
+        cluster.stop()
+        clocks.shift(time_of_day=DAY)
+        clocks.lend(cluster.start)
+        returned = time.time() + DAY
+        eventually(lambda: version_time(cluster) > returned)
+
+
+def test_a_gateway_that_was_suspended_acknowledges_nothing_into_a_dropped_stream(tmp_path, clocks):
+    define = "CREATE STREAM s (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s"
+    with Cluster(tmp_path, "--gateways", 2, "--no-restart", workers=2) as cluster:
+        clocks.restart(cluster, "gateway-1")
+        cluster.sql(define)
+        record, missed = ndjson([{"n": 1}]), 0
+        for _ in range(5):
+            cluster.produce("s", "before", 0, record, gateway=1)
+            connection = http.client.HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
+            connection.request("GET", "/healthz")
+            connection.getresponse().read()
+            cluster.kill("gateway-1", signal.SIGSTOP)
+            try:
+                cluster.sql("SELECT current_version()")
+                suspended = time.monotonic()
+                cluster.sql("DROP STREAM s CASCADE;" + define)
+                connection.request("POST", "/v1/streams/s/records?producer=after&sequence=0", record, {"Content-Type": NDJSON})
+                missed += time.monotonic() - suspended
+                clocks.shift(steady=-missed)
+            finally:
+                cluster.kill("gateway-1", signal.SIGCONT)
+            if connection.getresponse().status != 200:
+                cluster.produce("s", "after", 0, record, gateway=1)
+            connection.close()
+            # This follows the first in its partition, so once it is visible, both are.
+            cluster.produce("s", "after", 1, record)
+            cluster.await_rows("SELECT count(*) FROM skewproof.producers WHERE producer = 'after' AND (next_sequence = 2 OR beyond <> '')", [(1,)])
+            assert cluster.sql("SELECT * FROM v") == [(2,)]
