@@ -134,23 +134,7 @@ impl Session {
                     .await?;
                 self.wrote(defined.tag)
             }
-            Command::Write(statement) => {
-                self.allow_write()?;
-                // An UPDATE that read a held version would undo every change made since.
-                let reading = match *statement {
-                    ast::Statement::Insert(_) => self.reading(),
-                    _ => Reading::of_statement(&self.client),
-                };
-                let tag = write::run(
-                    &statement,
-                    reading,
-                    &self.settings,
-                    &self.engine,
-                    &self.submission,
-                )
-                .await?;
-                self.wrote(tag)
-            }
+            Command::Write(statement) => self.write(&statement).await?,
             Command::CopyFrom(copy) => {
                 self.allow_write()?;
                 let copy = CopyIn::begin(&self.client, copy, &self.submission).await?;
@@ -197,6 +181,18 @@ impl Session {
             Command::Show(name) => text_rows(&name, vec![self.show(&name)?]),
             Command::Deallocate(_) => done("DEALLOCATE"),
         })
+    }
+
+    async fn write(&mut self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
+        self.allow_write()?;
+        // An UPDATE that read a held version would undo every change made since.
+        let reading = match statement {
+            ast::Statement::Insert(_) => self.reading(),
+            _ => Reading::of_statement(&self.client),
+        };
+        let (settings, engine) = (&self.settings, &self.engine);
+        let tag = write::run(statement, reading, settings, engine, &self.submission).await?;
+        Ok(self.wrote(tag))
     }
 
     /// The columns of the rows that `command` would return, if it returns any.

@@ -23,7 +23,7 @@ pub async fn grow_and_shrink(world: &World, setup: &Setup, random: &Random) -> O
     let names: Vec<_> = leaving.iter().map(|worker| worker.name.clone()).collect();
     let drain = |client: Client| async move {
         for name in &names {
-            client.drain(name).await.ok()?;
+            client.drain(name, &Default::default()).await.ok()?;
         }
         loop {
             sleep(4 * POLL_INTERVAL).await;
