@@ -10,6 +10,7 @@ $SKEWPROOF_TOKEN is the bearer token for a secured cluster, and $SSL_CERT_FILE i
 import http.client
 import itertools
 import json
+import math
 import os
 import random
 import sys
@@ -28,6 +29,15 @@ class Rejected(Exception):
     """The cluster will not take a batch, and no retry can mend that."""
 
 
+class TooLarge(Rejected):
+    """The cluster may take the same records in smaller batches."""
+
+
+def json_value(value):
+    """JSON has no numbers for NaN and the infinities, so the cluster reads them from strings."""
+    return json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value
+
+
 class Producer:
     """Sends records to one stream, in order. A batch leaves when it is full, or at `flush`.
 
@@ -43,34 +53,47 @@ class Producer:
         if token:
             self.headers["Authorization"] = f"Bearer {token}"
         self.saved = sequence  # Every record below this number is saved.
-        self.body, self.records = bytearray(), 0
+        self.lines, self.bytes = [], 0
 
     def send(self, record):
-        self.send_line(json.dumps(record).encode())
+        self.send_line(json.dumps({name: json_value(value) for name, value in record.items()}).encode())
 
     def send_line(self, line):
         """Takes one line of JSON as it is. Parsing it here would round a long decimal to a float."""
         if not line.strip():
             raise ValueError("a blank line is no record, and would upset the numbers")
-        self.body += line.strip() + b"\n"
-        self.records += 1
-        if len(self.body) >= FULL_BATCH_BYTES or self.records >= FULL_BATCH_RECORDS:
+        self.lines.append(line.strip() + b"\n")
+        self.bytes += len(self.lines[-1])
+        if self.bytes >= FULL_BATCH_BYTES or len(self.lines) >= FULL_BATCH_RECORDS:
             self.flush()
 
     def flush(self):
-        """Sends the batch, with the same numbers, to each gateway in turn until one has saved it."""
+        """Saves the batch, in halves if it proves too large: short lines can stand for wide records."""
+        count = len(self.lines)
+        while batch := self.lines[:count]:
+            try:
+                self._deliver(b"".join(batch))
+            except TooLarge:
+                if len(batch) == 1:
+                    raise
+                count = (len(batch) + 1) // 2
+            else:
+                self.saved += len(batch)
+                del self.lines[:count]
+        self.bytes = 0
+
+    def _deliver(self, body):
+        """Sends a body, with the same numbers, to each gateway in turn until one has saved it."""
         backoff = FIRST_BACKOFF_SECONDS
-        while self.records and (pause := self._attempt()) is not None:
+        while (pause := self._attempt(body)) is not None:
             # The random part keeps producers that failed together from returning together.
             time.sleep(pause + backoff * random.uniform(0.5, 1))
             backoff = min(2 * backoff, LONGEST_BACKOFF_SECONDS)
-        self.saved += self.records
-        self.body, self.records = bytearray(), 0
 
-    def _attempt(self):
+    def _attempt(self, body):
         """None once the batch is saved, and otherwise the seconds that the cluster asks us to wait."""
         url = f"{next(self.gateways).rstrip('/')}{self.path}&sequence={self.saved}"
-        request = urllib.request.Request(url, bytes(self.body), self.headers)
+        request = urllib.request.Request(url, body, self.headers)
         try:
             urllib.request.urlopen(request, timeout=ANSWER_TIMEOUT_SECONDS).close()
             return None
@@ -80,7 +103,8 @@ class Producer:
                 return int(asked) if asked.isdigit() else 1
             if answer.code < 500 and answer.code != 408:
                 reason = answer.read().decode(errors="replace")
-                raise Rejected(f"the batch that starts at record {self.saved}: {answer.code}: {reason}") from None
+                kind = TooLarge if answer.code == 413 else Rejected
+                raise kind(f"the batch that starts at record {self.saved}: {answer.code}: {reason}") from None
             problem = answer
         except (OSError, http.client.HTTPException) as error:
             problem = error

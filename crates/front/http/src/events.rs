@@ -9,6 +9,7 @@
 //! The next update is asked for only when the last has been written, so a slow reader gets merged
 //! versions. A subscription that fails ends with an event named `error`.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -43,6 +44,11 @@ pub async fn subscribe(
     // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
     // It then calls `Client::subscribe`.
     let (columns, subscription) = skewproof_postgres::subscribe(&client, &request.sql).await?;
+    let mut names = BTreeSet::new();
+    if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
+        let error = "expected a name of its own, as a key in JSON: give it one with AS";
+        return Err(Rejection::invalid(error).in_column(&column.name));
+    }
     let keys = columns
         .iter()
         .map(|column| (json!(column.name).to_string(), column.ty))

@@ -5,8 +5,8 @@ use skewproof_query::{Explained, SqlError, Statement, Write, relation_name};
 use skewproof_security::{Action, Rights};
 
 use crate::error::forbidden;
-use crate::names;
 use crate::parameter::{self, Parameter};
+use crate::{names, settings};
 
 /// One statement, checked as far as is possible without a catalog.
 #[derive(Clone, Debug)]
@@ -34,6 +34,8 @@ pub(crate) enum Command {
     DiscardAll,
     /// Gives settings new values; `None` is the default.
     Set(Vec<(String, Option<String>)>),
+    /// Gives a setting a value until the end of the transaction.
+    SetLocal(String, Option<String>),
     ResetAll,
     Show(String),
     /// Forgets one prepared statement, or all.
@@ -107,6 +109,7 @@ impl Command {
             | Self::Cursor(_)
             | Self::DiscardAll
             | Self::Set(_)
+            | Self::SetLocal(..)
             | Self::ResetAll
             | Self::Show(_)
             | Self::Deallocate(_) => return Ok(()),
@@ -127,16 +130,17 @@ impl Command {
         rights.check(action).map_err(forbidden)
     }
 
-    pub fn parameter_count(&self) -> usize {
+    /// For each of its parameters, how many times it is used.
+    pub fn parameter_uses(&self) -> Vec<usize> {
         match self {
             Self::Select(query)
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
             | Self::Subscribe(query)
-            | Self::Explain(Explained::Query(query)) => parameter::count(query),
-            Self::Write(statement) => parameter::count(statement),
-            Self::Drain(worker) => parameter::count(worker),
-            _ => 0,
+            | Self::Explain(Explained::Query(query)) => parameter::uses(query),
+            Self::Write(statement) => parameter::uses(statement),
+            Self::Drain(worker) => parameter::uses(worker),
+            _ => Vec::new(),
         }
     }
 
@@ -312,17 +316,25 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
             Some(level.to_string()),
         ),
     };
+    let assignment = |is_local, name, value| match is_local {
+        true => Command::SetLocal(name, value),
+        false => Command::Set(vec![(name, value)]),
+    };
     Ok(match set {
         Set::SingleAssignment {
-            variable, values, ..
+            scope,
+            variable,
+            values,
+            ..
         } => {
             let words: Option<Vec<_>> = values.iter().map(word).collect();
-            Command::Set(vec![(
-                names::dotted(&variable),
-                words.map(|words| words.join(", ")),
-            )])
+            let (name, value) = (names::dotted(&variable), words.map(|it| it.join(", ")));
+            match transaction_mode(&name, value.as_deref())? {
+                Some(mode) => Command::SetTransaction(vec![mode]),
+                None => assignment(scope == Some(ast::ContextModifier::Local), name, value),
+            }
         }
-        Set::SetTimeZone { value, .. } => Command::Set(vec![("timezone".into(), word(&value))]),
+        Set::SetTimeZone { local, value } => assignment(local, "timezone".into(), word(&value)),
         Set::SetNames { charset_name, .. } => {
             Command::Set(vec![("client_encoding".into(), Some(charset_name.value))])
         }
@@ -338,6 +350,23 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
         } => Command::Set(modes.iter().map(default_of).collect()),
         other => return Err(SqlError::unsupported(other)),
     })
+}
+
+/// What a setting of the current transaction stands for. `None` for any other setting.
+fn transaction_mode(
+    name: &str,
+    value: Option<&str>,
+) -> Result<Option<ast::TransactionMode>, SqlError> {
+    use ast::TransactionAccessMode::{ReadOnly, ReadWrite};
+    use ast::TransactionMode::{AccessMode, IsolationLevel};
+    let value = value.unwrap_or("default").to_lowercase();
+    let mode = match name.to_lowercase().as_str() {
+        "transaction_isolation" => settings::isolation_level(&value).map(IsolationLevel),
+        "transaction_read_only" => settings::boolean(&value)
+            .map(|is_on| AccessMode(if is_on { ReadOnly } else { ReadWrite })),
+        _ => return Ok(None),
+    };
+    mode.map(Some).ok_or_else(|| settings::invalid_value(name))
 }
 
 fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>, SqlError> {

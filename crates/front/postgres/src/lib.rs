@@ -20,6 +20,7 @@ mod queries;
 mod read;
 mod session;
 mod settings;
+mod startup_options;
 mod subscribe;
 mod system;
 mod wire;

@@ -73,14 +73,17 @@ pub(crate) fn position(expr: &Expr) -> Option<usize> {
     skewproof_query::parameter_position(expr).filter(|&at| at < LIMIT)
 }
 
-/// How many parameters `tree` needs.
-pub(crate) fn count(tree: &impl Visit) -> usize {
-    let mut count = 0;
+/// For each parameter that `tree` needs, how many times it is used.
+pub(crate) fn uses(tree: &impl Visit) -> Vec<usize> {
+    let mut uses = Vec::new();
     let _ = ast::visit_expressions(tree, |expr| {
-        count = count.max(position(expr).map_or(0, |position| position + 1));
+        if let Some(position) = position(expr) {
+            uses.resize(uses.len().max(position + 1), 0);
+            uses[position] += 1;
+        }
         ControlFlow::<()>::Continue(())
     });
-    count
+    uses
 }
 
 /// Replaces each `$n` in `tree`.

@@ -177,6 +177,10 @@ impl Session {
                 }
                 done("SET")
             }
+            Command::SetLocal(name, value) => {
+                self.settings.set_local(&name, value)?;
+                done("SET")
+            }
             Command::ResetAll => {
                 self.settings.reset();
                 done("RESET")
@@ -228,6 +232,7 @@ impl Session {
 
     /// Marks any open transaction as failed. It can read nothing more, so it lets go of its version.
     pub fn fail_transaction(&mut self) {
+        self.settings.roll_back();
         if let Some(transaction) = &mut self.transaction {
             transaction.failed = true;
             transaction.reading = Reading::of_transaction(&self.client);
@@ -316,6 +321,10 @@ impl Session {
 
     fn end(&mut self, commit: bool) -> Outcome {
         let ended = self.transaction.take().unwrap_or_else(|| self.defaults());
+        match commit {
+            true => self.settings.commit(),
+            false => self.settings.roll_back(),
+        }
         if commit && !ended.failed {
             Outcome::Done("COMMIT".into())
         } else if ended.wrote {

@@ -2,14 +2,19 @@
 //!
 //! Few of them change anything. The others are remembered so that drivers can set and show them.
 //! Those that describe what the server sends keep their values, so a driver is never misled.
+//!
+//! As in PostgreSQL, a change belongs to its transaction. Outside BEGIN, that is all the statements
+//! up to the next ReadyForQuery.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skewproof_client::{Asker, KEEP_ABOVE};
 use skewproof_query::SqlError;
+use skewproof_query::ast::TransactionIsolationLevel;
 
 use crate::activity::Oversight;
+use crate::startup_options;
 
 const CHANGED_LIMIT: usize = 200;
 const LENGTH_LIMIT_BYTES: usize = 1_000;
@@ -59,6 +64,15 @@ pub(crate) struct Settings {
     pub oversight: Oversight,
     at_start: BTreeMap<String, String>,
     changed: BTreeMap<String, String>,
+    /// Present once the current transaction has changed a setting.
+    pending: Option<Pending>,
+}
+
+/// What `changed` becomes when the transaction ends.
+#[derive(Clone)]
+struct Pending {
+    if_committed: BTreeMap<String, String>,
+    if_rolled_back: BTreeMap<String, String>,
 }
 
 /// Whether PostgreSQL would read or print values in another way under this setting, which we never do.
@@ -94,9 +108,8 @@ impl Settings {
             match name.as_str() {
                 "user" => settings.set("session_authorization", Some(value))?,
                 "options" => {
-                    for (name, value) in value.split(' ').filter_map(|word| word.split_once('=')) {
-                        let name = name.trim_start_matches("-c").trim_start_matches("--");
-                        settings.set(name, Some(value.to_owned()))?;
+                    for (name, value) in startup_options::parse(&value)? {
+                        settings.set(&name, Some(value))?;
                     }
                 }
                 // Drivers such as JDBC send their machine's zone unasked, so they only get a warning.
@@ -160,38 +173,64 @@ impl Settings {
 
     /// Changes a setting, or with `None` restores it.
     pub fn set(&mut self, name: &str, value: Option<String>) -> Result<(), SqlError> {
+        self.set_local(name, value)?;
         let name = name.to_lowercase();
-        let Some(value) = value else {
-            self.changed.remove(&name);
-            return Ok(());
-        };
+        let value = self.changed.get(&name).cloned();
+        store(&mut self.pending().if_committed, name, value)
+    }
+
+    /// The same, but only until the transaction ends.
+    pub fn set_local(&mut self, name: &str, value: Option<String>) -> Result<(), SqlError> {
+        let name = name.to_lowercase();
+        let value = value.map(|it| Self::checked(&name, it)).transpose()?;
+        self.pending();
+        store(&mut self.changed, name, value)
+    }
+
+    /// Ends the transaction, and keeps its changes unless they were local.
+    pub fn commit(&mut self) {
+        if let Some(pending) = self.pending.take() {
+            self.changed = pending.if_committed;
+        }
+    }
+
+    /// Ends the transaction, and undoes its changes.
+    pub fn roll_back(&mut self) {
+        if let Some(pending) = self.pending.take() {
+            self.changed = pending.if_rolled_back;
+        }
+    }
+
+    /// Must be called before the transaction's first change.
+    fn pending(&mut self) -> &mut Pending {
+        self.pending.get_or_insert_with(|| Pending {
+            if_committed: self.changed.clone(),
+            if_rolled_back: self.changed.clone(),
+        })
+    }
+
+    /// A value in the form in which it is kept, unless the setting cannot have it.
+    fn checked(name: &str, value: String) -> Result<String, SqlError> {
         let lower = value.to_lowercase();
-        if changes_answers(&name, &lower) {
+        if changes_answers(name, &lower) {
             return Err(SqlError::unsupported(format_args!("{name} = '{value}'")));
         }
-        let checked = match name.as_str() {
+        let checked = match name {
             "statement_timeout"
             | "idle_in_transaction_session_timeout"
             | "idle_session_timeout" => duration(&lower).map(|_| lower),
             KEEP_READS => keep_above(&lower).map(|_| lower),
-            "default_transaction_isolation" => Some(lower),
-            "default_transaction_read_only" => match lower.as_str() {
-                "on" | "true" | "yes" | "1" => Some("on".into()),
-                "off" | "false" | "no" | "0" => Some("off".into()),
-                _ => None,
-            },
+            "default_transaction_isolation" => isolation_level(&lower).map(|_| lower),
+            "default_transaction_read_only" => {
+                boolean(&lower).map(|is_on| if is_on { "on" } else { "off" }.into())
+            }
             _ => (name.len() + value.len() <= LENGTH_LIMIT_BYTES).then_some(value),
         };
-        let invalid = || SqlError::new("22023", format!("invalid value for parameter \"{name}\""));
-        let value = checked.ok_or_else(invalid)?;
-        if self.changed.len() >= CHANGED_LIMIT && !self.changed.contains_key(&name) {
-            return Err(SqlError::new("54000", "too many settings"));
-        }
-        self.changed.insert(name, value);
-        Ok(())
+        checked.ok_or_else(|| invalid_value(name))
     }
 
     pub fn reset(&mut self) {
+        self.pending().if_committed.clear();
         self.changed.clear();
     }
 
@@ -212,6 +251,43 @@ impl Settings {
     /// The value of a setting that is a time limit, unless it is off.
     pub fn timeout(&self, name: &str) -> Option<Duration> {
         duration(self.get(name).ok()?).filter(|limit| !limit.is_zero())
+    }
+}
+
+fn store(
+    values: &mut BTreeMap<String, String>,
+    name: String,
+    value: Option<String>,
+) -> Result<(), SqlError> {
+    match value {
+        Some(_) if values.len() >= CHANGED_LIMIT && !values.contains_key(&name) => {
+            return Err(SqlError::new("54000", "too many settings"));
+        }
+        Some(value) => values.insert(name, value),
+        None => values.remove(&name),
+    };
+    Ok(())
+}
+
+pub(crate) fn invalid_value(name: &str) -> SqlError {
+    SqlError::new("22023", format!("invalid value for parameter \"{name}\""))
+}
+
+pub(crate) fn isolation_level(text: &str) -> Option<TransactionIsolationLevel> {
+    match text {
+        "read uncommitted" => Some(TransactionIsolationLevel::ReadUncommitted),
+        "read committed" => Some(TransactionIsolationLevel::ReadCommitted),
+        "repeatable read" => Some(TransactionIsolationLevel::RepeatableRead),
+        "serializable" => Some(TransactionIsolationLevel::Serializable),
+        _ => None,
+    }
+}
+
+pub(crate) fn boolean(text: &str) -> Option<bool> {
+    match text {
+        "on" | "true" | "yes" | "1" => Some(true),
+        "off" | "false" | "no" | "0" => Some(false),
+        _ => None,
     }
 }
 

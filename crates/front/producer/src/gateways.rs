@@ -174,6 +174,7 @@ fn answer(batch: &Batch, response: &Response<Bytes>) -> Result<Answer, Error> {
         _ => Err(Error::Rejected {
             stream: batch.stream.into(),
             sequence: batch.sequence,
+            status: status.as_u16(),
             reason: said(),
         }),
     }

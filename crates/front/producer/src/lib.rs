@@ -14,6 +14,7 @@
 //! ```
 
 mod gateways;
+mod json;
 mod link;
 mod producer;
 
@@ -35,6 +36,8 @@ pub enum Error {
         stream: String,
         /// The batch's first number. A [`Producer`] has saved every record before it.
         sequence: u64,
+        /// The HTTP status. After 413, the same records may be taken in smaller batches.
+        status: u16,
         /// The status and the gateway's explanation, whose rows count from 1 within the batch.
         reason: String,
     },

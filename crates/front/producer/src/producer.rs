@@ -11,13 +11,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::json::Faithful;
 use crate::{Answer, Batch, Error, Gateways};
 
-/// Records that may wait to be sent. It is also the largest record.
+/// Records that may wait to be sent. A larger record waits alone.
 const QUEUE_BYTES: usize = 8 << 20;
+/// A gateway takes no larger body, and so no larger record.
+const MAX_BODY_BYTES: usize = 16 << 20;
 /// A batch takes no further record once it has this much, or this many.
 const FULL_BATCH_BYTES: usize = 1 << 20;
-const FULL_BATCH_RECORDS: u64 = 8192;
+const FULL_BATCH_RECORDS: usize = 8192;
 /// The least time between batches, unless they are full.
 const BATCH_SPACING: Duration = Duration::from_millis(20);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -75,9 +78,13 @@ impl Producer {
 
     /// Queues a record, whose fields are named as the stream's columns, and waits only if the queue
     /// is full. If this fails or is cancelled, the record was not queued and took no number.
+    ///
+    /// NaN and the infinities are kept. But `serde_json::json!` turns them into NULL before they get
+    /// here, so there write them as `"NaN"`, `"Infinity"` and `"-Infinity"`.
     pub async fn send(&mut self, record: &impl Serialize) -> Result<(), Error> {
         let line = json_line(record)?;
-        let room = self.room.clone().acquire_many_owned(line.len() as u32);
+        let bytes = line.len().min(QUEUE_BYTES) as u32;
+        let room = self.room.clone().acquire_many_owned(bytes);
         let room = room.await.map_err(|_| Error::Stopped)?;
         self.saved()?;
         self.queue.send((line, room)).map_err(|_| Error::Stopped)?;
@@ -107,9 +114,10 @@ impl Drop for Producer {
 }
 
 fn json_line(record: &impl Serialize) -> Result<Vec<u8>, Error> {
-    let mut line = serde_json::to_vec(record).map_err(|error| Error::Invalid(error.to_string()))?;
-    if !line.starts_with(b"{") || line.len() >= QUEUE_BYTES {
-        let reason = format!("a record must be a JSON object of under {QUEUE_BYTES} bytes");
+    let mut line =
+        serde_json::to_vec(&Faithful(record)).map_err(|error| Error::Invalid(error.to_string()))?;
+    if !line.starts_with(b"{") || line.len() >= MAX_BODY_BYTES {
+        let reason = format!("a record must be a JSON object of under {MAX_BODY_BYTES} bytes");
         return Err(Error::Invalid(reason));
     }
     // Raw JSON may span lines. Strings escape theirs, so these are only spacing.
@@ -127,31 +135,47 @@ struct BatchSender {
 
 impl BatchSender {
     async fn run(self, mut queued: mpsc::UnboundedReceiver<Queued>, mut sequence: u64) {
-        while let Some((mut body, _)) = queued.recv().await {
-            let (mut records, mut due) = (1, Instant::now());
-            while body.len() < FULL_BATCH_BYTES && records < FULL_BATCH_RECORDS {
+        while let Some((first, _)) = queued.recv().await {
+            let (mut bytes, mut due) = (first.len(), Instant::now());
+            let mut lines = vec![first];
+            while bytes < FULL_BATCH_BYTES && lines.len() < FULL_BATCH_RECORDS {
                 let Ok((line, _)) = queued.try_recv() else {
                     due += BATCH_SPACING;
                     break;
                 };
-                body.extend(line);
-                records += 1;
+                bytes += line.len();
+                lines.push(line);
             }
-            let batch = Batch {
-                stream: &self.stream,
-                producer: &self.name,
-                sequence,
-                media_type: "application/x-ndjson",
-                body: body.into(),
-            };
-            sequence += records;
-            let outcome = self.deliver(&batch).await.map(|()| sequence);
+            let outcome = self.save(&lines, sequence).await;
+            sequence += lines.len() as u64;
             let failed = outcome.is_err();
             if self.report.send(outcome).is_err() || failed {
                 return;
             }
             sleep_until(due).await;
         }
+    }
+
+    /// Saves `lines` in order, and returns the number that follows them. They go as one batch, unless
+    /// that proves too large: short lines can stand for wide records.
+    async fn save(&self, mut lines: &[Vec<u8>], mut sequence: u64) -> Result<u64, Error> {
+        let mut count = lines.len();
+        while !lines.is_empty() {
+            count = count.min(lines.len());
+            let batch = Batch {
+                stream: &self.stream,
+                producer: &self.name,
+                sequence,
+                media_type: "application/x-ndjson",
+                body: lines[..count].concat().into(),
+            };
+            match self.deliver(&batch).await {
+                Ok(()) => (lines, sequence) = (&lines[count..], sequence + count as u64),
+                Err(Error::Rejected { status: 413, .. }) if count > 1 => count = count.div_ceil(2),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(sequence)
     }
 
     async fn deliver(&self, batch: &Batch<'_>) -> Result<(), Error> {

@@ -1,14 +1,13 @@
 //! Splits SQL text into statements and says who should run each.
 
 use sqlparser::ast;
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
 use crate::definition::Definition;
 use crate::tokens::{self, Source, is_word, parse_word};
-use crate::{SqlError, syntax};
+use crate::{SqlError, lower, syntax};
 
 /// One statement of a client's text.
 #[derive(Clone, Debug, PartialEq)]
@@ -101,9 +100,7 @@ fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
         Ok(parser.parse_query()?)
     } else {
         let everything = format!("SELECT * FROM {}", parser.parse_object_name(false)?);
-        Ok(Parser::new(&PostgreSqlDialect {})
-            .try_with_sql(&everything)?
-            .parse_query()?)
+        lower::parse(&everything).map(Box::new)
     }
 }
 

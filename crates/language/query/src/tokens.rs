@@ -45,6 +45,10 @@ fn check_spellings(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
                 && matches!(&next.token, Token::Word(word) if word.quote_style.is_none())
         };
         match &token.token {
+            Token::Word(word) if is_misprinted(&word.value, '"') => {
+                let what = "a name with a double quote after a backslash or after another one";
+                return Err(SqlError::unsupported(what));
+            }
             Token::DoubleEq => return Err(SqlError::new("42883", "operator does not exist: ==")),
             Token::Number(digits, _)
                 if digits.contains('_') || next.is_some_and(is_joined_to_word) =>
@@ -93,7 +97,7 @@ pub(crate) fn split(sql: &str) -> Result<Vec<Source<'_>>, SqlError> {
         Tokenizer::new(&PostgreSqlDialect {}, sql)
             .tokenize_with_location_into_buf_with_mapper(&mut tokens, |token| {
                 size.count(&token.token);
-                token
+                printable(token)
             })
             .map_err(|error| tokenizer_error(sql, error))
     })?;
@@ -116,6 +120,23 @@ pub(crate) fn split(sql: &str) -> Result<Vec<Source<'_>>, SqlError> {
         statements.push(Source { text, tokens });
     }
     Ok(statements)
+}
+
+/// Whether the parser's printer would take a `quote` in `text` to be escaped already. Trees are
+/// printed and parsed again, and such a text would come back changed, or partly as SQL.
+fn is_misprinted(text: &str, quote: char) -> bool {
+    let mut quotes = text.match_indices(quote);
+    quotes.any(|(at, _)| text[..at].ends_with([quote, '\\']))
+}
+
+/// Turns a string that would be misprinted into an equal `E'...'` string, which never is.
+fn printable(mut token: TokenWithSpan) -> TokenWithSpan {
+    if let Token::SingleQuotedString(text) = &mut token.token
+        && is_misprinted(text, '\'')
+    {
+        token.token = Token::EscapedStringLiteral(std::mem::take(text));
+    }
+    token
 }
 
 /// The tokenizer calls an `E'...'` string unterminated also when it cannot read one of its escapes.

@@ -26,7 +26,7 @@ use crate::{Fresh, Malformed, Producer, Tally};
 const ENTRY_IDS_KEPT: usize = 4096;
 
 /// The sequence numbers that a partition has held so far. Cloning it is O(1).
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
     streams: OrdMap<u64, StreamSeen>,
     /// The ids of the latest entries with unnumbered records, oldest first. Repeats are listed too,
@@ -34,7 +34,7 @@ pub struct Seen {
     unnumbered_entries: Vector<u64>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct StreamSeen {
     producers: OrdMap<Producer, ProducerSeen>,
     tally: Tally,
@@ -181,11 +181,36 @@ impl StreamSeen {
 }
 
 /// A set of sequence numbers: all below `next`, and ranges above it that touch nothing.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Numbers {
     next: u64,
     /// Each range's end, by its start.
     beyond: OrdMap<u64, u64>,
+}
+
+/// Use this in place of `==` and `diff`, which in imbl 6.1 can miss a difference between two maps
+/// that share some of their nodes.
+fn same_entries<K: Ord, V: PartialEq>(left: &OrdMap<K, V>, right: &OrdMap<K, V>) -> bool {
+    left.ptr_eq(right) || left.iter().eq(right)
+}
+
+impl PartialEq for Seen {
+    fn eq(&self, other: &Self) -> bool {
+        same_entries(&self.streams, &other.streams)
+            && self.unnumbered_entries.iter().eq(&other.unnumbered_entries)
+    }
+}
+
+impl PartialEq for StreamSeen {
+    fn eq(&self, other: &Self) -> bool {
+        self.tally == other.tally && same_entries(&self.producers, &other.producers)
+    }
+}
+
+impl PartialEq for Numbers {
+    fn eq(&self, other: &Self) -> bool {
+        self.next == other.next && same_entries(&self.beyond, &other.beyond)
+    }
 }
 
 impl Numbers {

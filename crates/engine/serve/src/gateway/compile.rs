@@ -79,11 +79,10 @@ pub(super) fn needs_only_keys(view: &View, expr: &Expr) -> bool {
 /// Fills in the search's filters, and returns the conditions that read aggregates, HAVING's too.
 fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
     let view = &*selection.view;
-    let mut conditions = view
-        .having
-        .as_ref()
-        .map_or(&[][..], Expr::conjuncts)
-        .to_vec();
+    let having = view.having.iter().flat_map(Expr::conjuncts).cloned();
+    // A group whose key failed must be finished, or HAVING would hide its error.
+    let (on_failing_keys, mut conditions): (Vec<_>, Vec<_>) =
+        having.partition(|condition| reads_failing_key(view, condition));
     let mut slices = Slices::everything();
     for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
         let unfolded = unfold(view, conjunct);
@@ -93,11 +92,25 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
         }
     }
     search.keys = KeySet::new(slices.all);
-    let (on_keys, on_aggregates) = conditions
+    let (on_keys, mut on_aggregates): (_, Vec<_>) = conditions
         .into_iter()
         .partition(|c| needs_only_keys(view, c));
     search.key_filter = on_keys;
+    on_aggregates.extend(on_failing_keys);
     on_aggregates
+}
+
+/// Whether `expr` reads a group key that is NULL where it could not be computed.
+fn reads_failing_key(view: &View, expr: &Expr) -> bool {
+    let keys = expr
+        .columns()
+        .into_iter()
+        .filter(|&at| at < view.group_keys);
+    let variables = Vec::from_iter(keys.flat_map(|at| view.keys[at].columns()));
+    let mut bindings = view.aliases.iter().flat_map(|alias| &alias.bindings);
+    bindings.any(|(variable, value)| {
+        variables.contains(variable) && matches!(value, Expr::Call(Operator::Try, ..))
+    })
 }
 
 /// The keys that a selection's filter sets equal to constants. In a shared view, they say whose

@@ -180,6 +180,7 @@ impl Connection {
             Some(_) => TransactionStatus::Transaction,
             None => {
                 self.named.close_portals();
+                self.session.settings.commit();
                 TransactionStatus::Idle
             }
         };

@@ -14,6 +14,7 @@ use pgwire::messages::response::CommandComplete;
 use skewproof_query::{Column, SqlError};
 
 use super::connection::{Connection, send_rows};
+use super::expected::ExpectedColumns;
 use super::frontend::{Bind, Formats, Target};
 use super::values::{self, oid};
 use super::{Failure, report, type_lookup};
@@ -42,15 +43,16 @@ struct Prepared {
     /// The length of the statement, of its name and of its parameters' types.
     sql_bytes: usize,
     oids: Vec<u32>,
-    /// The result's types as the client was told them. It decodes every later result by these.
-    described: Option<Vec<u32>>,
+    /// The positions of the parameters that are used more than once.
+    repeated: Vec<usize>,
+    expected: ExpectedColumns,
 }
 
 struct Portal {
     /// The length of the statement, of the portal's name and of its parameters.
     sql_bytes: usize,
     formats: Formats,
-    described: Option<Vec<u32>>,
+    expected: ExpectedColumns,
     progress: Progress,
 }
 
@@ -86,7 +88,7 @@ impl Named {
         let portal = Portal {
             sql_bytes: name.len(),
             formats: Formats::default(),
-            described: None,
+            expected: ExpectedColumns::default(),
             progress: Progress::Rows {
                 table,
                 sent: 0,
@@ -163,13 +165,6 @@ impl Prepared {
     }
 }
 
-fn oids(columns: &[Column]) -> Vec<u32> {
-    columns
-        .iter()
-        .map(|column| values::oid_of(column.ty))
-        .collect()
-}
-
 fn admit<T>(
     named: &mut HashMap<String, T>,
     name: String,
@@ -198,13 +193,15 @@ impl Connection {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(SqlError::new("42601", message));
         };
-        oids.resize(oids.len().max(command.parameter_count()), oid::UNSPECIFIED);
+        let uses = command.parameter_uses();
+        oids.resize(oids.len().max(uses.len()), oid::UNSPECIFIED);
         let prepared = Prepared {
             command,
             listed_text: report::listed_text(sql),
             sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
             oids,
-            described: None,
+            repeated: (0..uses.len()).filter(|&at| uses[at] > 1).collect(),
+            expected: ExpectedColumns::default(),
         };
         admit(
             &mut self.named.statements,
@@ -232,7 +229,9 @@ impl Connection {
                 && bind.argument_formats.is_binary(at)
                 && bind.arguments[at].is_some()
         };
-        if (0..given).any(unreadable) {
+        // A parameter has one type, though each of its places might give a constant another.
+        let is_untyped = |&at: &usize| prepared.oids[at] == oid::UNSPECIFIED;
+        if (0..given).any(unreadable) || prepared.repeated.iter().any(is_untyped) {
             prepared.settle_types(&self.session).await?;
         }
         let parameters = (0..given).map(|at| {
@@ -249,7 +248,7 @@ impl Connection {
                 + bind.portal.len()
                 + arguments.map(|value| value.len()).sum::<usize>(),
             formats: bind.result_formats,
-            described: prepared.described.clone(),
+            expected: prepared.expected.clone(),
             progress: Progress::Waiting(command),
         };
         admit(
@@ -266,10 +265,14 @@ impl Connection {
     pub async fn describe(&mut self, target: Target) -> Result<(), SqlError> {
         let (columns, formats) = match target {
             Target::Statement(name) => (self.describe_statement(&name).await?, Formats::default()),
-            Target::Portal(name) => (
-                self.describe_portal(&name).await?,
-                self.named.portal(&name)?.formats.clone(),
-            ),
+            Target::Portal(name) => {
+                let columns = self.describe_portal(&name).await?;
+                let portal = self.named.portal(&name)?;
+                if let Some(columns) = &columns {
+                    portal.expected.describe_portal(columns)?;
+                }
+                (columns, portal.formats.clone())
+            }
         };
         match columns {
             Some(columns) => self.socket.send(values::describe(&columns, &formats)),
@@ -291,7 +294,7 @@ impl Connection {
             .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.describe_command(command).await?;
         let prepared = self.named.statement(name)?;
-        prepared.described = columns.as_deref().map(oids);
+        prepared.expected.describe_statement(columns.as_deref());
         self.socket
             .send(ParameterDescription::new(prepared.oids.clone()));
         Ok(columns)
@@ -344,18 +347,7 @@ impl Connection {
             Outcome::Fetched(table) => (table, "FETCH"),
             other => return Ok(Some(other)),
         };
-        let portal = self.named.portal(name)?;
-        if portal
-            .described
-            .as_ref()
-            .is_some_and(|described| *described != oids(&table.columns))
-        {
-            return Err(SqlError::new(
-                "0A000",
-                "cached plan must not change result type",
-            ));
-        }
-        portal.progress = Progress::Rows {
+        self.named.portal(name)?.progress = Progress::Rows {
             table,
             sent: 0,
             verb,
@@ -371,6 +363,7 @@ impl Connection {
         let Progress::Rows { table, sent, verb } = &mut portal.progress else {
             return Err(SqlError::new("55000", format!("portal \"{name}\" cannot be run")).into());
         };
+        portal.expected.check(&table.columns)?;
         let unsent = &table.rows[*sent..];
         let rows = &unsent[..unsent.len().min(row_limit.unwrap_or(usize::MAX))];
         *sent += rows.len();

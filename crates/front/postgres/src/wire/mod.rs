@@ -5,6 +5,7 @@ mod copy;
 mod copy_in;
 mod copy_rows;
 mod cursor;
+mod expected;
 mod extended;
 mod frontend;
 mod login;

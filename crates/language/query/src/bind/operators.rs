@@ -69,7 +69,30 @@ pub(super) fn is_distinct(left: Term, right: Term) -> Result<Expr, SqlError> {
     ))
 }
 
+/// As in PostgreSQL, the constants share one type, and each item that reads a column is compared by
+/// itself. So its type cannot change what the other items mean.
 pub(super) fn is_in(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
+    let varies = |item: &Term| matches!(item, Term::Typed(expr) if !expr.is_constant());
+    let is_like_sought = |item: &Term| item.ty().is_none_or(|ty| Some(ty) == sought.ty());
+    if !list.iter().any(varies) || list.iter().all(is_like_sought) {
+        return is_among(sought, list);
+    }
+    let (varying, constants): (Vec<_>, Vec<_>) = list.into_iter().partition(varies);
+    if let Term::Typed(copied) = &sought {
+        super::check_size(std::iter::repeat_n(copied, varying.len()))?;
+    }
+    let mut tests = Vec::new();
+    if !constants.is_empty() {
+        tests.push(is_among(sought.clone(), constants)?);
+    }
+    for item in varying {
+        tests.push(equal(sought.clone(), item)?);
+    }
+    Expr::connect(Operator::Or, tests).ok_or_else(|| SqlError::internal("IN has no items"))
+}
+
+/// Compares `sought` with each item, in the one type that holds them all.
+fn is_among(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
     let ty = sought.ty();
     let list = list.into_iter().map(|item| narrowed(item, ty));
     Ok(Expr::test(

@@ -3,7 +3,7 @@
 use super::from::{Reads, Sources};
 use super::storable::sort_key;
 use crate::expr::is_lossless;
-use crate::{Comparison, Expr, MAX_PRECISION, Operator, Type, Value, position_or_push};
+use crate::{Comparison, Expr, Operator, Type, Value, position_or_push};
 
 /// Sharing filters only saves traffic, and its work is the product of these, so it stops at them.
 const MAX_SHARING_MEMBERS: usize = 16;
@@ -23,6 +23,21 @@ pub(super) struct Class {
     pub ty: Type,
     /// False if all its equalities are `IS NOT DISTINCT FROM`, so that the members may all be NULL.
     pub rejects_null: bool,
+}
+
+impl Class {
+    fn meets(&self, other: &Self) -> bool {
+        (self.members.iter()).any(|member| other.members.contains(member))
+    }
+
+    /// The same equality between texts, for values that no stored type can all hold.
+    fn by_sort_keys(mut self) -> Self {
+        for member in &mut self.members {
+            member.expr = sort_key(&member.expr);
+        }
+        self.ty = Type::Text;
+        self
+    }
 }
 
 /// Every expression is over the wide row.
@@ -52,7 +67,8 @@ impl Predicates {
                     .for_each(|filters| filters.push(predicate.clone())),
                 Reads::One(source) => sorted.filters[source].push(predicate),
                 Reads::Several => match equality(sources, &predicate) {
-                    Some(class) => sorted.unite(class),
+                    Some(class) if sorted.has_type_for(&class) => sorted.unite(class),
+                    Some(class) => sorted.unite(class.by_sort_keys()),
                     None => sorted.conditions.push(predicate),
                 },
             }
@@ -70,22 +86,24 @@ impl Predicates {
         sorted
     }
 
-    /// Adds a class, merged with those that it shares a member with.
+    /// Whether one stored type holds the values of `class`, and of those that it would be merged with.
+    fn has_type_for(&self, class: &Class) -> bool {
+        let mut met = self.classes.iter().filter(|known| known.meets(class));
+        met.try_fold(class.ty, |ty, known| joined_as(known.ty, ty))
+            .is_some()
+    }
+
+    /// Adds a class, merged with those that it shares a member with. It must
+    /// [have a type](Self::has_type_for).
     fn unite(&mut self, mut class: Class) {
-        let meets = |known: &Class, class: &Class| {
-            class
-                .members
-                .iter()
-                .any(|member| known.members.contains(member))
-        };
         let place = self
             .classes
             .iter()
-            .position(|known| meets(known, &class))
+            .position(|known| known.meets(&class))
             .unwrap_or(self.classes.len());
         let met: Vec<_> = self
             .classes
-            .extract_if(.., |known| meets(known, &class))
+            .extract_if(.., |known| known.meets(&class))
             .collect();
         for mut known in met.into_iter().rev() {
             class
@@ -95,10 +113,7 @@ impl Predicates {
             class = Class {
                 members: known.members,
                 rejects_null: known.rejects_null || class.rejects_null,
-                ty: joined_as(known.ty, class.ty).unwrap_or(Type::decimal(
-                    MAX_PRECISION,
-                    known.ty.scale().max(class.ty.scale()),
-                )),
+                ty: joined_as(known.ty, class.ty).unwrap_or(class.ty),
             };
         }
         self.classes.insert(place, class);
@@ -182,16 +197,14 @@ fn equality(sources: &Sources, predicate: &Expr) -> Option<Class> {
     };
     let [left, right] = [member(sides.first()?)?, member(sides.last()?)?];
     let ty = joined_as(left.expr.ty(), right.expr.ty());
-    let mut members = vec![left, right];
-    if ty.is_none() {
-        for member in &mut members {
-            member.expr = sort_key(&member.expr);
-        }
-    }
-    Some(Class {
-        members,
+    let class = Class {
+        members: vec![left, right],
         ty: ty.unwrap_or(Type::Text),
         rejects_null,
+    };
+    Some(match ty {
+        Some(_) => class,
+        None => class.by_sort_keys(),
     })
 }
 

@@ -35,7 +35,7 @@ impl<'a> Variables<'a> {
         match self.sources.read_by(expr) {
             Reads::One(source)
                 if expr.can_fail()
-                    && self.sources.0.len() > 1
+                    && !self.reads_one_view()
                     && self.joined(source, expr).is_none() =>
             {
                 position_or_push(
@@ -53,6 +53,12 @@ impl<'a> Variables<'a> {
             Reads::One(source) => self.variable(source, expr),
             _ => self.across(expr),
         }
+    }
+
+    /// Whether the only source is another view. A key that fails then fails every read, as an error
+    /// of that view does. A kept read relies on it, since its reader may filter by the key.
+    fn reads_one_view(&self) -> bool {
+        matches!(&self.sources.0[..], [only] if only.stream.is_signed && only.stream.table.is_none())
     }
 
     /// Rewrites an expression from the wide row to variables. A part that can fail is not made a
@@ -76,8 +82,8 @@ impl<'a> Variables<'a> {
         }
     }
 
-    /// A key that fails is an error only if its record joins, which is how an aggregate's argument
-    /// fails. So each such key is also counted, by an aggregate that no output reads.
+    /// A key that fails is an error only of the groups that its record joins into, as an aggregate's
+    /// argument is. So each such key is also counted, by an aggregate that no output reads.
     pub fn failure_carriers(&self) -> impl Iterator<Item = Aggregate> {
         self.deferred
             .iter()

@@ -1,0 +1,28 @@
+# One listed value that failed broke every read
+
+## How it showed
+
+With one record whose `b` was 0, `SELECT k, a / b FROM t` failed every read, even of another `k`. So did `COUNT(DISTINCT a / b)`. In a join the opposite
+happened: `HAVING a / b > 2` on such a key hid the error.
+
+## The cause
+
+A key's failure was handed to its group only in views of several streams. And `HAVING` on keys alone was tested before a group was finished, when the
+failed key was just a NULL.
+
+## The fix
+
+A view of one stream now treats its keys as a join does. `HAVING` on a key that can fail is tested only when the group is finished.
+
+**Still open:** in a view of one table or one view, a key that fails still fails every read. Kept reads are such views, and their readers filter by keys. If the
+failure stayed in its group, whose key is NULL, a kept read would answer where a fresh one fails. A cure needs filters and lookups that also visit failed keys.
+
+## The test
+
+`test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). What is open is in
+[`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
+
+## The cost
+
+Such a key is computed twice for each record, and each group gains a counter. This was not measured. A read that filters on the failing key itself now leaves
+the record out, as it did in joins, where it used to fail. It changes how such views are compiled, so an older control log that defines one cannot be used.

@@ -1,0 +1,25 @@
+# Times that changed on their way in
+
+## How it showed
+
+Sent as text with no type, `$1` in `at >= $1 AND day >= $1` was a timestamp in one place and a date in the other. Earlier, offsets had been dropped from
+records and parameters, a `DATE` had dropped a posted time, and `INTERVAL '7 00:00:00'` had been seven seconds.
+
+## The cause
+
+A parameter was given a type only if its statement was described, or its value was binary. Otherwise each use was a quoted constant of its own.
+
+## The fix
+
+A parameter that is used more than once gets one type before it is bound. The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
+values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
+[the executor that shares the aggregates of views](ad-hoc-reads.md).
+
+## The test
+
+`test_a_time_parameter_keeps_its_zone_and_has_one_type` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). The earlier faults are covered there by
+`test_a_time_with_an_offset_is_saved_as_that_instant`, `test_a_view_agrees_with_postgresql` and `test_nan_hides_no_extreme`.
+
+## The cost
+
+Such a statement is planned once more, when it is first bound.
