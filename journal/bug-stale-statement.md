@@ -12,7 +12,8 @@ Only the numbers of the types were compared, and only if the statement itself ha
 ## The fix
 
 A statement and its portals share the names and types that the client last learnt (`wire/expected.rs`). Other columns are refused with `0A000`,
-as in PostgreSQL. A client that describes only portals learns the new columns each time, and is not refused.
+as in PostgreSQL, and with the field by which drivers know to prepare again.
+A client that describes only portals learns the new columns each time, and is not refused.
 
 ## The test
 

@@ -11,7 +11,10 @@ A parameter was given a type only if its statement was described, or its value w
 
 ## The fix
 
-A parameter that is used more than once gets one type before it is bound. The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
+A parameter that is used more than once gets one type before it is bound, and an `INSERT` that would give it two fails with `42P08`.
+An `UPDATE` that is not described still reads it anew in each place, so that no assignment loses part of it.
+
+The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
 [the executor that shares the aggregates of views](ad-hoc-reads.md).
 

@@ -121,6 +121,12 @@ def test_a_time_parameter_keeps_its_zone_and_has_one_type(both, condition, value
     assert keys(both[0]) == keys(both[1])
 
 
+def test_one_parameter_cannot_fill_columns_of_two_types(both):
+    for connection in both:
+        with pytest.raises(errors.AmbiguousParameter):
+            connection.execute("INSERT INTO t (at, day) VALUES (%(at)s, %(at)s)", {"at": "2027-01-04 12:00"})
+
+
 def test_a_time_with_an_offset_is_saved_as_that_instant(cluster):
     zoned = "2027-01-04T23:00:00+02:00"
     cluster.sql("CREATE STREAM zoned (at TIMESTAMP, day DATE); CREATE MATERIALIZED VIEW instants AS SELECT at FROM zoned")
@@ -138,7 +144,7 @@ def test_a_prepared_statement_is_refused_once_its_columns_are_swapped(cluster, p
         statement = await db.prepare("SELECT * FROM swapped")
         assert dict(await statement.fetchrow()) == dict(await db.fetchrow("SELECT * FROM swapped")) == {"a": 8, "b": 3}
         define(cluster, "swapped", "SELECT max(b) AS b, max(a) AS a FROM t")
-        with pytest.raises((asyncpg.FeatureNotSupportedError, asyncpg.InvalidCachedStatementError)):
+        with pytest.raises(asyncpg.InvalidCachedStatementError):
             await statement.fetchrow()
         # This one is in the driver's own cache, so the driver prepares it again.
         assert dict(await db.fetchrow("SELECT * FROM swapped")) == {"a": 8, "b": 3}

@@ -10,6 +10,8 @@ use skewproof_query::{Column, SqlError};
 
 use super::values;
 
+pub(super) const CHANGED_RESULT: &str = "cached plan must not change result type";
+
 /// Shared by a statement and its portals.
 #[derive(Clone, Default)]
 pub(super) struct ExpectedColumns(Arc<Mutex<Learnt>>);
@@ -43,8 +45,7 @@ impl ExpectedColumns {
     pub fn check(&self, columns: &[Column]) -> Result<(), SqlError> {
         let found = fields(columns);
         if *self.learnt().fields.get_or_insert_with(|| found.clone()) != found {
-            let message = "cached plan must not change result type";
-            return Err(SqlError::new("0A000", message));
+            return Err(SqlError::new("0A000", CHANGED_RESULT));
         }
         Ok(())
     }

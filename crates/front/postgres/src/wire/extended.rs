@@ -11,7 +11,7 @@ use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, ParseComplete, PortalSuspended,
 };
 use pgwire::messages::response::CommandComplete;
-use skewproof_query::{Column, SqlError};
+use skewproof_query::{Column, SqlError, ast};
 
 use super::connection::{Connection, send_rows};
 use super::expected::ExpectedColumns;
@@ -153,12 +153,19 @@ impl Prepared {
         if !self.oids.contains(&oid::UNSPECIFIED) {
             return Ok(());
         }
-        let inferred: HashMap<_, _> = session.infer(&self.command).await?.into_iter().collect();
+        let mut inferred = HashMap::new();
+        for (position, ty) in session.infer(&self.command).await? {
+            let oid = values::oid_of(ty);
+            if *inferred.entry(position).or_insert(oid) != oid
+                && self.oids.get(position) == Some(&oid::UNSPECIFIED)
+            {
+                let message = format!("inconsistent types deduced for parameter ${}", position + 1);
+                return Err(SqlError::new("42P08", message));
+            }
+        }
         for (position, oid) in self.oids.iter_mut().enumerate() {
             if *oid == oid::UNSPECIFIED {
-                *oid = inferred
-                    .get(&position)
-                    .map_or(oid::TEXT, |&ty| values::oid_of(ty));
+                *oid = inferred.get(&position).copied().unwrap_or(oid::TEXT);
             }
         }
         Ok(())
@@ -195,12 +202,16 @@ impl Connection {
         };
         let uses = command.parameter_uses();
         oids.resize(oids.len().max(uses.len()), oid::UNSPECIFIED);
+        // One type could lose part of a value that an UPDATE assigns to columns of two types.
+        let is_update =
+            matches!(&command, Command::Write(it) if matches!(**it, ast::Statement::Update(_)));
+        let repeated = (0..uses.len()).filter(|&at| uses[at] > 1 && !is_update);
         let prepared = Prepared {
             command,
             listed_text: report::listed_text(sql),
             sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
             oids,
-            repeated: (0..uses.len()).filter(|&at| uses[at] > 1).collect(),
+            repeated: repeated.collect(),
             expected: ExpectedColumns::default(),
         };
         admit(

@@ -12,6 +12,8 @@ use skewproof_query::SqlError;
 use skewproof_security::Acceptor;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::expected::CHANGED_RESULT;
+
 const GREETING_LIMIT_BYTES: usize = 10_000;
 const MESSAGE_LIMIT_BYTES: usize = 16 << 20;
 const FULL_BYTES: usize = 64 << 10;
@@ -125,12 +127,16 @@ impl Socket {
     /// Sends an error, or a notice if `severity` is `WARNING`.
     pub fn report(&mut self, severity: &str, error: &SqlError) {
         let message = &error.message[..error.message.floor_char_boundary(REPORT_LIMIT_BYTES)];
-        let fields = vec![
+        let mut fields = vec![
             (b'S', severity.to_owned()),
             (b'V', severity.to_owned()),
             (b'C', error.code.clone()),
             (b'M', message.replace('\0', " ")),
         ];
+        // Drivers prepare a statement again only if the error names this routine of PostgreSQL's.
+        if message == CHANGED_RESULT {
+            fields.push((b'R', "RevalidateCachedQuery".into()));
+        }
         match severity {
             "WARNING" => self.send(NoticeResponse::new(fields)),
             _ => self.send(ErrorResponse::new(fields)),
