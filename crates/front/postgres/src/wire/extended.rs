@@ -11,9 +11,10 @@ use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, ParseComplete, PortalSuspended,
 };
 use pgwire::messages::response::CommandComplete;
-use skewproof_query::{Column, SqlError};
+use skewproof_query::{Column, SqlError, ast};
 
 use super::connection::{Connection, send_rows};
+use super::expected::ExpectedColumns;
 use super::frontend::{Bind, Formats, Target};
 use super::values::{self, oid};
 use super::{Failure, report, type_lookup};
@@ -42,15 +43,16 @@ struct Prepared {
     /// The length of the statement, of its name and of its parameters' types.
     sql_bytes: usize,
     oids: Vec<u32>,
-    /// The result's types as the client was told them. It decodes every later result by these.
-    described: Option<Vec<u32>>,
+    /// The positions of the parameters that are used more than once.
+    repeated: Vec<usize>,
+    expected: ExpectedColumns,
 }
 
 struct Portal {
     /// The length of the statement, of the portal's name and of its parameters.
     sql_bytes: usize,
     formats: Formats,
-    described: Option<Vec<u32>>,
+    expected: ExpectedColumns,
     progress: Progress,
 }
 
@@ -86,7 +88,7 @@ impl Named {
         let portal = Portal {
             sql_bytes: name.len(),
             formats: Formats::default(),
-            described: None,
+            expected: ExpectedColumns::default(),
             progress: Progress::Rows {
                 table,
                 sent: 0,
@@ -151,23 +153,23 @@ impl Prepared {
         if !self.oids.contains(&oid::UNSPECIFIED) {
             return Ok(());
         }
-        let inferred: HashMap<_, _> = session.infer(&self.command).await?.into_iter().collect();
+        let mut inferred = HashMap::new();
+        for (position, ty) in session.infer(&self.command).await? {
+            let oid = values::oid_of(ty);
+            if *inferred.entry(position).or_insert(oid) != oid
+                && self.oids.get(position) == Some(&oid::UNSPECIFIED)
+            {
+                let message = format!("inconsistent types deduced for parameter ${}", position + 1);
+                return Err(SqlError::new("42P08", message));
+            }
+        }
         for (position, oid) in self.oids.iter_mut().enumerate() {
             if *oid == oid::UNSPECIFIED {
-                *oid = inferred
-                    .get(&position)
-                    .map_or(oid::TEXT, |&ty| values::oid_of(ty));
+                *oid = inferred.get(&position).copied().unwrap_or(oid::TEXT);
             }
         }
         Ok(())
     }
-}
-
-fn oids(columns: &[Column]) -> Vec<u32> {
-    columns
-        .iter()
-        .map(|column| values::oid_of(column.ty))
-        .collect()
 }
 
 fn admit<T>(
@@ -198,13 +200,19 @@ impl Connection {
             let message = "cannot insert multiple commands into a prepared statement";
             return Err(SqlError::new("42601", message));
         };
-        oids.resize(oids.len().max(command.parameter_count()), oid::UNSPECIFIED);
+        let uses = command.parameter_uses();
+        oids.resize(oids.len().max(uses.len()), oid::UNSPECIFIED);
+        // One type could lose part of a value that an UPDATE assigns to columns of two types.
+        let is_update =
+            matches!(&command, Command::Write(it) if matches!(**it, ast::Statement::Update(_)));
+        let repeated = (0..uses.len()).filter(|&at| uses[at] > 1 && !is_update);
         let prepared = Prepared {
             command,
             listed_text: report::listed_text(sql),
             sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
             oids,
-            described: None,
+            repeated: repeated.collect(),
+            expected: ExpectedColumns::default(),
         };
         admit(
             &mut self.named.statements,
@@ -232,7 +240,9 @@ impl Connection {
                 && bind.argument_formats.is_binary(at)
                 && bind.arguments[at].is_some()
         };
-        if (0..given).any(unreadable) {
+        // A parameter has one type, though each of its places might give a constant another.
+        let is_untyped = |&at: &usize| prepared.oids[at] == oid::UNSPECIFIED;
+        if (0..given).any(unreadable) || prepared.repeated.iter().any(is_untyped) {
             prepared.settle_types(&self.session).await?;
         }
         let parameters = (0..given).map(|at| {
@@ -249,7 +259,7 @@ impl Connection {
                 + bind.portal.len()
                 + arguments.map(|value| value.len()).sum::<usize>(),
             formats: bind.result_formats,
-            described: prepared.described.clone(),
+            expected: prepared.expected.clone(),
             progress: Progress::Waiting(command),
         };
         admit(
@@ -266,10 +276,14 @@ impl Connection {
     pub async fn describe(&mut self, target: Target) -> Result<(), SqlError> {
         let (columns, formats) = match target {
             Target::Statement(name) => (self.describe_statement(&name).await?, Formats::default()),
-            Target::Portal(name) => (
-                self.describe_portal(&name).await?,
-                self.named.portal(&name)?.formats.clone(),
-            ),
+            Target::Portal(name) => {
+                let columns = self.describe_portal(&name).await?;
+                let portal = self.named.portal(&name)?;
+                if let Some(columns) = &columns {
+                    portal.expected.describe_portal(columns)?;
+                }
+                (columns, portal.formats.clone())
+            }
         };
         match columns {
             Some(columns) => self.socket.send(values::describe(&columns, &formats)),
@@ -291,7 +305,7 @@ impl Connection {
             .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.describe_command(command).await?;
         let prepared = self.named.statement(name)?;
-        prepared.described = columns.as_deref().map(oids);
+        prepared.expected.describe_statement(columns.as_deref());
         self.socket
             .send(ParameterDescription::new(prepared.oids.clone()));
         Ok(columns)
@@ -344,18 +358,7 @@ impl Connection {
             Outcome::Fetched(table) => (table, "FETCH"),
             other => return Ok(Some(other)),
         };
-        let portal = self.named.portal(name)?;
-        if portal
-            .described
-            .as_ref()
-            .is_some_and(|described| *described != oids(&table.columns))
-        {
-            return Err(SqlError::new(
-                "0A000",
-                "cached plan must not change result type",
-            ));
-        }
-        portal.progress = Progress::Rows {
+        self.named.portal(name)?.progress = Progress::Rows {
             table,
             sent: 0,
             verb,
@@ -371,6 +374,7 @@ impl Connection {
         let Progress::Rows { table, sent, verb } = &mut portal.progress else {
             return Err(SqlError::new("55000", format!("portal \"{name}\" cannot be run")).into());
         };
+        portal.expected.check(&table.columns)?;
         let unsent = &table.rows[*sent..];
         let rows = &unsent[..unsent.len().min(row_limit.unwrap_or(usize::MAX))];
         *sent += rows.len();
