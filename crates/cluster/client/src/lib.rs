@@ -38,7 +38,7 @@ mod subscriptions;
 mod summary;
 mod writer;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,7 +48,7 @@ use skewproof_control::{Command, ControlState, Lifecycle, Version, timing, try_d
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
-use skewproof_net::{Call, Endpoint, Incoming, Reply, Status};
+use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
 use skewproof_serve::{ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
