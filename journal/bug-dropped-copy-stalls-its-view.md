@@ -10,4 +10,4 @@ longer takes, and the worker reports that wait as the view's.
 
 **The fix.** None yet. A cell should drop the queued versions that it no longer takes.
 
-**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held` in `tests/test_known_issues_checked.py`. It depends on timing, and failed in two runs of three.
+**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held` in `tests/test_known_issues_checked.py`. It depends on timing, and failed in three runs of five.
