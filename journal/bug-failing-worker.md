@@ -9,4 +9,4 @@ The other workers, which stopped saving at any eviction, now do so only when it 
 
 **The test.** [`test_failing_worker.py`](../tests/test_failing_worker.py), which then also recovers a cell. Before, no checkpoint completed in two minutes.
 
-**The cost.** None in speed or formats. A worker that lives just long enough to be given cells each time, and a router that keeps dying, can still cancel every attempt.
+**The cost.** None in speed or formats. A worker that lives just long enough to be given cells each time, and [a router that keeps dying](bug-failing-router.md), can still cancel every attempt.

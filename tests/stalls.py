@@ -1,10 +1,16 @@
 """What the tests of stalls share."""
 
+import contextlib
 import os
 import re
+import signal
+import threading
+import time
 from pathlib import Path
 
 import pytest
+
+from harness import is_running
 
 LONGEST_SECONDS = 90
 
@@ -31,3 +37,34 @@ def cpu_seconds(cluster):
 
 def csv(header, rows):
     return "".join(f"{row}\n" for row in [header, *rows]).encode()
+
+
+@contextlib.contextmanager
+def repeating(action):
+    """Calls `action` over and over in another thread, and at the end lets the last call finish."""
+    ended = threading.Event()
+
+    def repeat():
+        while not ended.is_set():
+            action()
+
+    thread = threading.Thread(target=repeat, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        ended.set()
+        thread.join()
+
+
+def starved(cluster, share):
+    """A context in which workers and routers run for only this share of every 100 ms, as under a CPU quota."""
+    pids = [node["pid"] for role in ("worker", "router") for node in cluster.nodes(role)]
+
+    def throttle():
+        for number, part in (signal.SIGSTOP, 1 - share), (signal.SIGCONT, share):
+            for pid in filter(is_running, pids):
+                os.kill(pid, number)
+            time.sleep(part / 10)
+
+    return repeating(throttle)

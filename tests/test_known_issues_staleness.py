@@ -65,9 +65,12 @@ def test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber(tmp_p
         def poll(zone):
             query = f"SELECT job % 50, avg(cpu) FROM peaks WHERE machine % {dashboards} = {zone} GROUP BY 1"
             with cluster.connect() as connection:
+                # The pool waits for its threads even after the test has been cut short.
+                connection.execute("SET statement_timeout = '30s'")
                 while time.monotonic() < end:
                     started = time.monotonic()
-                    connection.execute(query)
+                    with contextlib.suppress(psycopg.errors.QueryCanceled):
+                        connection.execute(query)
                     waits.append(time.monotonic() - started)
                     time.sleep(1)
 
