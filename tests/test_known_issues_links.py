@@ -15,7 +15,8 @@ from stalls import known_issue
 @pytest.mark.parametrize("case", ["router", "gateway", "worker", "drain", "broker"])
 def test_the_cluster_goes_on_beside_a_bad_link(tmp_path, case):
     if case == "broker":
-        subprocess.run([ROOT / "scripts/kafka", "fetch"], check=True, stdout=subprocess.DEVNULL)
+        # Other tests share the download, so it must not be killed if this one is cut short.
+        assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
     command = [sys.executable, "-m", "faults.partial", case, tmp_path]
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode
     assert code != STALLED, "it stalled for as long as the links were cut"
