@@ -30,9 +30,9 @@ The runs showed one known bug: of 401 writes that reported a timeout, 75 had tak
 | Bug | What it costs |
 |---|---|
 | [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md) | The view cannot be read, and is then suspended. |
-| [A minute without a router suspends healthy views](bug-suspended-without-a-router.md) | Those views, for good if their input is trimmed. |
-| [Sharing loses small views](bug-shared-view-after-trimming.md) | Those views, for good. |
-| [An UPDATE of the key destroys rows](bug-update-of-a-key.md) | Rows, without an error. |
+| [A minute without a router suspends healthy views](bug-suspended-by-outage.md) | Those views, for good if their input is trimmed. |
+| [Sharing loses small views](bug-shared-view-lost.md) | Those views, for good. |
+| [An UPDATE of the key destroys rows](bug-moved-keys.md) | Rows, without an error. |
 | [A recovery removes a late row](bug-recovery-removes-a-late-row.md) | An acknowledged row. |
 | [A large statement is seen in parts](bug-statement-in-parts.md) | Answers that show half of a statement. |
 | [Replacing a view swaps its reader's columns](bug-replace-swaps-a-readers-columns.md) | Wrong answers. |

@@ -173,7 +173,8 @@ pub(super) fn update(
     }
     let taken = BTreeSet::from_iter(changes.iter().map(|(_, new)| key(table, new)));
     let (mut batches, count) = (Batches::new(stream.clone()), changes.len());
-    if taken.len() < count {
+    // A NULL key is refused too, but as a NULL, when the batch is checked.
+    if taken.len() < count && !taken.iter().flatten().any(Value::is_null) {
         return Err(duplicate_key(stream));
     }
     for (old, new) in changes {
