@@ -12,9 +12,15 @@ another mark is held before Kafka starts, and does not say how far its logs go. 
 A single foreign segment carries no mark. So a controller also compares each segment's first batch with the other two, before it says how far
 its log goes, and sets its log aside if they agree on other bytes for that epoch and offset (`MetadataFiles.compare`).
 
-**The tests.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
+Two more have no mark: the disk of a cluster that ran unguarded or before the marks, and a snapshot that is copied alone. But formatting gives each disk a
+random id, which its broker's registration puts in the metadata. So an unmarked disk is held if its metadata names itself and neither marked controller's
+disk. A latest snapshot that does not name its disk is set aside, unless the log starts where it ends, as after the leader has sent one.
+
+**The tests.** `tests/test_kafka_former_cluster.py` has those two. For the rest, `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
 `a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`.
 
-**The cost.** One small file, and `GET /lineage`. A node checks its disk only once another controller has answered. After an outage, the other two wait
-until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start; a foreign disk that never had one is not recognised,
-nor is a foreign snapshot that is copied alone.
+**The cost.** One small file, `GET /lineage` and `GET /disk`. A node checks its disk only once another controller has answered. After an outage, the other two wait
+until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start. An unmarked backup from before both other disks were replaced is held too.
+
+**What is left.** A foreign snapshot is believed if it takes the very name of one that the leader sent, as `tests/test_known_issues_controllers.py` shows.
+Asking that it name another controller's disk would not do: after all three disks have been replaced in turn, every controller would drop its metadata.

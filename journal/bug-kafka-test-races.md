@@ -11,7 +11,8 @@ One cause was [a bug in the guard](bug-forgetful-controller.md). The others were
 | Fixed sleeps stood for an election, a deletion or replication. | The state is awaited, on each broker where that matters. Sleeps remain where a test gives Kafka time to do harm. |
 | Two brokers were stopped together, and the second needed the first's controller to stop cleanly. | A third controller runs meanwhile. |
 | The tests of power loss and of a full disk returned early if they could not mount a disk. | They fail. |
+| A disk came back from a power cut still dead, if any process had made a mount namespace meanwhile. That kept the old file system, and `mount` reused its loop device. | The image is copied to a new file before it is mounted again. |
 
-Where an entry may land twice, first occurrences are compared in order. The outage tests now check order too. No limit was changed.
+Only where an entry has been sent twice are first occurrences compared, in order. The outage tests now check order too. No limit was changed.
 
 **The cost.** `scripts/test kafka` needs root and loop devices to pass.

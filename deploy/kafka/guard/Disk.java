@@ -1,5 +1,6 @@
 package skewproof;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -15,12 +16,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A node's data directory: how far each log in it goes, and what must be done to it before Kafka may start. */
 record Disk(Path dir) {
     static final String METADATA = "__cluster_metadata-0";
     private static final String SKEWPROOF_PARTITION = ".*-(control|input|checkpoints)-\\d+";
+    private static final Pattern DIRECTORY_ID = Pattern.compile("(?m)^directory\\.id=([\\w-]{22})$");
     /**
      * Kafka believes these files, and nothing checks them. It is safe without each.
      *
@@ -65,6 +68,13 @@ record Disk(Path dir) {
     Predicate<String> skewproofPartitions() throws IOException {
         Map<String, Long> compacted = offsets("cleaner-offset-checkpoint");
         return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
+    }
+
+    /** The random id that this disk was given when it was formatted, or "" if that cannot be read. */
+    String id() throws IOException {
+        Path file = dir.resolve("meta.properties");
+        Matcher id = DIRECTORY_ID.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+        return id.find() ? id.group(1) : "";
     }
 
     /** The controller's log, or its latest snapshot. */

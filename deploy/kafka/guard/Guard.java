@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * GET  /report                       a {@link Report}
  * GET  /lineage                      its disk's {@link Lineage#mark}
+ * GET  /disk                         its {@link Disk#id}
  * GET  /order/ID                     whether an operator here is recovering without that node: see {@link Orders}
  * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
@@ -184,6 +185,8 @@ public final class Guard {
                 answer = new Report(stage, awaited, stage == Report.Stage.HELD ? null : node.quorum(), scrubber.damage());
             } else if (request.equals("GET /lineage")) {
                 answer = Lineage.mark(disk);
+            } else if (request.equals("GET /disk")) {
+                answer = disk.id();
             } else if (request.matches("GET /order/\\d{1,9}")) {
                 answer = orders.isGivenHere(Integer.parseInt(path[2]));
             } else if (request.equals("GET /epoch")) {

@@ -17,7 +17,8 @@ import java.util.UUID;
  *
  * <p>Kafka's cluster id cannot: each machine works it out from the addresses, so a cluster that is made anew there has
  * the same one. Instead the first controller draws a random mark when all three first meet, and every disk without a
- * mark takes it. A disk with another mark is held, unchanged, and tells nobody how far its logs go.
+ * mark takes it. A disk with another mark is held, unchanged, and tells nobody how far its logs go. So is one
+ * without a mark whose metadata knows neither of the two marked disks.
  */
 record Lineage(int self, List<Integer> voters, Peers peers, Disk disk) {
     static final String NONE = "";
@@ -25,7 +26,7 @@ record Lineage(int self, List<Integer> voters, Peers peers, Disk disk) {
     void check() throws Hold, IOException {
         String own = mark(disk);
         String clusters = clustersMark();
-        if (own.equals(NONE)) {
+        if (own.equals(NONE) && !isStranger()) {
             Files.createDirectories(file(disk).getParent());
             Disk.replace(file(disk), (clusters + "\n").repeat(2).getBytes(ISO_8859_1));
         } else if (!own.equals(clusters)) {
@@ -37,6 +38,24 @@ record Lineage(int self, List<Integer> voters, Peers peers, Disk disk) {
     static String mark(Disk disk) throws IOException {
         List<String> lines = Files.exists(file(disk)) ? Files.readAllLines(file(disk), ISO_8859_1) : List.of();
         return lines.size() == 2 && lines.get(0).equals(lines.get(1)) ? lines.get(0) : NONE;
+    }
+
+    /** Whether this disk has served in a cluster that had neither of the other controllers' disks, which are marked. */
+    private boolean isStranger() throws Hold, IOException {
+        if (disk.id().isEmpty() || !MetadataFiles.names(disk, disk.id())) {
+            return false;
+        }
+        List<Integer> others = voters.stream().filter(id -> id != self).toList();
+        if (!hasMajority(peers.marks(others, Lineage::hasMajority))) {
+            return false;
+        }
+        for (int id : others) {
+            String theirs = peers.diskId(id);
+            if (theirs.isEmpty() || MetadataFiles.names(disk, theirs)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private String clustersMark() throws Hold {

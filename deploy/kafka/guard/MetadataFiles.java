@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 record MetadataFiles(Path folder) {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
     private static final byte[] TOPIC_ID = "version: 0\ntopic_id: AAAAAAAAAAAAAAAAAAAAAQ".getBytes(ISO_8859_1);
+    private static final String SNAPSHOTS = "\\d{20}-\\d{10}\\.checkpoint";
+    private static final String SEGMENTS = "\\d{20}\\.log";
     private static final String LOG_FILES = "\\d{20}\\.(log|index|timeindex|snapshot)|leader-epoch-checkpoint";
     // Where more fields of a record batch start: see Segment. In a control batch, the first record's key is its type.
     private static final int MAGIC = 16;
@@ -34,26 +37,56 @@ record MetadataFiles(Path folder) {
 
     /** Kafka must not have read the disk yet. */
     static void mend(Disk disk) throws IOException {
-        new MetadataFiles(disk.dir().resolve(Disk.METADATA)).mend();
+        new MetadataFiles(disk.dir().resolve(Disk.METADATA)).mend(disk.id());
     }
 
-    private void mend() throws IOException {
+    private void mend(String diskId) throws IOException {
         Path topicId = folder.resolve("partition.metadata");
         if (Files.exists(topicId) && !Arrays.equals(Files.readAllBytes(topicId), TOPIC_ID)) {
             Disk.replace(topicId, TOPIC_ID);
         }
-        long covered = 0;
-        for (Path snapshot : Disk.list(folder, "\\d{20}-\\d{10}\\.checkpoint")) {
-            if (isWhole(ByteBuffer.wrap(Files.readAllBytes(snapshot)))) {
-                covered = offsetOf(snapshot);
-            } else {
+        for (Path snapshot : Disk.list(folder, SNAPSHOTS)) {
+            if (!isWhole(ByteBuffer.wrap(Files.readAllBytes(snapshot)))) {
                 setAside(List.of(snapshot), "a snapshot is damaged");
             }
         }
-        List<Path> segments = Disk.list(folder, "\\d{20}\\.log");
-        if (!segments.isEmpty() && offsetOf(segments.get(0)) > covered) {
+        List<Path> segments = Disk.list(folder, SEGMENTS);
+        long logStart = segments.isEmpty() ? 0 : offsetOf(segments.get(0));
+        if (logStart > setAsideStrangeSnapshots(diskId, logStart)) {
             setAside(Disk.list(folder, LOG_FILES), "no snapshot leads up to the log");
         }
+    }
+
+    /**
+     * Kafka believes the latest snapshot. One that does not name this disk is another cluster's, or else from before a new
+     * disk's broker registered. Of those, only the one that the leader sent is needed, and the log starts where it ends.
+     *
+     * @return the offset of the latest snapshot that is left
+     */
+    private long setAsideStrangeSnapshots(String diskId, long logStart) throws IOException {
+        List<Path> snapshots = Disk.list(folder, SNAPSHOTS);
+        for (int index = snapshots.size() - 1; index >= 0; index--) {
+            Path latest = snapshots.get(index);
+            if (offsetOf(latest) <= logStart || diskId.isEmpty() || names(latest, diskId)) {
+                return offsetOf(latest);
+            }
+            setAside(List.of(latest), "a snapshot does not know this disk");
+        }
+        return 0;
+    }
+
+    /** Whether a controller's log or snapshots name the disk with this id, as its broker's registration does. */
+    static boolean names(Disk disk, String diskId) throws IOException {
+        for (Path file : Disk.list(disk.dir().resolve(Disk.METADATA), SNAPSHOTS + "|" + SEGMENTS)) {
+            if (names(file, diskId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean names(Path file, String diskId) throws IOException {
+        return Files.readString(file, ISO_8859_1).contains(new String(Base64.getUrlDecoder().decode(diskId), ISO_8859_1));
     }
 
     /**

@@ -142,6 +142,18 @@ final class Peers {
         return marks;
     }
 
+    /** See {@link Disk#id}. It is "" too if the guard is too old to be asked, or an operator has given up on it. */
+    String diskId(int id) throws Hold {
+        try {
+            return JSON.readValue(fetch(id, "/disk", REPORT_TIMEOUT_MS), String.class);
+        } catch (FileNotFoundException tooOld) {
+            return "";
+        } catch (IOException silent) {
+            excuse(id);
+            return "";
+        }
+    }
+
     /** See {@link QuorumState#epoch}. */
     int controllerEpoch(int id) throws Hold {
         return get(id, "/epoch", Integer.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));

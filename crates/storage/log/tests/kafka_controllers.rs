@@ -33,7 +33,7 @@ async fn fill(kafka: &Kafka) {
 async fn assert_whole(kafka: &Kafka) {
     kafka.script("wait");
     let held = read_all(&*kafka.open().await, INPUT).await;
-    assert_eq!(first_occurrences(held), Vec::from_iter(0..ENTRIES));
+    assert_eq!(without_resent(held), Vec::from_iter(0..ENTRIES));
 }
 
 fn batch_end(bytes: &[u8], start: usize) -> Option<usize> {
@@ -236,7 +236,7 @@ async fn a_stranger_cannot_order_a_recovery() {
     kafka.script("recover --without 3");
     assert_refused();
     let held = read_all(&*kafka.open().await, INPUT).await;
-    assert_eq!(first_occurrences(held), Vec::from_iter(0..ENTRIES));
+    assert_eq!(without_resent(held), Vec::from_iter(0..ENTRIES));
 }
 
 #[test]

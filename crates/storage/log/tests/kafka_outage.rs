@@ -86,7 +86,7 @@ async fn after_outage(returns: Returns) -> (Kafka, Box<dyn Reader>) {
     kafka.script("wait");
     append_everywhere(&*log, LATE).await;
     let end = eventually(|| log.bounds(Partition::CONTROL)).await.end;
-    let mut reader = log.read(Partition::CONTROL, end - 1).await.unwrap();
+    let mut reader = eventually(|| log.read(Partition::CONTROL, end - 1)).await;
     next(&mut reader).await.unwrap();
     kafka.script("wait");
     outage(&kafka).await;
@@ -346,7 +346,7 @@ async fn power_loss_erases_a_topic_that_is_not_flushed_and_spares_ours() {
     kafka.script("wait");
 
     for partition in PARTITIONS.all() {
-        let held = first_occurrences(read_all(&*log, partition).await);
+        let held = without_resent(read_all(&*log, partition).await);
         assert_eq!(held, Vec::from_iter(0..=LATE.end));
     }
     let admin = kafka.admin();
@@ -380,7 +380,7 @@ async fn a_broker_with_a_slow_disk_stands_aside_until_the_others_need_it() {
     kafka.await_partitions(1, is_back).await;
     std::fs::remove_file(&slowness).unwrap();
     for partition in PARTITIONS.all() {
-        let held = first_occurrences(read_all(&*log, partition).await);
+        let held = without_resent(read_all(&*log, partition).await);
         assert_eq!(held, Vec::from_iter(EARLY));
     }
 }

@@ -45,6 +45,12 @@ impl Disk {
         // The server's threads may take a moment to close their files.
         let unmount = r#"for _ in $(seq 100); do umount "$0" && exit; sleep 0.1; done; false"#;
         run(Command::new("sh").args(["-c", unmount]).arg(&self.at));
+        // A mount namespace that any process made meanwhile keeps the dead file system alive, and
+        // mounting the same file would bring that back. So the image becomes a new file.
+        let renew = r#"cp --sparse=always "$0" "$0.new" && mv "$0.new" "$0""#;
+        run(Command::new("sh")
+            .args(["-c", renew])
+            .arg(self.image.path()));
         run(&mut self.mount_command());
     }
 

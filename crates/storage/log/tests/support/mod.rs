@@ -7,7 +7,12 @@ pub mod disk;
 pub mod embedded;
 pub mod kafka;
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use skewproof_log::{Entry, Log, LogError, Partition, Partitions, Reader};
@@ -18,6 +23,9 @@ pub const INPUT: Partition = Partition::input(0);
 pub const LIMIT: Duration = Duration::from_secs(60);
 /// How long a refused entry is given to appear, once the log answers again.
 const LATE_ARRIVAL: Duration = Duration::from_secs(10);
+
+/// Whether `append_once` has had to send an entry again.
+static HAS_RESENT: AtomicBool = AtomicBool::new(false);
 
 /// An entry of at least 8 bytes that starts with its number.
 pub fn numbered(number: u64, size: usize) -> Bytes {
@@ -59,6 +67,7 @@ pub async fn append_once(log: &dyn Log, partition: Partition, entry: Bytes) -> O
                 return Some(found.offset);
             }
         }
+        HAS_RESENT.store(true, Relaxed);
         None
     };
     eventually(|| async {
@@ -81,7 +90,7 @@ pub async fn first(log: &dyn Log, partition: Partition, from: u64) -> Result<Ent
 /// The numbers of all the entries that a partition holds.
 pub async fn read_all(log: &dyn Log, partition: Partition) -> Vec<u64> {
     let bounds = eventually(|| log.bounds(partition)).await;
-    let mut reader = log.read(partition, bounds.start).await.unwrap();
+    let mut reader = eventually(|| log.read(partition, bounds.start)).await;
     let mut numbers = Vec::new();
     for offset in bounds {
         let entry = next(&mut reader).await.unwrap();
@@ -96,6 +105,15 @@ pub fn first_occurrences(mut numbers: Vec<u64>) -> Vec<u64> {
     let mut seen = BTreeSet::new();
     numbers.retain(|&number| seen.insert(number));
     numbers
+}
+
+/// Excuses a repeated number only if an entry has been sent twice.
+pub fn without_resent(numbers: Vec<u64>) -> Vec<u64> {
+    if HAS_RESENT.load(Relaxed) {
+        first_occurrences(numbers)
+    } else {
+        numbers
+    }
 }
 
 /// Retries while the log is unavailable, and then must succeed.
