@@ -13,7 +13,8 @@ A single foreign segment carries no mark. So a controller also compares each seg
 its log goes, and sets its log aside if they agree on other bytes for that epoch and offset (`MetadataFiles.compare`).
 
 **The tests.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
-`a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`.
+`a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`. The case that first showed the
+foreign segment is in `tests/test_kafka_elections.py`.
 
 **The cost.** One small file, and `GET /lineage`. A node checks its disk only once another controller has answered. After an outage, the other two wait
 until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start; a foreign disk that never had one is not recognised,

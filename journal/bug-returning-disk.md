@@ -22,13 +22,14 @@ copy that fails is moved to `set-aside`. [docs/kafka.md](../docs/kafka.md#a-retu
 
 The hard part is the opposite mistake. A copy that starts later than both others may be the only whole one: it was trimmed, one of the
 others is behind, and the third is the bad disk. So a start that nobody confirms condemns a copy only if its own list of epochs starts
-earlier, or if another node leads or has all that it has. A copy that was trimmed to its end has no epoch to compare, so one that ends
+earlier, or if another node leads, or has all that it has in a copy with no sign of a lost or foreign segment. (Without that last
+condition the good copy gave way to the damaged one, which was set aside next: `tests/test_kafka_elections.py` forces it.) A copy that was trimmed to its end has no epoch to compare, so one that ends
 before it now counts as behind.
 
 ## The test
 
 `tests/test_kafka_disks.py` does eleven kinds of harm after a crash, a clean stop and an outage. Without the fix 13 of the 33 fail.
-Another test there brings trimmed copies with different starts through two outages, and nothing may be set aside.
+A test in `tests/test_kafka_lagging_copies.py` brings trimmed copies with different starts through two outages, and nothing may be set aside.
 
 `tests/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. A node may refuse to start
 without its `meta.properties` or a controller's file; that loses nothing.
@@ -41,9 +42,3 @@ to read them once. A copy that is set aside takes its space twice until the fold
 
 Guards have two more requests, `/extent` and `/mark`. One that is too old to answer is no witness, so nodes can be upgraded in turn.
 No stored format changed. If two copies differ and nothing shows which is right, both nodes wait for an operator.
-
-## What is left
-
-By reading only: a leader that was elected twice can commit entries of its first epoch in its second, and only its own disk says so until
-it appends again. If there is an outage before that, and that disk is the bad one, the unacknowledged tail of the leader in between counts
-as further on. The followers' disks do not record what was committed, so the guard has nothing to compare.

@@ -128,6 +128,10 @@ class Brokers(Kafka):
             eventually(lambda: subprocess.run(["cp", "-aT", self.data(node), backup]).returncode == 0)
         return backup
 
+    def start_controller_alone(self, node):
+        alone = ["--set", "process.roles=controller", "--set", f"listeners=CONTROLLER://{self.status(node)['controller']}"]
+        self.script("start", node, "--unguarded", "--no-wait", *alone)
+
     def outage(self, last):
         """Kills every node so that this one is each partition's last leader, which is otherwise left to a race.
 
@@ -136,8 +140,7 @@ class Brokers(Kafka):
         others = [node for node in NODES if node != last]
         self.script("kill", *others)
         for node in others:
-            alone = ["--set", "process.roles=controller", "--set", f"listeners=CONTROLLER://{self.status(node)['controller']}"]
-            self.script("start", node, "--unguarded", "--no-wait", *alone)
+            self.start_controller_alone(node)
         self.await_partitions(last, lambda partition: len(partition.isrs) <= 1 and not set(partition.isrs) & set(others))
         self.script("kill")
 

@@ -1,8 +1,10 @@
 package skewproof;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides when this node's broker may start, and finds leaders for partitions that have none.
@@ -64,8 +66,35 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
                 && metadata.leaderless().stream().anyMatch(partition -> partition.heirs().contains(id));
     }
 
+    /** The copies that hold the most. A later epoch does not outweigh entries that only those last {@link InSync} have. */
     private List<Integer> furthest(Report.Leaderless partition) throws Hold {
         Map<Integer, Position> positions = peers.positions(partition);
+        List<Integer> furthest = furthest(partition, positions);
+        Set<Integer> parted = new HashSet<>();
+        for (int id : positions.keySet()) {
+            if (!furthest.contains(id) && hasWhatAnotherLacks(partition, positions, id, furthest.get(0))) {
+                parted.add(id);
+            }
+        }
+        if (parted.isEmpty()) {
+            return furthest;
+        }
+        positions.keySet().retainAll(peers.lastInSync(activeController().leader(), partition));
+        List<Integer> furthestInSync = furthest(partition, positions);
+        return furthestInSync.stream().anyMatch(parted::contains) ? furthestInSync : furthest;
+    }
+
+    private boolean hasWhatAnotherLacks(Report.Leaderless partition, Map<Integer, Position> positions, int id, int other)
+            throws Hold {
+        long last = positions.get(id).offset() - 1;
+        if (last >= positions.get(other).offset()) {
+            return true;
+        }
+        Segment.Mark own = last < 0 ? Segment.Mark.NONE : peers.mark(id, partition, last);
+        return !own.equals(Segment.Mark.NONE) && !own.equals(peers.mark(other, partition, last));
+    }
+
+    private static List<Integer> furthest(Report.Leaderless partition, Map<Integer, Position> positions) {
         // A copy that was trimmed to its end has no epoch. Only what is committed is trimmed, so a shorter one is behind.
         long trimmed = positions.values().stream().filter(end -> end.epoch() < 0).mapToLong(Position::offset).max().orElse(0);
         Position best = positions.values().stream()
@@ -102,8 +131,12 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         return peers.report(id).filter(report -> report.stage() == Report.Stage.SERVING).isPresent();
     }
 
-    /** What the active controller knows, if a majority agree that it is the active one. */
     private Report.Metadata metadata() throws Hold {
+        return activeController().metadata();
+    }
+
+    /** What the active controller knows, if a majority agree that it is the active one. */
+    private Report.Quorum activeController() throws Hold {
         var quorums = peers.reports(voters).values().stream()
                 .map(Report::quorum)
                 .filter(quorum -> quorum != null)
@@ -111,7 +144,7 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         for (Report.Quorum active : quorums) {
             long backers = quorums.stream().filter(quorum -> quorum.epoch() == active.epoch()).count();
             if (active.metadata() != null && 2 * backers > voters.size()) {
-                return active.metadata();
+                return active;
             }
         }
         throw new Hold("an active controller");

@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
  * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
  * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
+ * GET  /in-sync/TOPIC_ID/INDEX       the brokers that were last {@link InSync}, if its controller is the active one
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
@@ -207,6 +208,13 @@ public final class Guard {
                 answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
             } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
+            } else if (request.matches("GET /in-sync/[\\w-]+/\\d{1,9}")) {
+                Report.Quorum quorum = stage == Report.Stage.HELD ? null : node.quorum();
+                if (quorum == null || quorum.metadata() == null) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
+                answer = InSync.last(disk, quorum.committed(), path[2], Integer.parseInt(path[3]));
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
             } else if (request.equals("GET /fsyncs")) {

@@ -96,6 +96,29 @@ final class Peers {
         return get(id, path, Segment.Mark.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
     }
 
+    /** See {@link Copy#mark}. A guard that is too old to be asked has none. */
+    Segment.Mark mark(int id, Report.Leaderless partition, long offset) throws Hold {
+        return getUnlessTooOld(id, "/mark/" + partition.name() + "/" + partition.topicId() + "/" + offset, Segment.Mark.class)
+                .orElse(Segment.Mark.NONE);
+    }
+
+    /** See {@link InSync#last}. Only the active controller says. */
+    List<Integer> lastInSync(int controller, Report.Leaderless partition) throws Hold {
+        return getUnlessTooOld(controller, "/in-sync/" + partition.topicId() + "/" + partition.index(), Integer[].class)
+                .map(List::of)
+                .orElse(List.of());
+    }
+
+    private <T> Optional<T> getUnlessTooOld(int id, String path, Class<T> type) throws Hold {
+        try {
+            return Optional.of(JSON.readValue(fetch(id, path, DISK_TIMEOUT_MS), type));
+        } catch (FileNotFoundException tooOld) {
+            return Optional.empty();
+        } catch (IOException silent) {
+            throw silence(id);
+        }
+    }
+
     /** Goes on without a silent node only if an operator has given up on it. */
     void excuse(int id) throws Hold {
         if (!gone.contains(id)) {

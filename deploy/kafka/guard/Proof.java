@@ -44,6 +44,11 @@ final class Proof {
         boolean knowsOfTrimTo(long offset) {
             return Math.max(start, listedStart) >= offset;
         }
+
+        /** Whether this goes as far as the other, and shows no sign of a lost or a foreign segment. */
+        boolean replaces(Extent other) {
+            return !mixed && listedStart >= start && end.epoch() >= other.end.epoch() && end.offset() >= other.end.offset();
+        }
     }
 
     private final Disk disk;
@@ -171,7 +176,7 @@ final class Proof {
     /**
      * If another node knows of the trim it is real, since only one disk is bad. If none does, this may still be the
      * one whole copy, with one of the others behind and the other old. So it is given up only if its own list of epochs
-     * shows that segments are missing, or if another node has all that it has.
+     * shows that segments are missing, or if another node has all that it has, in a copy that will not be set aside next.
      */
     private static boolean lacksItsStart(Extent own, List<Extent> others) {
         if (others.stream().anyMatch(other -> other.knowsOfTrimTo(own.start()))) {
@@ -179,10 +184,6 @@ final class Proof {
         }
         return others.stream()
                 .filter(other -> other.end().offset() > 0)
-                .anyMatch(other -> own.listedStart() < own.start() || other.leads() || covers(other.end(), own.end()));
-    }
-
-    private static boolean covers(Position other, Position own) {
-        return other.epoch() >= own.epoch() && other.offset() >= own.offset();
+                .anyMatch(other -> own.listedStart() < own.start() || other.leads() || other.replaces(own));
     }
 }

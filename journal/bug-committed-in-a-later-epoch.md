@@ -1,0 +1,28 @@
+# A deposed leader's copy erased entries that were committed after it
+
+## How it showed
+
+Broker A led, and appended entries that nobody else had yet. B led next, appended others, and died. A led again, C copied its entries,
+and they were committed and read. Before A appended anything more there was an outage, and A's copy was lost. The guard elected B, and C
+cut the committed entries off to match.
+
+## The cause
+
+The guard ranked copies by the epoch of their last entry. Kafka commits a new leader's older entries without appending any, so C's copy
+ended in A's first epoch, and B's in a later one. No follower's disk says what was committed.
+
+## The fix
+
+The controllers' log does say who had it: a leader commits only what all that are in sync hold. So when another copy has an entry that
+the furthest lacks, the guard asks the active controller for the last two or more brokers that were in sync together, and any that has
+led alone since (`InSync.java`). The furthest of those is elected. Where the furthest copy contains all the others, nothing has changed.
+
+## The test
+
+`test_entries_committed_in_a_later_epoch_than_their_own_outlive_their_leaders_disk`, in `tests/test_kafka_elections.py`.
+
+## The cost
+
+One more request between guards, `/in-sync`, which reads the controllers' log (up to about 100 MB) and is sent only when copies have
+parted. If the controller's guard is too old to answer, or its log has been trimmed past the partition's last change, copies are ranked
+as before. That needs a partition with no append since its last election, for as long as the controllers keep their log.
