@@ -3,13 +3,14 @@
 ## How it showed
 
 Broker A led, and appended entries that nobody else had yet. B led next, appended others, and died. A led again, C copied its entries,
-and they were committed and read. Before A appended anything more there was an outage, and A's copy was lost. The guard elected B, and C
-cut the committed entries off to match.
+and they were committed and read. Before A appended anything more there was an outage. The guard elected B, and the others cut the
+committed entries off to match. It did so when A's copy was lost, and also **with every disk intact**.
 
 ## The cause
 
 The guard ranked copies by the epoch of their last entry. Kafka commits a new leader's older entries without appending any, so C's copy
-ended in A's first epoch, and B's in a later one. No follower's disk says what was committed.
+ended in A's first epoch, and B's in a later one. No follower's disk says what was committed, and A's own note of its second epoch
+is dropped when its broker starts.
 
 ## The fix
 
@@ -19,7 +20,7 @@ led alone since (`InSync.java`). The furthest of those is elected. Where the fur
 
 ## The test
 
-`test_entries_committed_in_a_later_epoch_than_their_own_outlive_their_leaders_disk`, in `tests/test_kafka_elections.py`.
+`test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage`, in `tests/test_kafka_elections.py`.
 
 ## The cost
 

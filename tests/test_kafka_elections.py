@@ -26,8 +26,8 @@ def append_to_leader_alone(kafka, leader, topic):
     eventually(has_three_more)
 
 
-def test_entries_committed_in_a_later_epoch_than_their_own_outlive_their_leaders_disk(tmp_path):
-    """Only the bad disk shows the last epoch. The leader in between has a later one than the good copy."""
+def test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage(tmp_path):
+    """No batch has the last epoch. The leader in between has a later one than the good copy."""
     topics = ["idle-between", "busy-between", "intact"]
     with Brokers(tmp_path / "kafka") as kafka:
         kafka.create(dict.fromkeys(topics, (BAD, BETWEEN, GOOD)))
@@ -75,6 +75,8 @@ def test_the_only_copy_that_knows_of_a_trim_is_not_given_up_for_a_damaged_one(tm
         kafka.await_copies(GOOD, BAD)
         kafka.await_partitions(GOOD, lambda partition: set(partition.isrs) == {GOOD, BAD})
         kafka.script("kill", BAD)
+        # A trim would wait a minute for a broker that is still thought to be alive.
+        kafka.await_partitions(GOOD, lambda partition: partition.isrs == [GOOD])
         for topic in list(kafka.acknowledged):
             kafka.trim(topic, 2 * ROUND - 4)
         eventually(lambda: all(int(kafka.segments(GOOD, topic)[0].stem) > ROUND for topic in kafka.acknowledged))
@@ -82,7 +84,6 @@ def test_the_only_copy_that_knows_of_a_trim_is_not_given_up_for_a_damaged_one(tm
         (kafka.folder(BAD, "lost-start") / FIRST).unlink()
         shutil.copy(foreign, kafka.folder(BAD, "foreign-start"))
         kafka.heal()
-        print(*kafka.set_aside(), {topic: kafka.holds(GOOD, topic) for topic in kafka.acknowledged}, sep="\n")
         assert [folder for harm in harms for folder in kafka.set_aside(harm) if folder.parents[1].name != f"broker-{BAD}"] == []
         for topic in kafka.acknowledged:
             kafka.assert_whole(topic)
