@@ -27,3 +27,13 @@ led alone since (`InSync.java`). The furthest of those is elected. Where the fur
 One more request between guards, `/in-sync`, which reads the controllers' log (up to about 100 MB) and is sent only when copies have
 parted. If the controller's guard is too old to answer, or its log has been trimmed past the partition's last change, copies are ranked
 as before. That needs a partition with no append since its last election, for as long as the controllers keep their log.
+
+## What is left
+
+Say that B comes back, drops its own entries, and is the follower with which A commits. If there is an outage before the next append, and
+B's disk is then put back to the moment when it was deposed, B is elected and the committed entries are lost.
+`tests/test_known_issues_disks.py` forces this, and is expected to fail.
+
+The list of those in sync cannot decide, as both are on it. The same two copies result if B's entries were committed and A's disk is the
+old one. A follower's note of what is committed would come too late, for the leader acknowledges first. A cure needs each new leader to
+append a batch before it commits anything, which changes what Kafka stores, and has not been tried.

@@ -26,31 +26,41 @@ def append_to_leader_alone(kafka, leader, topic):
     eventually(has_three_more)
 
 
+def part_copies(kafka, topics, busy):
+    """Two leaders in turn append what nobody copies. Only the first is left running."""
+    kafka.create(dict.fromkeys(topics, (BAD, BETWEEN, GOOD)))
+    kafka.write()
+    kafka.script("kill", GOOD)
+    kafka.start_controller_alone(GOOD)
+    kafka.await_partitions(BAD, lambda partition: partition.leader == BAD and set(partition.isrs) == {BAD, BETWEEN})
+    with contextlib.ExitStack() as first_leader:
+        with kafka.paused(BETWEEN):
+            for topic in topics:
+                append_to_leader_alone(kafka, BAD, topic)
+            first_leader.enter_context(kafka.paused(BAD))
+        kafka.await_partitions(BETWEEN, lambda partition: partition.leader == BETWEEN)
+        for topic in busy * 2:
+            append_to_leader_alone(kafka, BETWEEN, topic)
+        kafka.script("kill", BETWEEN, GOOD)
+
+
+def commit_with(kafka, follower, topics):
+    """The first leader leads again, and commits what it has without appending more."""
+    # Its guard would wait for the node that is down.
+    kafka.script("start", follower, "--unguarded")
+    kafka.await_partitions(follower, lambda partition: set(partition.isrs) == {BAD, follower})
+    for topic in topics:
+        committed = dict(enumerate(kafka.labels_on_disk(BAD, topic)))
+        eventually(lambda: kafka.read(topic)[0] == committed)
+        kafka.acknowledged[topic] = committed
+
+
 def test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage(tmp_path):
     """No batch has the last epoch. The leader in between has a later one than the good copy."""
     topics = ["idle-between", "busy-between", "intact"]
     with Brokers(tmp_path / "kafka") as kafka:
-        kafka.create(dict.fromkeys(topics, (BAD, BETWEEN, GOOD)))
-        kafka.write()
-        kafka.script("kill", GOOD)
-        kafka.start_controller_alone(GOOD)
-        kafka.await_partitions(BAD, lambda partition: partition.leader == BAD and set(partition.isrs) == {BAD, BETWEEN})
-        with contextlib.ExitStack() as first_leader:
-            with kafka.paused(BETWEEN):
-                for topic in topics:
-                    append_to_leader_alone(kafka, BAD, topic)
-                first_leader.enter_context(kafka.paused(BAD))
-            kafka.await_partitions(BETWEEN, lambda partition: partition.leader == BETWEEN)
-            for topic in topics[1:] * 2:
-                append_to_leader_alone(kafka, BETWEEN, topic)
-            kafka.script("kill", BETWEEN, GOOD)
-        # Its guard would wait for the node that is down.
-        kafka.script("start", GOOD, "--unguarded")
-        kafka.await_partitions(GOOD, lambda partition: set(partition.isrs) == {BAD, GOOD})
-        for topic in topics:
-            committed = dict(enumerate(kafka.labels_on_disk(BAD, topic)))
-            eventually(lambda: kafka.read(topic)[0] == committed)
-            kafka.acknowledged[topic] = committed
+        part_copies(kafka, topics, busy=topics[1:])
+        commit_with(kafka, GOOD, topics)
 
         kafka.script("kill")
         for topic in topics[:2]:
