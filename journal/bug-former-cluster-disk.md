@@ -18,7 +18,8 @@ disk. A latest snapshot that does not name its disk is set aside, unless the log
 `tests/test_kafka_former_cluster.py` forces both, and each lost the records without this.
 
 **The tests.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
-`a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`.
+`a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`. The case that first showed the
+foreign segment is in `tests/test_kafka_elections.py`.
 
 **The cost.** One small file, `GET /lineage` and `GET /disk`. A node checks its disk only once another controller has answered. After an outage, the other two wait
 until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start. An unmarked backup from before both other disks were replaced is held too.
