@@ -15,6 +15,7 @@ Each node checks them every two seconds, and refuses input while they are too we
 What remains: Kafka has no append that is conditional on a topic's settings, so the change takes effect up to two seconds before it is seen.
 Kafka also deletes what a lowered retention allows, and the cluster then halts. Having nodes change the setting back would only race with
 the brokers, which look for expired segments every two seconds. Only Kafka's own access control can prevent it.
+`tests/test_known_issues_kafka.py` shows it.
 
 ## The test
 

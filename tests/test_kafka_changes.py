@@ -159,9 +159,19 @@ class OneCopy(Topic):
     def segment(self):
         return self.kafka.directory / f"broker-1/data/{self.name}-0/{0:020}.log"
 
+    def history(self):
+        """What another replica would hold, if it stopped now."""
+        return {path: path.read_bytes() for path in (self.segment(), self.segment().with_name("leader-epoch-checkpoint"))}
+
     def cut_to(self, size):
+        self.while_down(lambda: os.truncate(self.segment(), size))
+
+    def return_to(self, history):
+        self.while_down(lambda: [path.write_bytes(held) for path, held in history.items()])
+
+    def while_down(self, change):
         self.kafka.script("kill", 1)
-        os.truncate(self.segment(), size)
+        change()
         self.kafka.script("start")
         self.producer = Producer({**self.connection, "enable.idempotence": True})
 
@@ -183,6 +193,7 @@ def test_records_written_at_the_offsets_of_a_lost_tail_count_once(tmp_path):
         cluster.kill("gateway-0", signal.SIGCONT)
         cluster.await_rows(COUNTS, once_each(range(800)))
         cluster.await_rows(PROGRESS, [(500, "")])
+        longer = topic.history()
 
         # It sees this one happen, and the partition stays shorter.
         topic.cut_to(size)
@@ -197,3 +208,10 @@ def test_records_written_at_the_offsets_of_a_lost_tail_count_once(tmp_path):
         cluster.await_rows(PROGRESS, [(112, "")])
         cluster.await_rows(COUNTS, once_each(range(811)))
         cluster.await_rows(REJECTED, [(0, 110, "expected a JSON object", "bad")])
+
+        # A tail that was lost comes back, as when a second unclean election undoes the first.
+        topic.return_to(longer)
+        topic.write([811])
+        cluster.await_rows(PROGRESS, [(501, "")])
+        cluster.await_rows(COUNTS, once_each(range(812)))
+        cluster.await_rows("SELECT COUNT(*) > 0 FROM s_rejected WHERE error LIKE '%has come back%'", [(True,)])

@@ -29,7 +29,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::changes::Changes;
-use crate::describe::{Description, describe, leader_epoch};
+use crate::describe::{Description, describe, leader_epoch, present_epoch};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::overlap::{self, Overlap};
 use crate::stretch::{Message, Stretch, most_messages};
@@ -262,7 +262,15 @@ impl Copier {
             let it = partitions.get_mut(&message.partition());
             let Partition { stretch, overlap } =
                 it.context("a message came from another partition")?;
-            let place = stretch.place_of(leader_epoch(&message), message.offset().try_into()?)?;
+            let (epoch, offset) = (leader_epoch(&message), message.offset().try_into()?);
+            let place = stretch.place_of(epoch, offset, || {
+                present_epoch(
+                    consumer,
+                    &self.topic.name,
+                    message.partition(),
+                    BROKER_TIMEOUT,
+                )
+            })?;
             let millis = message.timestamp().to_millis();
             overlap.meet(place);
             let read = match &mut changes {

@@ -96,6 +96,8 @@ pub struct Stretch {
     numbers: Range<u64>,
     /// Ascending, and within `numbers`.
     messages: Vec<Message>,
+    /// An epoch that had been reached, and whether the partition's leader then had a later one.
+    is_superseded: Option<(i32, bool)>,
 }
 
 /// The requests that save a stretch, separated into good and bad records. The bad ones must be
@@ -119,6 +121,7 @@ impl Stretch {
             partition,
             numbers: next.number()..next.number(),
             messages: Vec::new(),
+            is_superseded: None,
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
@@ -149,14 +152,47 @@ impl Stretch {
 
     /// The place of the message that was written at `offset` in a leader's `epoch`.
     ///
-    /// Epochs go back if the brokers' metadata is restored from a backup. A message beyond all that
-    /// has been copied is new even then.
-    pub fn place_of(&self, epoch: i32, offset: u64) -> Result<TopicPlace> {
-        let end = self.end();
-        match offset >= end.offset() {
-            true => place(epoch.max(end.epoch()), offset),
-            false => place(epoch, offset),
+    /// One from an earlier epoch than has been reached, but at a later offset, has two explanations.
+    /// If the leader's `present_epoch` is later than both, a lost tail has come back, and the
+    /// message keeps the number that it was copied under. Otherwise epochs have gone back, as when
+    /// the brokers are restored from a backup, and it is new.
+    pub fn place_of(
+        &mut self,
+        epoch: i32,
+        offset: u64,
+        present_epoch: impl FnOnce() -> Result<i32>,
+    ) -> Result<TopicPlace> {
+        let (own, end) = (place(epoch, offset)?, self.end());
+        if own >= end || offset < end.offset() {
+            return Ok(own);
         }
+        let is_superseded = match self.is_superseded {
+            Some((reached, answer)) if reached == end.epoch() => answer,
+            _ if present_epoch()? > end.epoch() => {
+                self.report_return(offset)?;
+                true
+            }
+            _ => false,
+        };
+        self.is_superseded = Some((end.epoch(), is_superseded));
+        match is_superseded {
+            true => Ok(own),
+            false => place(end.epoch(), offset),
+        }
+    }
+
+    /// Nothing records how much of a tail had been copied before it was lost, so its return is
+    /// reported as a possible loss.
+    fn report_return(&mut self, offset: u64) -> Result<()> {
+        self.push(Message {
+            place: place(self.end().epoch(), offset)?,
+            millis: None,
+            value: Err(
+                "a lost tail has come back: any of it that had not been copied is missed".into(),
+            ),
+            original: None,
+        });
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -289,6 +325,16 @@ mod tests {
     ];
 
     #[test]
+    fn an_old_epoch_at_a_new_offset_is_a_repeat_unless_epochs_have_gone_back() -> Result<()> {
+        for (present, numbered_as) in [(6, 2), (5, 5), (3, 5), (-1, 5)] {
+            let mut stretch = Stretch::resume("p".into(), 0, place(5, 100)?, 0)?;
+            let found = stretch.place_of(2, 100, || Ok(present))?;
+            assert_eq!(found, place(numbered_as, 100)?);
+        }
+        Ok(())
+    }
+
+    #[test]
     fn two_copiers_that_batch_differently_save_each_offset_once() -> Result<()> {
         let mut catalog = Catalog::default();
         catalog.apply("CREATE STREAM s (pad TEXT, n BIGINT NOT NULL) WITH (kafka_topic = 't')")?;
@@ -303,7 +349,7 @@ mod tests {
                     Some(chunk) => chunk.iter().for_each(|(offset, value)| {
                         // The leader changes twice on the way.
                         let place = stretch
-                            .place_of(*offset as i32 / 5, *offset)
+                            .place_of(*offset as i32 / 5, *offset, || Ok(2))
                             .expect("small");
                         stretch.push(Message::new(place, None, value.map(str::as_bytes)));
                     }),

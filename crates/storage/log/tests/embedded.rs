@@ -167,9 +167,14 @@ async fn paused_and_garbled_clients_harm_nobody() {
     let dir = TempDir::new().unwrap();
     let server = Server::start(dir.path());
     let log = server.open().await;
-    let half_an_append = b"skewproof log 1\n\x04\x00\x00\x01\x00\x64only the start";
-    let endless_append = b"skewproof log 1\n\x08\x00\x00\x01\x00\xff\xff\xff\xff\x0f";
-    let nonsense = b"skewproof log 1\n\x02\x00\xff\xff";
+    let framed = |request: &[u8], rest: &[u8]| {
+        let length = (request.len() as u16 + 4).to_le_bytes();
+        let checksum = crc32fast::hash(request).to_le_bytes();
+        [b"skewproof log 2\n", &length[..], request, &checksum, rest].concat()
+    };
+    let half_an_append = framed(b"\x00\x01\x00\x64\x00", b"only the start");
+    let endless_append = &framed(b"\x00\x01\x00\xff\xff\xff\xff\x0f\x00", b"");
+    let nonsense = &framed(b"\xff\xff", b"");
     let mut sockets = Vec::new();
     for bytes in [&half_an_append[..], endless_append, nonsense, b"GET /", b""] {
         let mut socket = tokio::net::TcpStream::connect(server.address()).await;

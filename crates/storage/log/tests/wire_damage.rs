@@ -118,33 +118,3 @@ async fn a_reader_gets_every_entry_and_reports_no_damage() {
         .await;
     }
 }
-
-#[tokio::test]
-async fn an_append_that_is_cut_short_or_endless_harms_nobody() {
-    let dir = TempDir::new().unwrap();
-    let server = Server::start(dir.path());
-    let log = server.open().await;
-    let mut sockets = Vec::new();
-    for request in [
-        &b"\0\x01\0\x64\0"[..],
-        b"\0\x01\0\xff\xff\xff\xff\x0f\0",
-        b"\xff\xff",
-    ] {
-        let length = (request.len() as u16 + 4).to_le_bytes();
-        let checksum = crc32fast::hash(request).to_le_bytes();
-        let bytes = [
-            &b"skewproof log 2\n"[..],
-            &length,
-            request,
-            &checksum,
-            b"a start",
-        ]
-        .concat();
-        let mut socket = TcpStream::connect(server.address()).await.unwrap();
-        socket.write_all(&bytes).await.unwrap();
-        sockets.push(socket);
-    }
-    eventually(|| log.append(INPUT, numbered(0, 8))).await;
-    drop(sockets);
-    assert!(read_all(&*log, INPUT).await.iter().all(|it| *it == 0));
-}
