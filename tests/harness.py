@@ -48,6 +48,20 @@ def is_running(pid):
         return False
 
 
+def has_lost_its_pid(node):
+    """Whether a node's process id now belongs to another process. A process that is ending has no command line."""
+    try:
+        words = Path(f"/proc/{node['pid']}/cmdline").read_bytes()
+    except OSError:
+        return False
+    return bool(words) and os.fsencode(node["dir"]) not in words.split(b"\0")
+
+
+def has_ended(node):
+    """Whether every thread of a node has ended. Its ports stay taken until the last one has."""
+    return has_lost_its_pid(node) or (not is_running(node["pid"]) and threads(node["pid"]) <= 1)
+
+
 def threads(pid):
     try:
         return len(os.listdir(f"/proc/{pid}/task"))
@@ -135,14 +149,16 @@ class Cluster:
                 process.wait()
 
     def crash(self):
-        """SIGKILL for `up` and every node."""
-        pids = [self.process.pid, *(node["pid"] for node in self.nodes())]
-        for pid in filter(is_running, pids):
+        """SIGKILL for `up` and every node. Waits for them all to end."""
+        nodes = [node for node in self.nodes() if not has_ended(node)]
+        self.process.kill()
+        for node in nodes:
             try:
-                os.kill(pid, signal.SIGKILL)
+                os.kill(node["pid"], signal.SIGKILL)
             except ProcessLookupError:
                 pass
         self.process.wait()
+        eventually(lambda: all(map(has_ended, nodes)))
 
     def info(self):
         return json.loads((self.directory / "cluster.json").read_text())
@@ -155,11 +171,13 @@ class Cluster:
 
     def kill(self, name, number=signal.SIGKILL):
         """Signals a node, and after SIGKILL waits for it to end. Returns its process id."""
-        pid = self.node(name)["pid"]
-        os.kill(pid, number)
+        node = self.node(name)
+        if has_lost_its_pid(node):
+            raise ProcessLookupError(f"{name} has ended")
+        os.kill(node["pid"], number)
         if number == signal.SIGKILL:
-            eventually(lambda: not is_running(pid) and threads(pid) <= 1)
-        return pid
+            eventually(lambda: has_ended(node))
+        return node["pid"]
 
     def revive(self, name):
         """Runs a dead node's command, as an operator would under --no-restart."""

@@ -4,8 +4,10 @@
 //! ranges of their own, and ports come from between the two. The third is a second `up`, so ports
 //! come in blocks, and each `up` listens on the first port of its blocks for as long as it runs.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
@@ -13,6 +15,10 @@ const BLOCK: u16 = 32;
 /// Brokers' ports lie below. Linux gives outgoing connections ports from 32768, and other systems
 /// from 49152.
 const PORTS: Range<u16> = 16_384..32_768;
+/// A node that is killed loses its lock a moment before its ports. So a cluster that has had ports
+/// before waits this long, in all, for those that are in use.
+const PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(10);
 
 pub struct Ports {
     ip: IpAddr,
@@ -22,6 +28,8 @@ pub struct Ports {
     claims: Vec<TcpListener>,
     /// Whether the block of `next` is ours.
     claimed: bool,
+    /// Until when a port that is in use is tried again.
+    patient_until: Option<Instant>,
 }
 
 impl Ports {
@@ -36,6 +44,7 @@ impl Ports {
             left: PORTS.len(),
             claims: Vec::new(),
             claimed: false,
+            patient_until: preferred.map(|_| Instant::now() + PATIENCE),
         }
     }
 
@@ -62,8 +71,20 @@ impl Ports {
                 let claim = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
                 self.claimed = claim.is_some();
                 self.claims.extend(claim);
-            } else if self.claimed && TcpListener::bind((self.ip, port)).is_ok() {
+            } else if self.claimed && self.becomes_free(port) {
                 return Ok(port);
+            }
+        }
+    }
+
+    fn becomes_free(&self, port: u16) -> bool {
+        loop {
+            let may_wait = self.patient_until.is_some_and(|end| Instant::now() < end);
+            match TcpListener::bind((self.ip, port)) {
+                Err(error) if may_wait && error.kind() == ErrorKind::AddrInUse => {
+                    std::thread::sleep(PAUSE);
+                }
+                bound => return bound.is_ok(),
             }
         }
     }
