@@ -188,6 +188,17 @@ impl RemoteCells<'_> {
         self.later.into_inner()
     }
 
+    /// Fails if the grid is interrupted. Its workers refuse too, but only once they have heard of it,
+    /// and until then they answer under the `on_error` that the view's sources had before.
+    pub fn check_complete(&self) -> Result<(), Unavailable> {
+        match self.grid.is_interrupted() {
+            true => Err(Unavailable(
+                "the view was catching up with its sources".into(),
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// What the cells have done for this read so far.
     pub fn cost(&self) -> Cost {
         let cost = *lock(&self.cost);

@@ -131,6 +131,7 @@ impl Snapshot {
             readable(&state, &rows.view)?;
         }
         let cells = (client.remote(pin)).cells(Provider::of(&pin.state, rows.view.id), None)?;
+        cells.check_complete()?;
         let rows = pin.state.provided(rows);
         let memory = ReadMemory::new(client.0.memory.clone());
         let rows = match read {
