@@ -9,6 +9,8 @@ A definition whose wait met a fault gave 57P03 or XX001, and a large `COPY` with
 gives 08007, and `ROLLBACK` warns. A refusal that the log itself confirms keeps its code. So does the `CREATE` of a view that is suspended while it is built: the outcome is
 known, and the message says that the view stays.
 
+An error that follows a write in the same string or pipeline keeps its code, since the write has had its own reply. A warning says that the write stays.
+
 An `INSERT` that reported success after 15 s, unseen, was already cured: `Client::until_visible` has no time limit, and `wait=visible` gives 503 at its own.
 
 **The test.** `tests/test_interrupted_writes.py`. One test interrupts writes while no version can be cut, and another checks 1,000 replies under drawn cancels and timeouts.

@@ -116,3 +116,22 @@ def test_a_copy_that_fails_after_some_rows_were_saved_does_not_say_that_it_faile
         patiently(copy_then_fail)
     assert failure.value.sqlstate == UNKNOWN
     cluster.sql("DROP STREAM wide")
+
+
+def test_an_error_warns_that_the_earlier_writes_of_its_string_or_pipeline_stay(cluster):
+    cluster.sql("CREATE TABLE earlier (k INT PRIMARY KEY)")
+
+    def warnings_of(action):
+        def run():
+            warnings = []
+            with cluster.connect() as connection, pytest.raises(psycopg.errors.DivisionByZero):
+                connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+                action(connection)
+            return sum("not undone" in warning for warning in warnings)
+
+        return patiently(run)
+
+    insert = "INSERT INTO earlier SELECT 1 / %s"
+    assert warnings_of(lambda it: it.execute(f"{insert % 1}; {insert % 0}")) == 1
+    assert warnings_of(lambda it: it.cursor().executemany(insert, [(1,), (0,)])) == 1
+    assert warnings_of(lambda it: (it.execute(insert % 1), it.execute(f"SELECT 1; {insert % 0}"))) == 0

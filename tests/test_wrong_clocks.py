@@ -4,6 +4,7 @@ import http.client
 import mmap
 import signal
 import subprocess
+import threading
 import time
 from datetime import datetime, timezone
 from pathlib import Path
@@ -75,6 +76,42 @@ def test_versions_keep_true_time_whatever_the_leaders_clock_says(tmp_path, clock
             check_for_a_second()
         cluster.sql("CREATE MATERIALIZED VIEW everything AS SELECT count(*) FROM s")
         assert cluster.sql("SELECT * FROM everything") == [(sent,)]
+
+
+def test_a_standby_whose_clock_is_ahead_takes_over_at_the_true_time(tmp_path, clocks):
+    with Cluster(tmp_path, "--no-restart", "--coordinators", 2, workers=2) as cluster:
+        clocks.shift(time_of_day=DAY)
+        clocks.restart(cluster, "coordinator-1")
+        version_time(cluster)
+        cluster.kill("coordinator-0")
+        until = time.time() + 1
+        eventually(lambda: version_time(cluster) > until)
+        assert version_time(cluster) < time.time() + 60
+
+
+def test_a_coordinator_that_starts_just_after_every_clock_has_jumped_does_not_follow(tmp_path, clocks):
+    cluster, is_over = Cluster(tmp_path, "--no-restart", workers=2), threading.Event()
+
+    def keep_jumping():
+        """However slow the machine is, no jump lasts long enough to be believed."""
+        days = 1
+        while not is_over.wait(0.5):
+            days += 1
+            clocks.shift(time_of_day=days * DAY)
+
+    try:
+        clocks.lend(cluster.start)
+        version_time(cluster)
+        cluster.kill("coordinator-0")
+        [(last,)] = cluster.sql("SELECT current_version()")
+        clocks.shift(time_of_day=DAY)
+        threading.Thread(target=keep_jumping).start()
+        clocks.lend(lambda: cluster.revive("coordinator-0"))
+        cluster.await_rows(f"SELECT current_version() > {last + 5}", [(True,)])
+        assert version_time(cluster) < time.time() + 60
+    finally:
+        is_over.set()
+        cluster.stop()
 
 
 def test_versions_catch_up_after_an_outage_of_a_day(tmp_path, clocks):

@@ -23,9 +23,14 @@ impl Submission {
         self.0.store(true, Ordering::SeqCst);
     }
 
+    /// Whether the statement has appended, or begun to.
+    pub fn has_begun(&self) -> bool {
+        self.0.load(Ordering::SeqCst)
+    }
+
     /// The error to report for a statement that was abandoned because of `reason`.
     pub fn interrupted(&self, reason: SqlError) -> SqlError {
-        match self.0.load(Ordering::SeqCst) {
+        match self.has_begun() {
             true => outcome_unknown(reason),
             false => reason,
         }

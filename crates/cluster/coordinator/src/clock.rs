@@ -11,7 +11,8 @@
 //! Elapsed time is believed unless most hosts say that it is later, or most say that it is earlier.
 //! A small correction is made at once. A large one means that most clocks have jumped together, as
 //! they do in a cluster on one machine, and is made only if it lasts. A coordinator that has just
-//! started has counted no time of its own, so it follows the first majority at once.
+//! started has counted no time of its own, so it follows the first majority at once. Until then, a host
+//! abstains if one of its nodes has just seen its clock jump.
 //!
 //! Standbys keep their clocks too, so a change of leader loses nothing.
 
@@ -58,8 +59,7 @@ impl Vote {
     fn count<'a>(readings: impl Iterator<Item = (&'a str, Option<i64>)>) -> Self {
         let mut hosts = BTreeMap::<&str, Vec<Self>>::new();
         for (address, reading) in readings {
-            let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-            (hosts.entry(host).or_default()).extend(reading.map(Self::exactly));
+            (hosts.entry(host_of(address)).or_default()).extend(reading.map(Self::exactly));
         }
         // One node alone is no majority, even if no other is known.
         if hosts.values().map(Vec::len).sum::<usize>() < 2 {
@@ -117,11 +117,15 @@ impl Clock {
     }
 
     fn count(&self, liveness: &Liveness) -> Vote {
+        let witnesses = (liveness.all())
+            .filter(|(_, heard)| heard.report.has_clock_jumped && !self.belief.is_confirmed)
+            .filter(|(node, _)| liveness.silence(node) < timing::CLOCK_JUMP_BELIEVED_AFTER);
+        let doubted = BTreeSet::from_iter(witnesses.map(|(node, _)| host_of(&node.address)));
         let heard = liveness.all().map(|(node, heard)| {
             let silence = liveness.silence(node);
             let reading = heard.report.wall_micros.saturating_add(micros(silence));
-            let is_recent = silence < timing::DEAD_AFTER;
-            (&*node.address, is_recent.then_some(reading))
+            let counts = silence < timing::DEAD_AFTER && !doubted.contains(host_of(&node.address));
+            (&*node.address, counts.then_some(reading))
         });
         let mut missing = Vec::new();
         if liveness.now < timing::FORGOTTEN_AFTER {
@@ -169,6 +173,10 @@ impl Belief {
         self.micros = if is_own_right { own.wall_micros } else { voted };
         self.micros
     }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 fn are_close(one: i64, other: i64) -> bool {

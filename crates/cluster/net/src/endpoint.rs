@@ -14,6 +14,7 @@ use skewproof_control::{Address, ClusterId, Node, Role, timing};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+use crate::jumps::JumpDetector;
 use crate::message::MESSAGES;
 use crate::message::{Body, Envelope};
 use crate::{Call, Heartbeat, Host, NodeReport, Notice, Reply};
@@ -104,13 +105,19 @@ impl Endpoint {
     /// Sends the role's latest report to every coordinator, for ever. A real process runs this on
     /// another thread than the role, with its own `host`, so that a busy node is not taken for dead.
     pub async fn heartbeats(self, host: Arc<dyn Host>) {
+        let mut jumps = JumpDetector::default();
         for beat in 0.. {
-            self.report().wall_micros = host.wall_micros();
+            let wall_micros = host.wall_micros();
+            let has_clock_jumped = jumps.has_jumped_lately(wall_micros, Instant::now());
             let heartbeat = Heartbeat {
                 node: self.node().clone(),
                 beat,
                 usage: host.usage(),
-                report: self.report().clone(),
+                report: NodeReport {
+                    wall_micros,
+                    has_clock_jumped,
+                    ..self.report().clone()
+                },
             };
             let bytes = self.encode_notice(Notice::Heartbeat(Box::new(heartbeat)));
             for coordinator in &self.0.coordinators {

@@ -12,6 +12,7 @@
 mod activity;
 mod endpoint;
 mod host;
+mod jumps;
 mod machine;
 mod message;
 mod patch;

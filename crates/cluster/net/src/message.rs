@@ -305,6 +305,8 @@ pub struct Heartbeat {
 pub struct NodeReport {
     /// The sender's time of day, in microseconds since the Unix epoch. Each heartbeat fills it in.
     pub wall_micros: i64,
+    /// Whether that time has jumped too recently to be believed. Each heartbeat fills it in too.
+    pub has_clock_jumped: bool,
     /// The last version that a worker has received in full; for other roles, the last cut that they
     /// have read.
     pub version: Version,

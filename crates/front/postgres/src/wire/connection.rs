@@ -10,7 +10,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use skewproof_client::{Client, Registration, Submission};
+use skewproof_client::{Client, Registration};
 use skewproof_query::{Column, Row, SqlError};
 use skewproof_security::Rights;
 
@@ -39,6 +39,8 @@ pub(super) struct Connection {
     pub named: Named,
     /// As the client was last told it. A pool passes it on to the sessions that it lends.
     application_name: Option<String>,
+    /// Whether a statement has written since the client was last told that the session is ready.
+    has_written: bool,
 }
 
 pub(super) async fn run(
@@ -82,6 +84,7 @@ pub(super) async fn run(
         session: Session::new(client, engine, settings, rights),
         named: Named::default(),
         application_name: None,
+        has_written: false,
     };
     let reason = tokio::select! {
         biased;
@@ -134,11 +137,12 @@ impl Connection {
                 },
                 Err(error) => Err(error.into()),
             };
-            self.session.submission = Submission::default();
+            self.end_statement(result.is_ok());
             match result {
                 Ok(()) => self.socket.flush_if_full().await?,
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(error)) => {
+                    self.warn_of_earlier_writes();
                     self.socket.report("ERROR", &error);
                     self.socket.flush().await?;
                     self.session.fail_transaction(&error);
@@ -146,9 +150,23 @@ impl Connection {
                 }
             }
             if matches!(tag, b'Q' | b'S') {
-                skipping = false;
+                (skipping, self.has_written) = (false, false);
                 self.ready().await?;
             }
+        }
+    }
+
+    fn end_statement(&mut self, has_succeeded: bool) {
+        let submission = std::mem::take(&mut self.session.submission);
+        self.has_written |= has_succeeded && submission.has_begun();
+    }
+
+    /// In PostgreSQL, an error takes back the earlier statements of its string or pipeline. Within a
+    /// transaction, it is the ROLLBACK that warns.
+    fn warn_of_earlier_writes(&mut self) {
+        if self.has_written && self.session.transaction.is_none() {
+            let message = "earlier statements have taken effect, and are not undone by this error";
+            (self.socket).report("WARNING", &SqlError::new("01000", message));
         }
     }
 
@@ -206,7 +224,7 @@ impl Connection {
                     .send(values::describe(&table.columns, &Formats::default()));
             }
             self.deliver(outcome).await?;
-            self.session.submission = Submission::default();
+            self.end_statement(true);
         }
         Ok(())
     }
