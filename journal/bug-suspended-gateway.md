@@ -11,3 +11,6 @@ Requests that wait together share one marker. HTTP, SQL and the topic copiers al
 
 **The cost.** A busy gateway appends up to 100 markers a second for ingest, where it appended 4. An acknowledgement may wait 10 ms longer, plus a round trip through
 the control log. `CREATE STREAM` no longer waits 275 ms after a drop.
+
+It was measured twice on Kafka, with two gateways and requests of one record, on a machine that was busy with other work. A lone producer's median acknowledgement rose from 30 ms to 55 and 64 ms.
+For 32 producers that each wait for their answer, requests a second fell by a quarter and by a third. Versions stayed under 0.25 s old, and the control log grew 8% and 16% faster.
