@@ -85,6 +85,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the promises](checking.md): what clients saw while real nodes failed under load.
 - [Checking again, with input trimmed](checking-trimmed-input.md): S3, power loss, a coordinator that grew, and a review of changed tests.
 - [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
+- [Checking the list of promises](checking-the-list.md): 134 promises against recorded histories, and the bugs where two features meet.
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
@@ -108,6 +109,92 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 ## The code itself
 
 - [Restructuring](restructuring.md): layers, nine crates for the cluster, one timing policy, and one lifecycle for a view.
+
+## Bugs
+
+Each page says how a bug showed, its cause, its fix, its test and what the fix cost.
+
+These are open, at least in part, in the order of the [known issues](../README.md#known-issues):
+
+- [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
+- [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
+- [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
+- [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
+- [Settings weakened on a running log went unnoticed](bug-weakened-topics.md)
+- [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
+- [A topic's lost tail counted twice when it came back](bug-returned-tail.md)
+- [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
+- [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
+- [A large statement is seen in parts](bug-statement-in-parts.md)
+- [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
+- [Open: a CREATE that fails because of a suspension leaves its view](bug-suspended-create-stays.md)
+- [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
+- [A change of plan can gather a large, quiet key on one worker](bug-collapsed-key.md)
+- [Subscribers that stop reading can exhaust a gateway's memory](bug-stalled-readers.md)
+- [A router that keeps dying stops all checkpoints](bug-failing-router.md)
+- [Long definitions stop the control log from being trimmed](bug-large-snapshot.md)
+- [One listed value that failed broke every read](bug-failing-keys.md)
+- [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
+- [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
+- [Many dashboards that poll wait for seconds](bug-slow-polls.md)
+- [A subscription to a large `COUNT(DISTINCT)` falls far behind](bug-distinct-watch.md)
+- [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
+- [Views come late on nodes that are short of CPU](bug-starved-views.md)
+
+These are fixed:
+
+- [Partitions added to the log lost records, and counted others twice](bug-added-partitions.md)
+- [A view answered under the `on_error` that its source used to have](bug-altered-source.md)
+- [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
+- [A backfill ignored the memory limit](bug-backfill-memory.md)
+- [A write that said it had failed took effect](bug-cancelled-writes.md)
+- [A gzip or zstd batch could not be read](bug-compressed-topics.md)
+- [A copy of the log made the original answer wrongly](bug-copied-log.md)
+- [One read stopped all input after its reader had left](bug-costly-read.md)
+- [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
+- [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
+- [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
+- [`/readyz` said the wrong thing](bug-false-ready.md)
+- [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
+- [A note about another log halted an intact cluster for good](bug-foreign-note.md)
+- [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
+- [A disk from an earlier Kafka overwrote the healthy controllers' metadata](bug-former-cluster-disk.md)
+- [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)
+- [Small views held up all input](bug-held-input.md)
+- [One view of long texts stopped all checkpoints](bug-huge-text.md)
+- [Idle transactions stopped all input](bug-idle-transactions.md)
+- [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
+- [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
+- [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
+- [A late drop removed somebody else's view](bug-late-drop.md)
+- [A guard that was paused could elect a copy that was behind](bug-late-election.md)
+- [A long `IN` stalled every view](bug-long-list.md)
+- [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
+- [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
+- [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
+- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [One wrong clock expired data](bug-one-clock.md)
+- [Another account could plant a note, or a link in its place](bug-planted-note.md)
+- [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
+- [The producers changed or gave up on good records](bug-producers-good-records.md)
+- [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
+- [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
+- [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
+- [One broker's bad disk erased the two good copies](bug-returning-disk.md)
+- [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
+- [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
+- [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
+- [A prepared statement misread a replaced view](bug-stale-statement.md)
+- [Readers starved a recovery](bug-starved-recovery.md)
+- [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
+- [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
+- [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
+- [Times that changed on their way in](bug-time-parameters.md)
+- [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
+- [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
+- [Retention could pass a stream unreported](bug-unreported-retention.md)
+- [`up` ended every node when its output could not be written](bug-unwritable-output.md)
 
 ## Older words
 
