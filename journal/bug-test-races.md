@@ -1,7 +1,7 @@
 # End-to-end tests that could fail by chance, and a run that stopped at its first failure
 
 **How it showed.** Two full runs each ended at one Kafka test, so the tests after it were never run, and one of the two messages was lost.
-[The races in those tests](bug-kafka-test-races.md) have their own page. The ones here were found by reading, and none had been seen to fail.
+[The races in those tests](bug-kafka-test-races.md) have their own page. The ones here were found by reading, and only the last was seen to fail.
 
 | The cause | The fix |
 |---|---|
@@ -11,6 +11,7 @@
 | The range test read with no retry just after it had killed a worker. | From then on it retries the two errors that a fault allows. |
 | Three brokers' disks were copied in turn, so an election could fall between them. | All three are paused first. |
 | One of three versions had to have a gap, by luck. | A gap is held open, beside the drawn ones. |
+| In a shell's background job Ctrl-C is ignored, so the README's `curl` never ended. | The tests restore the signal before they start anything. |
 
 No limit was changed. `scripts/test` now goes on past a failure, and ends with each failed test's message and the last lines of its nodes' logs.
 

@@ -1,11 +1,15 @@
 """Fixtures that every end-to-end test can ask for."""
 
 import os
+import signal
 
 import pytest
 
 import failures
 from harness import Cluster, Kafka
+
+# A shell's background job ignores Ctrl-C, and so would every program that a test starts and then interrupts.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.hookimpl(tryfirst=True)
