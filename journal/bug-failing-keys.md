@@ -14,15 +14,19 @@ failed key was just a NULL.
 
 A view of one stream now treats its keys as a join does. `HAVING` on a key that can fail is tested only when the group is finished.
 
+That alone would have spread a wrong answer that joins already gave: a failed key is stored as NULL, so `WHERE q > 1` on it left the record out, with no error.
+A reader's condition on such a key now also admits the groups where it is NULL, and is tested again once they are finished (`serve/src/gateway/compile.rs`).
+
 **Still open:** in a view of one table or one view, a key that fails still fails every read. Kept reads are such views, and their readers filter by keys. If the
-failure stayed in its group, whose key is NULL, a kept read would answer where a fresh one fails. A cure needs filters and lookups that also visit failed keys.
+failure stayed in its group, a kept read must fail just where a fresh one does. Filters now visit failed keys, which may be enough, but it has not been tried.
 
 ## The test
 
-`test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). What is open is in
+`test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/test_true_answers.py`](../tests/test_true_answers.py), and
+[`tests/test_failing_keys.py`](../tests/test_failing_keys.py) for filters and subscriptions. What is open is in
 [`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
 
 ## The cost
 
-Such a key is computed twice for each record, and each group gains a counter. This was not measured. A read that filters on the failing key itself now leaves
-the record out, as it did in joins, where it used to fail. It changes how such views are compiled, so an older control log that defines one cannot be used.
+Such a key is computed twice for each record, and each group gains a counter. This was not measured. A lookup by such a key, as by `date_trunc` or
+`a / b`, also looks up NULL, so it may ask twice as many cells. It changes how such views are compiled, so an older control log that defines one cannot be used.

@@ -12,6 +12,7 @@ Options were split at every space, an isolation level was never checked, and set
 ## The fix
 
 Options are read as PostgreSQL reads them, and the rest is refused. The first change in a transaction saves what a commit and a rollback would each leave.
+`DISCARD ALL` takes effect at once, so that no later error in its pipeline can undo it.
 An HTTP subscription with a repeated name gets 400.
 
 ## The test

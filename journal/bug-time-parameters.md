@@ -14,6 +14,10 @@ A parameter was given a type only if its statement was described, or its value w
 A parameter that is used more than once gets one type before it is bound, and an `INSERT` that would give it two fails with `42P08`.
 An `UPDATE` that is not described still reads it anew in each place, so that no assignment loses part of it.
 
+**Still open:** the first use that is bound gives the type, and `WHERE` is bound before the select list, whereas PostgreSQL starts with the list. So in
+`SELECT day >= $1 FROM v WHERE at >= $1` it is a timestamp here and a date there. A cast avoids this. No cure has been tried; the test is in
+[`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
+
 The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
 [the executor that shares the aggregates of views](ad-hoc-reads.md).

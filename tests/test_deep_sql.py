@@ -10,7 +10,7 @@ import psycopg
 import pyarrow
 import pytest
 
-from harness import ARROW, PATIENCE, ROOT, Cluster, arrow, is_running
+from harness import ARROW, PATIENCE, ROOT, Cluster, arrow, is_running, patiently
 
 FORMS = [
     line
@@ -30,7 +30,7 @@ def statement(form, depth):
 def create_tables(cluster):
     cluster.sql("CREATE STREAM source (i INT, yes BOOLEAN, s TEXT)")
     cluster.sql("CREATE MATERIALIZED VIEW one AS SELECT * FROM source")
-    cluster.sql("INSERT INTO source VALUES (1, true, 'a')")
+    patiently(lambda: cluster.sql("INSERT INTO source VALUES (1, true, 'a')"))
 
 
 def attempt(connection, sql, **options):
@@ -86,7 +86,7 @@ def test_the_deepest_view_of_each_form_works_through_a_restart(tmp_path):
 
         def answers():
             with cluster.connect() as connection:
-                return [connection.execute(f"SELECT * FROM {view}").fetchall() for view in views]
+                return [patiently(lambda: connection.execute(f"SELECT * FROM {view}").fetchall()) for view in views]
 
         before = answers()
         assert sum(len(rows) == 1 for rows in before) >= 30
@@ -172,7 +172,7 @@ def test_a_definition_that_fails_in_the_log_is_named_and_can_be_dropped(tmp_path
         for number, (name, (query, _)) in enumerate(poisons.items()):
             write_into_the_log(cluster, number, f"CREATE MATERIALIZED VIEW {name} AS {query}")
         write_into_the_log(cluster, 100, "CREATE STREAM " + "(" * 100_000)
-        cluster.sql("INSERT INTO source VALUES (2)")
+        patiently(lambda: cluster.sql("INSERT INTO source VALUES (2)"))
         assert_no_node_has_died(cluster)
         cluster.crash()
         cluster.start()
@@ -188,5 +188,5 @@ def test_a_definition_that_fails_in_the_log_is_named_and_can_be_dropped(tmp_path
             cluster.sql(f"DROP MATERIALIZED VIEW {name}")
         assert cluster.sql("SELECT view FROM skewproof.views") == [("one",)]
         cluster.sql("CREATE MATERIALIZED VIEW orphan AS SELECT count(*) FROM source")
-        assert cluster.sql("SELECT * FROM orphan") == [(3,)]
+        assert patiently(lambda: cluster.sql("SELECT * FROM orphan")) == [(3,)]
         assert_no_node_has_died(cluster)

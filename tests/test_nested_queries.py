@@ -13,7 +13,7 @@ import pytest
 
 from differential.compare import Answer, run, run_when_live
 from drawn.nested import DEFINITIONS, IDS, draw_query, draw_row
-from harness import Cluster
+from harness import Cluster, patiently
 from postgres import Postgres
 
 SEEDS = range(*map(int, os.environ.get("SKEWPROOF_NESTED_SEEDS", "0-2").split("-")))
@@ -47,10 +47,11 @@ def change(rng, ours, theirs):
         keys = rng.sample(range(IDS), rng.randint(1, 5))
         put = f"INSERT INTO {table} VALUES {', '.join(draw_row(rng, table, key) for key in keys)}"
         delete = f"DELETE FROM {table} WHERE " + rng.choice([f"id = {rng.randrange(IDS)}"] * 4 + ["k IS NULL", "id >= 0"])
-        ours.execute(f"{put}; {delete}")
+        # If only the second is refused, the first puts the same rows again.
+        patiently(lambda: ours.execute(f"{put}; {delete}"))
         theirs.execute(f"DELETE FROM {table} WHERE id = ANY (ARRAY{keys}); {put}; {delete}")
     append = f"INSERT INTO c VALUES {', '.join(draw_row(rng, 'c') for _ in range(2))}"
-    ours.execute(append)
+    patiently(lambda: ours.execute(append))
     theirs.execute(append)
 
 

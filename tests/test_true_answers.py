@@ -197,6 +197,7 @@ SET, LOCAL, FAILING = "SET statement_timeout = '70s'", "SET LOCAL statement_time
         [LOCAL, f"{SET}; {FAILING}", SET, FAILING],
         ["BEGIN", "SET transaction_isolation = 'repeatable read'", "SET transaction_read_only = on", "COMMIT"],
         ["SET default_transaction_isolation = 'repeatable'"],
+        ["SET transaction_isolation TO DEFAULT", "SET transaction_read_only TO DEFAULT"],
     ],
     ids=", ".join,
 )
@@ -212,6 +213,15 @@ def test_a_setting_lasts_as_long_as_in_postgresql(both, steps):
     for step in steps:
         for sql in [step, *shown]:
             assert outcome(both[0], sql) == outcome(both[1], sql), f"{sql} after {step}"
+
+
+def test_an_error_in_a_pipeline_does_not_undo_discard_all(both):
+    for connection in both:
+        connection.execute(SET)
+        with pytest.raises(errors.DivisionByZero), connection.pipeline():
+            connection.execute("DISCARD ALL")
+            connection.execute(FAILING)
+        assert connection.execute("SHOW statement_timeout").fetchall() == [("0",)]
 
 
 def test_startup_options_are_obeyed_or_refused(cluster):

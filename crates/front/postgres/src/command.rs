@@ -352,14 +352,16 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
     })
 }
 
-/// What a setting of the current transaction stands for. `None` for any other setting.
+/// What a setting of the current transaction stands for. `None` for any other, or for `DEFAULT`.
 fn transaction_mode(
     name: &str,
     value: Option<&str>,
 ) -> Result<Option<ast::TransactionMode>, SqlError> {
     use ast::TransactionAccessMode::{ReadOnly, ReadWrite};
     use ast::TransactionMode::{AccessMode, IsolationLevel};
-    let value = value.unwrap_or("default").to_lowercase();
+    let Some(value) = value.map(str::to_lowercase) else {
+        return Ok(None);
+    };
     let mode = match name.to_lowercase().as_str() {
         "transaction_isolation" => settings::isolation_level(&value).map(IsolationLevel),
         "transaction_read_only" => settings::boolean(&value)

@@ -169,6 +169,10 @@ impl Session {
             Command::Cursor(_) => return Err(SqlError::internal("cursors are the connection's")),
             Command::DiscardAll => {
                 self.settings.reset();
+                // No later error in its pipeline may bring back the last borrower's settings.
+                if self.transaction.is_none() {
+                    self.settings.commit();
+                }
                 done("DISCARD ALL")
             }
             Command::Set(changes) => {

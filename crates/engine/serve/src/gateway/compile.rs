@@ -1,6 +1,6 @@
 //! Works out how much of a selection the cells can decide by themselves.
 
-use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, View};
+use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, Type, View};
 
 use crate::gateway::limit::has_limit_or_offset;
 use crate::gateway::slices::Slices;
@@ -82,13 +82,18 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
     let having = view.having.iter().flat_map(Expr::conjuncts).cloned();
     // A group whose key failed must be finished, or HAVING would hide its error.
     let (on_failing_keys, mut conditions): (Vec<_>, Vec<_>) =
-        having.partition(|condition| reads_failing_key(view, condition));
+        having.partition(|condition| !failing_keys(view, condition).is_empty());
     let mut slices = Slices::everything();
     for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
         let unfolded = unfold(view, conjunct);
-        if !slices.narrow(view, &unfolded) {
+        let widened = or_failed(view, &unfolded);
+        let admitted = widened.as_ref().unwrap_or(&unfolded);
+        let is_exact = slices.narrow(view, admitted);
+        if !is_exact {
+            conditions.push(admitted.clone());
+        }
+        if !is_exact || widened.is_some() {
             search.filter.push(conjunct.clone());
-            conditions.push(unfolded);
         }
     }
     search.keys = KeySet::new(slices.all);
@@ -100,17 +105,35 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
     on_aggregates
 }
 
-/// Whether `expr` reads a group key that is NULL where it could not be computed.
-fn reads_failing_key(view: &View, expr: &Expr) -> bool {
-    let keys = expr
-        .columns()
-        .into_iter()
-        .filter(|&at| at < view.group_keys);
-    let variables = Vec::from_iter(keys.flat_map(|at| view.keys[at].columns()));
+/// Whether a group key is NULL where it could not be computed.
+pub(super) fn key_can_fail(view: &View, key: usize) -> bool {
+    let variables = view.keys[key].columns();
     let mut bindings = view.aliases.iter().flat_map(|alias| &alias.bindings);
     bindings.any(|(variable, value)| {
         variables.contains(variable) && matches!(value, Expr::Call(Operator::Try, ..))
     })
+}
+
+/// The group keys that `expr` reads, and that can fail.
+fn failing_keys(view: &View, expr: &Expr) -> Vec<usize> {
+    let mut keys = expr.columns();
+    keys.retain(|&key| key < view.group_keys && key_can_fail(view, key));
+    keys
+}
+
+/// `condition`, widened to the groups in which a key that it reads may have failed. Nobody knows
+/// whether they satisfy it, so the read must meet their errors. `None` if it reads no such key.
+fn or_failed(view: &View, condition: &Expr) -> Option<Expr> {
+    let is_null = |key: usize| {
+        let key = Expr::Column(key, view.keys[key].ty());
+        Expr::Call(Operator::IsNull, vec![key], Type::Boolean)
+    };
+    let mut tests = Vec::from_iter(failing_keys(view, condition).into_iter().map(is_null));
+    if tests.is_empty() {
+        return None;
+    }
+    tests.push(condition.clone());
+    Some(Expr::Call(Operator::Or, tests, Type::Boolean))
 }
 
 /// The keys that a selection's filter sets equal to constants. In a shared view, they say whose

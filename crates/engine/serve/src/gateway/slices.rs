@@ -2,6 +2,7 @@
 
 use skewproof_query::{Expr, Operator, Value, View};
 
+use crate::gateway::compile::key_can_fail;
 use crate::protocol::key_set::Fixed;
 
 /// The most slices in one search. Each costs an entry in every cell that the search is sent to, so a
@@ -37,6 +38,12 @@ impl Slices {
                     _ => None,
                 });
                 Self::exactly(all.collect::<Option<_>>()?)
+            }
+            // The groups whose key failed, which every lookup by that key also visits.
+            Expr::Call(Operator::IsNull, args, _) => {
+                let key = args.first()?.as_column()?;
+                let fixed = fix(view, key, &Value::Null).filter(|_| key_can_fail(view, key))?;
+                Self::exactly(vec![fixed])
             }
             Expr::Call(Operator::Or, args, _) => {
                 let mut union = Self::exactly(Vec::new());
