@@ -168,11 +168,7 @@ impl Session {
             Command::NoEffect(tag) => done(tag),
             Command::Cursor(_) => return Err(SqlError::internal("cursors are the connection's")),
             Command::DiscardAll => {
-                self.settings.reset();
-                // No later error in its pipeline may bring back the last borrower's settings.
-                if self.transaction.is_none() {
-                    self.settings.commit();
-                }
+                self.settings.discard();
                 done("DISCARD ALL")
             }
             Command::Set(changes) => {

@@ -234,6 +234,12 @@ impl Settings {
         self.changed.clear();
     }
 
+    /// Resets for good, so that no later error brings back the settings of a pool's last borrower.
+    pub fn discard(&mut self) {
+        self.reset();
+        self.commit();
+    }
+
     /// Whose reads these are, and which of them to keep.
     pub fn asker(&self) -> Asker {
         let user = match &self.oversight {
