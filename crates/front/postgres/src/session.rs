@@ -165,7 +165,7 @@ impl Session {
             Command::NoEffect(tag) => done(tag),
             Command::Cursor(_) => return Err(SqlError::internal("cursors are the connection's")),
             Command::DiscardAll => {
-                self.settings.reset();
+                self.settings.discard();
                 done("DISCARD ALL")
             }
             Command::Set(changes) => {
