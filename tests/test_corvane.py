@@ -129,7 +129,8 @@ def test_both_views_are_exact_during_and_after_a_run_with_retries(tmp_path, log,
     for prefix, rows in versions:
         assert rows == corvane.answers(prefix)
     during = versions[:-1]
-    assert all(prefix != corvane.everything for prefix, _ in during)
+    # The lasting gap alone must not make a version count as one from the middle of the run.
+    assert all({**prefix, gapped: corvane.everything[gapped]} != corvane.everything for prefix, _ in during)
     assert any(len(ranges) > 1 for prefix, _ in during for ranges in prefix.values()), "no version had a gap"
     assert len(during[-1][1]["peaks"]) > 100
     assert versions[-1][1]["peaks"] != versions[-1][1]["task_peaks"]

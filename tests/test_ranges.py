@@ -190,7 +190,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
             time.sleep(max(0, feed.start + second - time.time()))
             if second == KILL_AT + 3 / SIZES_PER_SECOND:
                 cluster.kill("worker-3")
-            [(state, memory)] = eventually(lambda: workers_sizes(cluster, may_fail=second > KILL_AT))
+            [(state, memory)] = eventually(lambda: workers_sizes(cluster, may_fail=0 < second - KILL_AT < 10))
             logs = [size_on_disk(tmp_path, files) for files in ("log/input-*/*", "checkpoints/*/*")]
             sizes.append([int(state), int(memory), *logs])
         for producer in producers:

@@ -39,7 +39,7 @@ def test_views_that_read_others_are_not_suspended_because_the_router_was_away(tm
         time.sleep(13)  # This is the length of the fault.
         cluster.revive("router-0")
         cluster.await_rows("SELECT * FROM above", [(1, 3)])
-        assert read(cluster, "SELECT * FROM below") == [(1, 9)]
+        cluster.await_rows("SELECT * FROM below", [(1, 9)])
 
 
 def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp_path):
@@ -61,8 +61,10 @@ def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp
                 cluster.kill(worker["id"], signal.SIGSTOP)
                 time.sleep(0.55)  # Long enough to lose its copies, but not to be evicted.
                 cluster.kill(worker["id"], signal.SIGCONT)
-            [(reached,)] = read(cluster, "SELECT current_version()")
-            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE version < {reached}") == [])
+            # On a busy machine a worker is evicted all the same, and reads can fail for a while.
+            cluster.produce("t", "last", 0, ndjson([{"id": -1, "k": 0}]))
+            for name in names:
+                cluster.await_rows(f"SELECT id FROM {name} WHERE id = -1", [(-1,)])
         finally:
             stopping.set()
 

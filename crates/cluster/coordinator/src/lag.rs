@@ -191,6 +191,8 @@ impl LagMonitor {
                 if state.late_source(view).is_none() {
                     chance += fed;
                 }
+                // Time that the view has made up for must not be held against it in a later fault.
+                chance = chance.min(reported.waited.0);
                 self.chances.insert(id, chance);
             }
             let patience = patience(state, policy, view, &reported);

@@ -96,3 +96,18 @@ fn nothing_changes_under_a_plain_view() -> Result<(), SqlError> {
     assert_eq!(catalog.plain_views().count(), 0);
     Ok(())
 }
+
+#[test]
+fn a_new_plain_view_cancels_only_a_replacement_that_would_change_it() -> Result<(), SqlError> {
+    let mut catalog = catalog();
+    catalog.apply_all(
+        "CREATE MATERIALIZED VIEW m AS SELECT a, b FROM s;
+         CREATE OR REPLACE MATERIALIZED VIEW m AS SELECT b, a FROM s;
+         CREATE VIEW named AS SELECT a, b FROM m",
+    )?;
+    assert_eq!(catalog.replacements().len(), 1);
+    assert!(catalog.is_genuine());
+    catalog.apply("CREATE VIEW starred (x, y) AS SELECT * FROM m")?;
+    assert!(catalog.replacements().is_empty());
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! The streams and views that exist: a pure function of the statements applied so far.
 
 mod broken;
+mod meaning;
 mod names;
 mod plain;
 mod rename;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast;
 
+use super::meaning::keeps_meaning;
 use super::names::Names;
 use super::{Catalog, Defined, name_columns, wrong_kind};
 use crate::bind::bind_query;
@@ -122,16 +123,23 @@ impl Catalog {
             );
             return Err(SqlError::new("2BP01", message));
         }
-        self.rebind_plain_readers(name)
+        let new = new.clone();
+        self.rebind_plain_readers(name, (&old.columns, &new.columns))
     }
 
-    /// Binds the plain views that read `name` again, now that it has a new definition. Refuses that
-    /// if it changes their columns.
-    pub(super) fn rebind_plain_readers(&mut self, name: &str) -> Result<(), SqlError> {
+    /// Binds the plain views that read `name` again, now that it has a new definition, given its old
+    /// and its new columns. Refuses that if it changes their columns or their meaning.
+    pub(super) fn rebind_plain_readers(
+        &mut self,
+        name: &str,
+        change: (&[Column], &[Column]),
+    ) -> Result<(), SqlError> {
         let readers = self.plain_views().filter(|view| view.reads.contains(name));
         for mut reader in Vec::from_iter(readers.cloned()) {
-            let why = match self.bind_plain(&reader.definition()?) {
+            let definition = reader.definition()?;
+            let why = match self.bind_plain(&definition) {
                 Ok((columns, reads)) if columns == reader.columns => {
+                    keeps_meaning(name, change, &reader.name, &definition.query)?;
                     Arc::make_mut(&mut reader).reads = reads;
                     self.plain.insert(reader.name.clone(), reader);
                     continue;

@@ -5,14 +5,13 @@
 //! it if they cannot be built. The views that read the replaced one are compiled again and replaced
 //! with it, so that all of them change at the same version.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use sqlparser::ast::{self, Visit, Visitor};
 
+use super::meaning::keeps_meaning;
 use super::{Catalog, Defined, Kind, view_definition, wrong_kind};
-use crate::{Expr, Selection, SqlError, View};
+use crate::{Column, Expr, Selection, SqlError, View};
 
 /// For each name, this many earlier ids are remembered, for readers that are still bound to them.
 const FORMER_IDS_KEPT: usize = 16;
@@ -30,54 +29,6 @@ impl Replacement {
     pub fn id(&self) -> u64 {
         self.views.first().map_or(0, |(_, view)| view.id)
     }
-}
-
-/// Whether `query` could come to mean something else if a relation's columns were added to or reordered.
-fn takes_unnamed_columns(query: &ast::Query) -> bool {
-    struct Finder;
-
-    fn stop_if(is_found: bool) -> ControlFlow<()> {
-        match is_found {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
-        }
-    }
-
-    fn is_natural(tables: &ast::TableWithJoins) -> bool {
-        use ast::JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-        tables.joins.iter().any(|join| match &join.join_operator {
-            Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
-            | FullOuter(on) => matches!(on, ast::JoinConstraint::Natural),
-            _ => false,
-        })
-    }
-
-    impl Visitor for Finder {
-        type Break = ();
-
-        fn pre_visit_select(&mut self, select: &ast::Select) -> ControlFlow<()> {
-            use ast::SelectItem::{QualifiedWildcard, Wildcard};
-            let mut items = select.projection.iter();
-            let has_star = items.any(|it| matches!(it, Wildcard(_) | QualifiedWildcard(..)));
-            stop_if(has_star || select.from.iter().any(is_natural))
-        }
-
-        fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<()> {
-            let renames = |alias: &Option<ast::TableAlias>| {
-                alias.as_ref().is_some_and(|it| !it.columns.is_empty())
-            };
-            stop_if(match table {
-                ast::TableFactor::Table { alias, .. } => renames(alias),
-                ast::TableFactor::NestedJoin {
-                    table_with_joins,
-                    alias,
-                } => renames(alias) || is_natural(table_with_joins),
-                _ => false,
-            })
-        }
-    }
-
-    query.visit(&mut Finder).is_break()
 }
 
 impl Catalog {
@@ -128,14 +79,31 @@ impl Catalog {
         (self.former_ids).retain(|name, _| self.views.contains_key(name));
     }
 
-    /// Whether `replacement` replaces current views, and would leave every view with its sources.
+    /// Whether `replacement` replaces current views, and would leave every view, plain ones too, with its sources.
     pub(super) fn fits(&self, replacement: &Replacement) -> bool {
         let mut after = self.clone();
         let replaces = |(old, view): &(u64, Arc<View>)| {
             let replaced = after.views.insert(view.name.clone(), view.clone());
             replaced.is_some_and(|it| it.id == *old)
         };
-        replacement.views.iter().all(replaces) && after.views().all(|it| after.has_sources_of(it))
+        replacement.views.iter().all(replaces)
+            && after.views().all(|it| after.has_sources_of(it))
+            && (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
+    }
+
+    /// Binds the plain views of `after` again, in which `views` have replaced those of this catalog.
+    fn rebind_plain_readers_in(
+        &self,
+        after: &mut Self,
+        views: &[(u64, Arc<View>)],
+    ) -> Result<(), SqlError> {
+        views.iter().try_for_each(|(_, view)| {
+            after.rebind_plain_readers(&view.name, (self.columns_of(&view.name), &view.columns))
+        })
+    }
+
+    fn columns_of(&self, view: &str) -> &[Column] {
+        self.view(view).map_or(&[], |it| &it.columns)
     }
 
     /// Applies a CREATE OR REPLACE of a name that is taken.
@@ -163,17 +131,7 @@ impl Catalog {
         staged.views.retain(|_, view| !ids.contains(&view.id));
         let mut defined = staged.create_view_from(sql)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
-        let names = |view: &View| Vec::from_iter(view.columns.iter().map(|it| it.name.clone()));
-        let has_other_columns = views.iter().any(|(_, new)| names(new) != names(&old));
         for dependent in dependents {
-            if has_other_columns && takes_unnamed_columns(&view_definition(&dependent.sql)?.query) {
-                let message = format!(
-                    "cannot change the columns of view {name}: view {} reads it, and takes columns \
-                     by *, by NATURAL JOIN or by their positions",
-                    dependent.name
-                );
-                return Err(SqlError::new("2BP01", message));
-            }
             let again = staged.create_view_from(&dependent.sql).map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
@@ -183,6 +141,12 @@ impl Catalog {
             let view = again
                 .view
                 .ok_or_else(|| SqlError::internal("a name is taken"))?;
+            let query = view_definition(&dependent.sql)?.query;
+            let sources = dependent.sources();
+            for (_, new) in views.iter().filter(|(id, _)| sources.contains(id)) {
+                let columns = (self.columns_of(&new.name), &new.columns[..]);
+                keeps_meaning(&new.name, columns, &dependent.name, &query)?;
+            }
             if view.plain_views() != dependent.plain_views() {
                 let message = format!(
                     "cannot replace view {name}: view {} reads it, and a view that has been renamed",
@@ -193,7 +157,7 @@ impl Catalog {
             staged.options.insert(view.id, self.options(dependent.id));
             views.push((dependent.id, view));
         }
-        (views.iter()).try_for_each(|(_, view)| staged.rebind_plain_readers(&view.name))?;
+        self.rebind_plain_readers_in(&mut staged, &views)?;
         (self.last_id, self.options) = (staged.last_id, staged.options);
         let overlaps = |it: &Replacement| it.views.iter().any(|(old, _)| ids.contains(old));
         self.replacements.retain(|earlier| !overlaps(earlier));
