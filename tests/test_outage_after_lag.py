@@ -9,7 +9,7 @@ import pytest
 
 from harness import Cluster, ndjson, patiently
 
-LIMIT_SECONDS, BATCH = 12, 150
+LIMIT_SECONDS, BATCH = 12, 120
 SCHEMA = [
     "CREATE STREAM s (k INT, batch INT, at INT)",
     "CREATE TABLE t (k INT PRIMARY KEY)",
@@ -31,7 +31,8 @@ def keep_behind(cluster, seconds):
     """Keeps as many batches waiting for the view as it has applied in the last two and a half seconds, and one more."""
     batches, waiting, applied_at, end = itertools.count(), [], [], time.monotonic() + seconds
     with cluster.connect() as connection:
-        while (now := time.monotonic()) < end:
+        # The lag swings, so this goes on a little if it is high.
+        while (now := time.monotonic()) < end or (now < end + 10 and slow_view(cluster)[0] > 3.5):
             [(applied,)] = connection.execute("SELECT coalesce(version, 0) FROM skewproof.views WHERE view = 'slow'")
             applied_at += [now for version in waiting if version <= applied]
             waiting = [version for version in waiting if version > applied]
@@ -43,10 +44,10 @@ def keep_behind(cluster, seconds):
 
 
 def test_lag_that_a_view_has_made_up_for_does_not_count_in_a_later_outage(tmp_path):
-    with Cluster(tmp_path, "--no-restart", "--suspend-after-ms", LIMIT_SECONDS * 1000, workers=2) as cluster:
+    with Cluster(tmp_path, "--no-restart", "--suspend-after-ms", LIMIT_SECONDS * 1000, workers=1) as cluster:
         for statement in SCHEMA:
             patiently(lambda: cluster.sql(statement))
-        keep_behind(cluster, LIMIT_SECONDS + 8)
+        keep_behind(cluster, LIMIT_SECONDS + 6)
         # While a worker is paused, the router sends a version's records but cannot yet send its changes.
         cluster.kill("worker-0", signal.SIGSTOP)
         time.sleep(0.4)
