@@ -61,11 +61,9 @@ def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp
                 cluster.kill(worker["id"], signal.SIGSTOP)
                 time.sleep(0.55)  # Long enough to lose its copies, but not to be evicted.
                 cluster.kill(worker["id"], signal.SIGCONT)
-            # On a busy machine a worker is evicted all the same, and reads can fail for a while.
-            cluster.await_rows("SELECT current_version() > 0", [(True,)])
             [(reached,)] = read(cluster, "SELECT current_version()")
             # A suspended view has no version.
-            cluster.await_rows(f"SELECT view FROM skewproof.views WHERE coalesce(version, 0) < {reached}", [])
+            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE coalesce(version, 0) < {reached}") == [])
         finally:
             stopping.set()
 
