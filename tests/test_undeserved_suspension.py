@@ -39,7 +39,7 @@ def test_views_that_read_others_are_not_suspended_because_the_router_was_away(tm
         time.sleep(13)  # This is the length of the fault.
         cluster.revive("router-0")
         cluster.await_rows("SELECT * FROM above", [(1, 3)])
-        assert read(cluster, "SELECT * FROM below") == [(1, 9)]
+        cluster.await_rows("SELECT * FROM below", [(1, 9)])
 
 
 def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp_path):
@@ -62,7 +62,8 @@ def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp
                 time.sleep(0.55)  # Long enough to lose its copies, but not to be evicted.
                 cluster.kill(worker["id"], signal.SIGCONT)
             [(reached,)] = read(cluster, "SELECT current_version()")
-            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE version < {reached}") == [])
+            # A suspended view has no version.
+            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE coalesce(version, 0) < {reached}") == [])
         finally:
             stopping.set()
 
