@@ -127,6 +127,8 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
 - [A large statement is seen in parts](bug-statement-in-parts.md)
 - [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
+- [Times that changed on their way in](bug-time-parameters.md)
+- [A few values print otherwise than in PostgreSQL](bug-printed-corners.md)
 - [Open: a CREATE that fails because of a suspension leaves its view](bug-suspended-create-stays.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A change of plan can gather a large, quiet key on one worker](bug-collapsed-key.md)
@@ -189,8 +191,8 @@ These are fixed:
 - [Readers starved a recovery](bug-starved-recovery.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
+- [One short statement made values without bound](bug-swollen-values.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
-- [Times that changed on their way in](bug-time-parameters.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
