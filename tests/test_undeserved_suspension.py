@@ -42,6 +42,7 @@ def test_views_that_read_others_are_not_suspended_because_the_router_was_away(tm
         cluster.await_rows("SELECT * FROM below", [(1, 9)])
 
 
+@pytest.mark.alone
 def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp_path):
     names, stopping = [f"v{number}" for number in range(6)], threading.Event()
 
@@ -62,8 +63,9 @@ def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp
                 time.sleep(0.55)  # Long enough to lose its copies, but not to be evicted.
                 cluster.kill(worker["id"], signal.SIGCONT)
             [(reached,)] = read(cluster, "SELECT current_version()")
-            # A suspended view has no version.
-            eventually(lambda: read(cluster, f"SELECT view FROM skewproof.views WHERE coalesce(version, 0) < {reached}") == [])
+            # A suspended view has no version. The stall ends by itself after some 15 s, so the wait is shorter.
+            behind = f"SELECT view FROM skewproof.views WHERE coalesce(version, 0) < {reached}"
+            eventually(lambda: read(cluster, behind) == [], seconds=10)
         finally:
             stopping.set()
 
