@@ -509,3 +509,48 @@ fn apply(
     let bytes = sections.iter().map(|section| section.rows.len()).sum();
     Ok(Done::Version { cut, rows, bytes })
 }
+
+#[cfg(test)]
+mod tests {
+    use skewproof_query::Catalog;
+
+    use super::*;
+
+    fn grid(until: Version) -> Grid {
+        Grid {
+            id: 1,
+            plan_id: 1,
+            plan: Arc::default(),
+            cells: Vec::new(),
+            twins: BTreeMap::new(),
+            born: 0,
+            from: 1,
+            until,
+            has_baseline: false,
+            derived: DerivedRows::Complete,
+        }
+    }
+
+    #[test]
+    fn a_cell_that_is_left_only_in_an_older_grid_waits_for_no_later_version() {
+        let mut catalog = Catalog::default();
+        let script = "CREATE STREAM s (a INT); CREATE MATERIALIZED VIEW v AS SELECT a FROM s";
+        catalog.apply_all(script).unwrap();
+        let program = Program::new(catalog.view("v").unwrap().clone());
+        let mut hosted = Hosted::new(program, &grid(Version::MAX));
+        for version in 1..=3 {
+            let cut = Rc::new(CutInfo {
+                version,
+                time_micros: 0,
+                hold: Hold::default(),
+                checkpoint_attempt: None,
+            });
+            // Only the first version has all its rows.
+            let awaited = Vec::from_iter((version > 1).then_some(0));
+            (hosted.receive(cut, Vec::new(), awaited, Instant::now())).unwrap();
+        }
+        hosted.adopt(&[&grid(1)]);
+        assert!(hosted.run(Input::Version, || true).unwrap().is_some());
+        assert_eq!((hosted.applied, hosted.waiting_since()), (1, None));
+    }
+}
