@@ -26,6 +26,8 @@ failure stayed in its group, a kept read must fail just where a fresh one does. 
 [`tests/test_failing_keys.py`](../tests/test_failing_keys.py) for filters and subscriptions. What is open is in
 [`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
 
+The fix also hid time buckets from the code that finds a record's bucket by comparison, which that code's unit test caught in a full run. It now looks through the wrapping.
+
 ## The cost
 
 Such a key is computed twice for each record, and each group gains a counter. This was not measured. A lookup by such a key, as by `date_trunc` or

@@ -72,11 +72,16 @@ impl StepFinder {
     pub fn all(view: &View) -> Vec<Self> {
         let finder = |alias: &Alias, (variable, binding): &(Variable, Expr)| {
             let range = view.ranges.iter().find(|it| it.variable == *variable);
-            let step = range.map(|it| it.step).or_else(|| bucket_micros(binding))?;
+            // A key that fails is NULL, which is no step, so its batch is evaluated in the plain way.
+            let time = match binding {
+                Expr::Call(Operator::Try, args, _) => args.first()?,
+                _ => binding,
+            };
+            let step = range.map(|it| it.step).or_else(|| bucket_micros(time))?;
             let column = binding.columns().into_iter().next()?;
             let ty = alias.stream.columns[column].ty;
             let is_whole = matches!(ty, Type::Int | Type::BigInt) || ty.is_timestamp();
-            (is_whole && step >= MIN_STEP_MICROS && binding.never_falls()).then(|| Self {
+            (is_whole && step >= MIN_STEP_MICROS && time.never_falls()).then(|| Self {
                 binding: binding.clone(),
                 column,
                 ty,
