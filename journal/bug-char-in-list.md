@@ -1,9 +1,12 @@
 # A CHAR is not found in a list of texts with trailing spaces
 
-**How it shows.** For a `CHAR(4)` column that holds `'ab'`, `c IN ('ab '::text, 'x')` is false. PostgreSQL 15 says true. The list's length makes no difference, and items without a cast are right.
+**How it showed.** For a `CHAR(4)` column that holds `'ab'`, `c IN ('ab '::text, 'x')` was false. PostgreSQL 15 says true. The other way round, `'ab'::text IN ('x'::char(4), 'ab ')` was true, and is false there.
 
-**The cause.** PostgreSQL gives several constants one type with the column, which is `CHAR`, so their trailing spaces do not count. Here they do, as in `c = 'ab '::text`.
+**The cause.** PostgreSQL gives the value and several constants the type that comes first among them. If that is `CHAR`, no trailing spaces count. Here each item was compared as it is by `=`.
 
-**The fix.** None has been tried.
+**The fix.** `listed` in `bind/promotion.rs` follows that rule. A list of one item, and `= ANY` of an array of texts, still compare as `=` does, in both systems.
+PostgreSQL also counts a subquery, or a column of an enclosing query, among the constants. Here such an item is still compared by itself.
 
-**The test.** [`test_known_issues_lists.py`](../tests/test_known_issues_lists.py) is expected to fail.
+**The test.** The first two in [`test_corners.py`](../tests/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
+
+**The cost.** None in speed. A view that was already defined with such a list changes its meaning, so create it again.

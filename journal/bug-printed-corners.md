@@ -1,6 +1,4 @@
-# A few values print otherwise than in PostgreSQL
-
-**This is still open.**
+# A few values printed otherwise than in PostgreSQL
 
 ## How it showed
 
@@ -19,12 +17,22 @@ The last is no fault, since PostgreSQL leaves the choice unspecified.
 
 ## The cause
 
-It has not been traced. [The SQL reference](../docs/sql.md) says that a cast to `name` gives a `TEXT`.
+`format_type` knew only our own types, and a few of their modifiers. Only a cast to `regclass` or `regtype` was printed as a name, and the two functions shared
+the cast's rule that a number stands for itself. A cast to `name` did nothing. A fraction of a day that a double rounds to 1 was carried into the days.
 
 ## The fix
 
-None has been tried.
+- `pg_catalog/type_names.rs` names every built-in type of PostgreSQL 15, with its array and its modifier. An interval's modifier is refused.
+- `to_regclass` and `to_regtype` print as the casts do, and take only names. A type's name that would have to be parsed, such as `numeric(5, 2)`, is refused, where it gave NULL.
+- A cast to `name` of more than 63 bytes is refused. Our objects keep their long names, so a name that was cut would silently fail to find its object.
+- A fraction of a day stays a time. A number in ISO 8601 is read as one double, as in PostgreSQL.
+
+A `regclass` is still a `BIGINT`, so it prints as a number once it has passed through a subquery or another function. [The SQL reference](../docs/sql.md) says so.
 
 ## The test
 
-`test_catalog_functions_names_and_intervals_print_as_in_postgresql` in [`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py) is expected to fail.
+[`tests/test_corners.py`](../tests/test_corners.py) compares each of these with PostgreSQL.
+
+## The cost
+
+A result column of `to_regclass` or `to_regtype` is now a `text`, and was a `bigint`.

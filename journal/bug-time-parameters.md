@@ -14,9 +14,8 @@ A parameter was given a type only if its statement was described, or its value w
 A parameter that is used more than once gets one type before it is bound, and an `INSERT` that would give it two fails with `42P08`.
 An `UPDATE` that is not described still reads it anew in each place, so that no assignment loses part of it.
 
-**Still open:** the first use that is bound gives the type, and `WHERE` is bound before the select list, whereas PostgreSQL starts with the list. So in
-`SELECT day >= $1 FROM v WHERE at >= $1` it is a timestamp here and a date there. A cast avoids this. No cure has been tried; the test is in
-[`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
+The first use that is bound gives the type. `WHERE` used to be bound before the select list, so in `SELECT day >= $1 FROM v WHERE at >= $1` it was
+a timestamp here and a date in PostgreSQL. While types are inferred, the list now comes first, except for a parameter that is an output by itself.
 
 The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
@@ -26,7 +25,8 @@ values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So
 
 `test_a_time_parameter_keeps_its_zone_and_has_one_type` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). The earlier faults are covered there by
 `test_a_time_with_an_offset_is_saved_as_that_instant`, `test_a_view_agrees_with_postgresql` and `test_nan_hides_no_extreme`.
+The order is covered by `test_a_repeated_parameter_takes_its_type_from_the_select_list` in [`tests/test_corners.py`](../tests/test_corners.py).
 
 ## The cost
 
-Such a statement is planned once more, when it is first bound.
+Such a statement is planned once more, when it is first bound, and twice more if that planning fails.

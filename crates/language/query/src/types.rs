@@ -174,7 +174,7 @@ impl Type {
         }
     }
 
-    /// The type's name in PostgreSQL's `information_schema` and `format_type`.
+    /// The type's name in PostgreSQL's `information_schema`.
     pub fn full_name(self) -> String {
         match self {
             Self::Timestamp => "timestamp without time zone".into(),

@@ -1,20 +1,22 @@
 //! The functions and casts that clients use in their queries of the catalogs.
 //!
 //! A `regclass`, a `regtype` or the like is held as its object id. It becomes a name when it is
-//! cast to text, or when the cast to it is itself a column of the result.
+//! cast to text, or when the cast or call that gives it is itself a column of the result.
 
 use skewproof_query::Type::{BigInt, Boolean, Int, Text};
 use skewproof_query::plan::HostFunction;
 use skewproof_query::{Element, SqlError, Type, Value, quote_identifier};
 
 use super::keys::{Key, keys};
-use super::objects::{RelationInfo, SCHEMAS, relations, types};
-use super::{number, text};
+use super::objects::{RelationInfo, SCHEMAS, relations};
+use super::{number, text, type_names};
 use crate::environment::{Context, overloads};
 
 /// The id of `array_in`, by which drivers recognise an array type.
 pub(super) const ARRAY_IN: i64 = 750;
 const OID: Type = BigInt;
+/// The most bytes in a value of PostgreSQL's type `name`.
+const NAME_BYTES: usize = 63;
 /// The signatures of the functions that give an object's definition.
 const DEFINITION: &[&[Type]] = &[&[OID], &[OID, Boolean], &[OID, Int, Boolean]];
 
@@ -27,7 +29,7 @@ pub(crate) fn functions(name: &str, context: &Context) -> Result<Vec<HostFunctio
         return Ok(strict(signatures, returns, move |_| Ok(value.clone())));
     }
     Ok(match name {
-        "format_type" => overloads(&[&[OID, Int]], Text, |args| Ok(format_type(args))),
+        "format_type" => overloads(&[&[OID, Int]], Text, format_type),
         "pg_get_userbyid" => {
             let user = text(context.settings.get("session_authorization")?);
             strict(&[&[OID]], Text, move |_| Ok(user.clone()))
@@ -51,10 +53,16 @@ pub(crate) fn functions(name: &str, context: &Context) -> Result<Vec<HostFunctio
         "pg_get_viewdef" => of_relation(context, &[&[OID], &[OID, Boolean]], Text, |relation| {
             relation.definition.as_deref().map_or(Value::Null, text)
         })?,
-        "to_regclass" | "to_regtype" => {
-            let names = names(&name["to_".len()..], context)?.unwrap_or_default();
+        "to_regclass" => {
+            let names = names("regclass", context)?.unwrap_or_default();
             strict(&[&[Text]], OID, move |args| {
-                Ok(id_of(&names, &args[0]).unwrap_or_default())
+                Ok(named(&names, &args[0].to_string()).unwrap_or_default())
+            })
+        }
+        "to_regtype" => {
+            let names = type_names::spellings();
+            strict(&[&[Text]], OID, move |args| {
+                Ok(named_type(&names, &args[0].to_string())?.unwrap_or_default())
             })
         }
         // SQLAlchemy describes a column's sequence and its collation so. No column has either.
@@ -120,14 +128,14 @@ fn casts(name: &str, context: &Context) -> Result<Vec<HostFunction>, SqlError> {
             oid => Ok(oid),
         }),
         ("oid[]", _) => convert(&[&[OIDS]], OIDS),
-        ("name", _) => convert(&[&[Text]], Text),
+        ("name", _) => strict(&[&[Text]], Text, |args| as_name(&args[0])),
         ("char", _) => strict(&[&[Text]], Text, |args| match &args[0] {
             Value::Text(long) if long.len() > 1 => {
                 Err(SqlError::unsupported("cutting a text to \"char\""))
             }
             short => Ok(short.clone()),
         }),
-        ("name[]", _) => convert(&[&[TEXTS]], TEXTS),
+        ("name[]", _) => strict(&[&[TEXTS]], TEXTS, |args| as_name(&args[0])),
         (_, Some(names)) if is_printed => strict(&[&[OID]], Text, move |args| {
             let found = names.iter().find(|(oid, _)| number(*oid) == args[0]);
             Ok(match found {
@@ -141,13 +149,31 @@ fn casts(name: &str, context: &Context) -> Result<Vec<HostFunction>, SqlError> {
                 "regclass" => ("42P01", "relation"),
                 _ => ("42704", "object"),
             };
+            let is_type = kind == "regtype";
             strict(&[&[Text], &[OID]], OID, move |args| {
-                let missing = format!("{noun} \"{}\" does not exist", args[0]);
-                id_of(&names, &args[0]).ok_or_else(|| SqlError::new(code, missing))
+                let written = args[0].to_string();
+                let id = match written.parse() {
+                    Ok(id) => Some(Value::Int(id)),
+                    Err(_) if is_type => named_type(&names, &written)?,
+                    Err(_) => named(&names, &written),
+                };
+                let missing = format!("{noun} \"{written}\" does not exist");
+                id.ok_or_else(|| SqlError::new(code, missing))
             })
         }
         _ => Vec::new(),
     })
+}
+
+/// A text or an array of texts, unchanged. PostgreSQL cuts a long one, as it does the names of its
+/// objects. Here those are kept whole, so a name that was cut would no longer find its object.
+fn as_name(value: &Value) -> Result<Value, SqlError> {
+    let is_long = |value: &Value| matches!(value, Value::Text(name) if name.len() > NAME_BYTES);
+    if is_long(value) || matches!(value, Value::Array(items) if items.iter().any(is_long)) {
+        let construct = format_args!("a cast to name of more than {NAME_BYTES} bytes");
+        return Err(SqlError::unsupported(construct));
+    }
+    Ok(value.clone())
 }
 
 /// Objects' ids with each way to write their names. The first way is the one that is printed.
@@ -168,9 +194,7 @@ fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
             let relations = relations(context.catalog()?);
             relations.into_iter().flat_map(spellings).collect()
         }
-        "regtype" => types()
-            .flat_map(|ty| [(ty.oid, ty.sql_name), (ty.oid, ty.name)])
-            .collect(),
+        "regtype" => type_names::spellings(),
         "regnamespace" => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
         "regproc" => ["array_in", "pg_catalog.array_in"]
             .map(|name| (ARRAY_IN, name.to_owned()))
@@ -179,9 +203,8 @@ fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
     }))
 }
 
-/// The id that is written as a number, or as a name.
-fn id_of(names: &Names, written: &Value) -> Option<Value> {
-    let written = written.to_string();
+/// The id of the object whose name is `written`.
+fn named(names: &Names, written: &str) -> Option<Value> {
     let folded = |name: &str| -> String {
         let pieces = name.split('"').zip([false, true].into_iter().cycle());
         let fold = |(piece, is_quoted): (&str, bool)| match is_quoted {
@@ -191,28 +214,31 @@ fn id_of(names: &Names, written: &Value) -> Option<Value> {
         pieces.map(fold).collect()
     };
     let sought = folded(written.trim());
-    let named = || names.iter().find(|(_, name)| folded(name) == sought);
-    let id = written.parse().ok().or_else(|| Some(named()?.0));
-    id.map(Value::Int)
+    let found = names.iter().find(|(_, name)| folded(name) == sought);
+    found.map(|(oid, _)| number(*oid))
 }
 
-fn format_type(args: &[Value]) -> Value {
-    match (types().find(|ty| number(ty.oid) == args[0]), &args[1]) {
-        (Some(ty), Value::Int(modifier @ 4..)) if ty.ty == Some(Type::Numeric) => {
-            let digits = modifier - 4;
-            text(&format!("numeric({},{})", digits >> 16, digits & 0xffff))
-        }
-        (Some(ty), Value::Int(modifier @ 5..)) if ty.sql_name.starts_with("character") => {
-            text(&format!("{}({})", ty.sql_name, modifier - 4))
-        }
-        (Some(ty), Value::Int(places @ 0..)) if ty.sql_name.starts_with("timestamp ") => {
-            text(&ty.sql_name.replacen(' ', &format!("({places}) "), 1))
-        }
-        (Some(ty), _) => text(&ty.sql_name),
-        (None, _) if args[0].is_null() => Value::Null,
-        (None, _) if args[0] == number(0) => text("-"),
-        (None, _) => text("???"),
+/// As [`named`]. More than a bare name, such as `numeric(5, 2)`, is refused unless it is known.
+fn named_type(names: &Names, written: &str) -> Result<Option<Value>, SqlError> {
+    let found = named(names, &type_names::without_keyword(written));
+    let element = written.trim();
+    let element = element.strip_suffix("[]").unwrap_or(element);
+    let is_bare = element.starts_with(|c: char| !c.is_ascii_digit())
+        && (element.chars()).all(|c| c.is_alphanumeric() || "_.\"".contains(c));
+    if found.is_none() && !is_bare {
+        let construct = format_args!("looking up a type by the name \"{written}\"");
+        return Err(SqlError::unsupported(construct));
     }
+    Ok(found)
+}
+
+fn format_type(args: &[Value]) -> Result<Value, SqlError> {
+    let (oid, modifier) = match *args {
+        [Value::Int(oid), Value::Int(modifier)] => (oid, Some(modifier)),
+        [Value::Int(oid), _] => (oid, None),
+        _ => return Ok(Value::Null),
+    };
+    Ok(text(&type_names::format_type(oid, modifier)?))
 }
 
 /// A number of bytes in the largest unit that leaves at least ten of it.

@@ -13,6 +13,7 @@ mod information_schema;
 mod keys;
 mod objects;
 mod tables;
+mod type_names;
 
 use skewproof_query::{Catalog, Column, Element, Row, Type, Value};
 

@@ -20,13 +20,9 @@ pub(super) const SCHEMAS: [(i64, &str); 4] = [
 const FIRST_SYSTEM_RELATION: i64 = 13_001;
 const FIRST_USER_RELATION: i64 = 20_000;
 
-/// Types that no column has, but which a client may give to a parameter: id, name and SQL name.
-const PARAMETER_TYPES: [(i64, &str, &str); 4] = [
-    (18, "char", "\"char\""),
-    (19, "name", "name"),
-    (26, "oid", "oid"),
-    (1043, "varchar", "character varying"),
-];
+/// Types that no column has, but which a client may give to a parameter: id and name.
+const PARAMETER_TYPES: [(i64, &str); 4] =
+    [(18, "char"), (19, "name"), (26, "oid"), (1043, "varchar")];
 
 /// Everything that one statement's catalog tables are made from.
 pub(super) struct Objects<'a> {
@@ -127,8 +123,6 @@ pub(super) fn schema_oid(name: &str) -> Option<i64> {
 pub(super) struct TypeInfo {
     pub oid: i64,
     pub name: String,
-    /// As `format_type` gives it.
-    pub sql_name: String,
     /// `None` for a type that only parameters can have.
     pub ty: Option<Type>,
 }
@@ -139,13 +133,11 @@ pub(super) fn types() -> impl Iterator<Item = TypeInfo> {
     let own = with_arrays.chain(others).map(|ty| TypeInfo {
         oid: type_oid(ty),
         name: ty.internal_name(),
-        sql_name: ty.full_name(),
         ty: Some(ty),
     });
-    own.chain(PARAMETER_TYPES.map(|(oid, name, sql_name)| TypeInfo {
+    own.chain(PARAMETER_TYPES.map(|(oid, name)| TypeInfo {
         oid,
         name: name.to_owned(),
-        sql_name: sql_name.to_owned(),
         ty: None,
     }))
 }

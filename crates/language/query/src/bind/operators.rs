@@ -3,7 +3,7 @@
 use sqlparser::ast::BinaryOperator;
 
 use super::functions::{self, missing};
-use super::promotion::compared;
+use super::promotion::{compared, listed};
 use super::signatures::COMPARISONS;
 use super::term::{Term, unify};
 use crate::{ArrayFunction, Comparison, Expr, Operator, SqlError, Type, Value};
@@ -93,12 +93,15 @@ pub(super) fn is_in(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
 
 /// Compares `sought` with each item, in the one type that holds them all.
 fn is_among(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
+    let terms = listed(with_items(sought, list))?;
+    Ok(Expr::test(Operator::In, comparable(terms)?))
+}
+
+/// `sought`, and then the items, which take its type where that loses nothing.
+fn with_items(sought: Term, list: Vec<Term>) -> Vec<Term> {
     let ty = sought.ty();
     let list = list.into_iter().map(|item| narrowed(item, ty));
-    Ok(Expr::test(
-        Operator::In,
-        comparable(std::iter::once(sought).chain(list).collect())?,
-    ))
+    std::iter::once(sought).chain(list).collect()
 }
 
 fn comparable(terms: Vec<Term>) -> Result<Vec<Expr>, SqlError> {
@@ -138,7 +141,9 @@ pub(super) fn quantified(
         let items = items
             .iter()
             .map(|item| Expr::Literal(item.clone(), element).into());
-        return is_in(value, items.collect());
+        // Unlike those of a written list, its texts stay texts beside a CHAR.
+        let terms = comparable(with_items(value, items.collect()))?;
+        return Ok(Expr::test(Operator::In, terms));
     }
     let value = comparable(vec![value, Expr::Literal(Value::Null, element).into()])?.remove(0);
     let array = array.cast(array_of(value.ty())?);

@@ -1,6 +1,7 @@
 //! REAL and CHAR(n), which have no signatures of their own. They borrow those of DOUBLE PRECISION and
 //! TEXT, and this module arranges the arguments so that the answers are PostgreSQL's.
 
+use super::functions;
 use super::term::Term;
 use crate::{Expr, Operator, SqlError, TextFunction, Type, Value};
 
@@ -68,6 +69,23 @@ pub(super) fn compared(terms: Vec<Term>) -> Result<Vec<Term>, SqlError> {
         _ if own.is_none() || keeps_padding => Ok(term),
         (_, Some(Type::Char(_))) => term.to(Type::Text).map(Term::from),
         (Term::Untyped(Some(text)), _) => Ok(Value::from(text.trim_end_matches(' ')).into()),
+        _ => Ok(term),
+    };
+    terms.into_iter().map(prepare).collect()
+}
+
+/// Prepares the value and the items of an IN list that mixes CHAR and TEXT. If there are several
+/// items, all are compared as the type that comes first, and a CHAR's trailing spaces do not count.
+pub(super) fn listed(terms: Vec<Term>) -> Result<Vec<Term>, SqlError> {
+    let types = Vec::from_iter(terms.iter().filter_map(Term::ty));
+    let is_char = |ty: &Type| matches!(ty, Type::Char(_));
+    if terms.len() <= 2 || !types.iter().any(is_char) || !types.contains(&Type::Text) {
+        return Ok(terms);
+    }
+    let as_chars = types.first().is_some_and(is_char);
+    let prepare = |term: Term| match term.ty() {
+        Some(Type::Text) if as_chars => functions::call("rtrim", vec![term]),
+        None if !as_chars => term.to(Type::Text).map(Term::from),
         _ => Ok(term),
     };
     terms.into_iter().map(prepare).collect()

@@ -41,7 +41,13 @@ pub(crate) fn parse_interval(
         let part = match unit {
             Some(unit) => {
                 let (whole, fraction) = split(number).ok_or_else(invalid)?;
-                count(whole, fraction, unit)
+                // PostgreSQL reads a number of ISO 8601 as one double, and the others in two parts.
+                if text.starts_with('P') {
+                    let rounded: f64 = number.parse().map_err(|_| invalid())?;
+                    count(rounded as i128, rounded.fract(), unit)
+                } else {
+                    count(whole, fraction, unit)
+                }
             }
             None => Some(clock(number).ok_or_else(invalid)?),
         };
@@ -137,6 +143,8 @@ fn count(whole: i128, fraction: f64, unit: TimeUnit) -> Option<Interval> {
     let nearest = |micros: f64| (micros.abs() - 0.5).ceil().copysign(micros) as i128;
     let spread = |days: f64| (days as i128, nearest(days.fract() * DAY as f64));
     let (months, (days, micros)) = match (unit.micros(), unit.months()) {
+        // The fraction stays a time, even if it has been rounded to a whole day.
+        (Some(DAY), _) => (0, (whole, nearest(fraction * DAY as f64))),
         (Some(length @ DAY..), _) => {
             let (days, micros) = spread(fraction * (length / DAY) as f64);
             (0, (whole * i128::from(length / DAY) + days, micros))

@@ -230,12 +230,18 @@ impl Planner<'_> {
         }
     }
 
-    /// The text of `written`, if it is a cast to a host's type that is printed in its own way.
+    /// The text of `written`, if it gives a host's type that is printed in its own way.
     pub(super) fn printed(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
         let written = syntax::unnested(written);
         match written {
             Written::Cast { data_type, .. } if let Some(name) = type_name(data_type) => {
                 self.host_call(&format!("::{name}::text"), &[written])
+            }
+            Written::Function(call)
+                if let Ok(name) = syntax::name_in("pg_catalog", &call.name)
+                    && let Some(kind @ ("regclass" | "regtype")) = name.strip_prefix("to_") =>
+            {
+                self.host_call(&format!("::{kind}::text"), &[written])
             }
             _ => Ok(None),
         }

@@ -64,7 +64,14 @@ pub(crate) fn infer_parameters(
 ) -> Vec<(usize, Type)> {
     let mut planner = Planner::new(environment);
     planner.parameters = Some(BTreeMap::new());
-    let _ = planner.query(query);
+    planner.binds_list_first = true;
+    if planner.query(query).is_err() {
+        // A select list may fail only for want of a parameter's value. WHERE still gives its types.
+        let parameters = planner.parameters;
+        planner = Planner::new(environment);
+        planner.parameters = parameters;
+        let _ = planner.query(query);
+    }
     let parameters = planner.parameters.into_iter().flatten();
     let known = parameters.filter_map(|(position, ty)| Some((position, *ty.get()?)));
     known.collect()
@@ -83,6 +90,8 @@ struct Planner<'a> {
     with: Vec<WithQuery>,
     /// The types of parameters, while they are being inferred. Otherwise there are none.
     parameters: Option<BTreeMap<usize, Rc<OnceCell<Type>>>>,
+    /// Whether a select list is bound before WHERE, which is how PostgreSQL infers those types.
+    binds_list_first: bool,
     computed: ComputedColumns,
     next_column: ColumnId,
     relations: usize,
@@ -166,6 +175,7 @@ impl<'a> Planner<'a> {
             enclosing: Vec::new(),
             with: Vec::new(),
             parameters: None,
+            binds_list_first: false,
             computed: ComputedColumns::new(),
             next_column: 0,
             relations: 0,

@@ -22,12 +22,15 @@ impl Planner<'_> {
         syntax::refuse_foreign_select_clauses(select)?;
         let (mut plan, scope) = self.from(&select.from)?;
         self.set_scope(scope);
+        self.name_windows(&select.named_window)?;
+        let list = (self.binds_list_first).then(|| self.select_list(&select.projection));
+        let list = list.transpose()?;
         if let Some(condition) = &select.selection {
             let condition = self.condition(Clause::of_rows("WHERE"), condition)?;
             plan = plan.filter(condition.flatten(Operator::And));
         }
-        self.name_windows(&select.named_window)?;
-        let (mut outputs, untyped) = self.select_list(&select.projection)?;
+        let list = list.map_or_else(|| self.select_list(&select.projection), Ok)?;
+        let (mut outputs, untyped) = settled(list)?;
         let having = select.having.as_ref();
         let having = having.map(|having| self.condition(Clause::of_groups("HAVING"), having));
         let having = having.transpose()?;
@@ -92,12 +95,9 @@ impl Planner<'_> {
         std::mem::replace(&mut self.block.scope, scope)
     }
 
-    #[expect(clippy::type_complexity, reason = "the two fields of `Bound`")]
-    fn select_list(
-        &mut self,
-        items: &[SelectItem],
-    ) -> Result<(Vec<Named>, Vec<(usize, Term)>), SqlError> {
-        let (mut outputs, mut untyped) = (Vec::new(), Vec::new());
+    /// The name and the value of each output.
+    fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<(String, Term)>, SqlError> {
+        let mut outputs = Vec::new();
         for item in items {
             let (name, written) = match item {
                 SelectItem::UnnamedExpr(expr) => (syntax::output_name(expr), expr),
@@ -105,7 +105,8 @@ impl Planner<'_> {
                     (syntax::name(alias), expr)
                 }
                 wildcard => {
-                    outputs.extend(self.wildcard(wildcard)?);
+                    let columns = self.wildcard(wildcard)?.into_iter();
+                    outputs.extend(columns.map(|column| (column.name, column.expr.into())));
                     continue;
                 }
             };
@@ -116,17 +117,15 @@ impl Planner<'_> {
                 _ => None,
             };
             let term = printed.map_or_else(|| self.term(written), Ok)?;
-            if term.ty().is_none() {
-                untyped.push((outputs.len(), term.clone()));
+            if let Term::Typed(expr) = &term {
+                expr.check_constants()?;
             }
-            let expr = term.settle()?;
-            expr.check_constants()?;
-            outputs.push(Named { name, expr });
+            outputs.push((name, term));
         }
         if outputs.len() > MAX_COLUMNS {
             return Err(SqlError::too_complex());
         }
-        Ok((outputs, untyped))
+        Ok(outputs)
     }
 
     fn wildcard(&mut self, item: &SelectItem) -> Result<Vec<Named>, SqlError> {
@@ -199,6 +198,26 @@ impl Planner<'_> {
         bound.plan = bound.plan.sort(keys);
         Ok(bound)
     }
+}
+
+/// Gives every output a type, and lists those that had none.
+#[expect(clippy::type_complexity, reason = "the two fields of `Bound`")]
+fn settled(list: Vec<(String, Term)>) -> Result<(Vec<Named>, Vec<(usize, Term)>), SqlError> {
+    let (mut outputs, mut untyped) = (Vec::new(), Vec::new());
+    for (name, mut term) in list {
+        // A parameter that is an output by itself may have been given a type since it was bound.
+        if let Term::Parameter(inferred) = &term
+            && let Some(&ty) = inferred.get()
+        {
+            term = term.to(ty)?.into();
+        }
+        if term.ty().is_none() {
+            untyped.push((outputs.len(), term.clone()));
+        }
+        let expr = term.settle()?;
+        outputs.push(Named { name, expr });
+    }
+    Ok((outputs, untyped))
 }
 
 fn distinct_and_sorted(
