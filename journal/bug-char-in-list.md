@@ -5,7 +5,9 @@
 **The cause.** PostgreSQL gives the value and several constants the type that comes first among them. If that is `CHAR`, no trailing spaces count. Here each item was compared as it is by `=`.
 
 **The fix.** `listed` in `bind/promotion.rs` follows that rule. A list of one item, and `= ANY` of an array of texts, still compare as `=` does, in both systems.
-PostgreSQL also counts a subquery, or a column of an enclosing query, among the constants. Here such an item is still compared by itself.
+
+**Still open.** PostgreSQL also counts a subquery, or a column of an enclosing query, among the constants. Here such an item is compared by itself. And a cast to `name` gives
+a `TEXT`, so since the fix `c IN ('ab '::name, 'x')` is true, where PostgreSQL compares names and says false. No cure has been tried. [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py) is expected to fail.
 
 **The test.** The first two in [`test_corners.py`](../tests/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
 

@@ -27,7 +27,8 @@ the cast's rule that a number stands for itself. A cast to `name` did nothing. A
 - A cast to `name` of more than 63 bytes is refused. Our objects keep their long names, so a name that was cut would silently fail to find its object.
 - A fraction of a day stays a time. A number in ISO 8601 is read as one double, as in PostgreSQL.
 
-A `regclass` is still a `BIGINT`, so it prints as a number once it has passed through a subquery or another function. [The SQL reference](../docs/sql.md) says so.
+**Still open:** a `regclass` is a `BIGINT`, so it prints as a number once it has passed through a subquery or another function. [The SQL reference](../docs/sql.md) says so.
+A cure needs a type of its own, and has not been tried. The test is in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
 
 ## The test
 

@@ -17,6 +17,9 @@ An `UPDATE` that is not described still reads it anew in each place, so that no 
 The first use that is bound gives the type. `WHERE` used to be bound before the select list, so in `SELECT day >= $1 FROM v WHERE at >= $1` it was
 a timestamp here and a date in PostgreSQL. While types are inferred, the list now comes first, except for a parameter that is an output by itself.
 
+**Still open:** a parameter that is first compared with a `CHAR(n)` keeps its trailing spaces where it is then compared with a `TEXT`. PostgreSQL drops them.
+No cure has been tried; the test is in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
+
 The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
 [the executor that shares the aggregates of views](ad-hoc-reads.md).
