@@ -4,9 +4,17 @@
 inner view that the user had never defined. `ALTER ... SET (replicas = 2)` doubled only the outermost view's cells, so the loss of a worker
 would still stop it.
 
-**The cause.** Inner views copy their view's options when they are created, and are separate views from then on. They hold most of the state of
-an outer join, a subquery or a ranking. [SQL](../docs/sql.md#subqueries-and-with) says so, but the pages on limits and on second copies make no exception.
+**The cause.** Inner views copied their view's options when they were created, and were separate views from then on. They hold most of the state of
+an outer join, a subquery or a ranking.
 
-**The fix.** None yet. `ALTER` and `RESUME` should apply to a view's inner views as well. Until then, each can be altered by its own name.
+**The fix.** [`ALTER ... SET`](../crates/language/query/src/catalog/alter.rs) applies each setting to the view's inner views too, except `on_error = 'skip'`: as after
+`CREATE`, they pass their errors on. `RESUME` resumes those that are suspended or have failed, and needs the right to change each. Two relatives were fixed with it:
 
-**The test.** `test_a_view_with_an_outer_join_resumes_once_its_memory_limit_is_lifted` in `tests/test_known_issues_checked.py`.
+- `CREATE OR REPLACE ... WITH (...)` keeps the inner views, and left them their old options. They now get the new ones when the new view takes over.
+- An `ALTER` of a view was forgotten if a view that it reads was being replaced at the time, since its successor had copied the options earlier.
+
+**The tests.** [`tests/test_inner_views.py`](../tests/test_inner_views.py), and [`inner_options.rs`](../crates/language/query/tests/inner_options.rs), which compares
+the options with those that `CREATE` gives.
+
+**The cost.** None in speed. `replicas = 2` now takes the memory that it does at `CREATE`, and a `memory_limit` set later can suspend an inner view. No encoding changes,
+but an older control log that has such an `ALTER` means something else to this build.

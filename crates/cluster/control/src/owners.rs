@@ -75,12 +75,13 @@ impl Owners {
             |it: &Arc<PlainView>| new.plain_view(&it.name).is_some_and(|now| now.id == it.id);
         let renamed =
             BTreeSet::from_iter(old.plain_views().filter(|it| !is_kept(it)).map(|it| it.id));
+        let resumed = new.resumed_by(defined);
         let is_changed = |view: &ViewId| {
             !after.contains(view)
                 || renamed.contains(view)
                 || replaced.values().any(|it| it == view)
                 || old.options(*view) != new.options(*view)
-                || defined.resumed.as_ref().is_some_and(|it| it.id == *view)
+                || resumed.contains(view)
         };
         if !(before.iter().filter(|it| is_changed(it))).all(|view| is_own(*view)) {
             return Err(denied("this would change a view that another user owns"));

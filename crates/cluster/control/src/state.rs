@@ -305,8 +305,10 @@ impl ControlState {
             births.insert(stream.id, cut.clone());
         }
         self.share(defined.view.as_ref());
-        if let Some(provider) = (defined.resumed.as_ref()).and_then(|it| self.provider(it.id)) {
-            self.resume(provider.view.id);
+        for view in self.catalog.resumed_by(&defined) {
+            if let Some(provider) = self.provider(view) {
+                self.resume(provider.view.id);
+            }
         }
         self.review_policies(&before);
         Ok(defined)

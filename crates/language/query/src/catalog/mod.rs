@@ -1,5 +1,6 @@
 //! The streams and views that exist: a pure function of the statements applied so far.
 
+mod alter;
 mod broken;
 mod meaning;
 mod names;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
-use sqlparser::ast::{self, SqlOption};
+use sqlparser::ast;
 
 pub use self::broken::BrokenView;
 pub(crate) use self::names::Names;
@@ -55,7 +56,7 @@ pub struct Defined {
     pub view: Option<Arc<View>>,
     /// The view that `IF NOT EXISTS` found in its place.
     pub existing_view: Option<Arc<View>>,
-    /// The view that it asks to have resumed.
+    /// The view that it asks to have resumed, along with that one's inner views.
     pub resumed: Option<Arc<View>>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
@@ -152,6 +153,17 @@ impl Catalog {
         self.views.get(name)
     }
 
+    /// The ids of the views that a definition asks to have resumed.
+    pub fn resumed_by(&self, defined: &Defined) -> Vec<u64> {
+        let views = (defined.resumed.iter()).flat_map(|it| self.inner_views(it).chain([it]));
+        views.map(|view| view.id).collect()
+    }
+
+    /// The inner views of `view`, each after those that it reads.
+    pub fn inner_views<'a>(&'a self, view: &'a View) -> impl Iterator<Item = &'a Arc<View>> {
+        view.inner_views().iter().filter_map(|name| self.view(name))
+    }
+
     /// The options of the view with this id, as they were last set.
     pub fn options(&self, view: u64) -> ViewOptions {
         self.options.get(&view).copied().unwrap_or_default()
@@ -203,8 +215,7 @@ impl Catalog {
     /// the query compiled as a view that does not exist, with id 0. Its inner views come with it.
     pub fn explained(&self, subject: &Explained) -> Result<(Arc<View>, Vec<Arc<View>>), SqlError> {
         let with_inner = |catalog: &Self, view: &Arc<View>| {
-            let inner = view.inner_views().iter().filter_map(|it| catalog.view(it));
-            (view.clone(), inner.cloned().collect())
+            (view.clone(), catalog.inner_views(view).cloned().collect())
         };
         match subject {
             Explained::View(name) if matches!(self.find(name), Some((Kind::Stream, _))) => {
@@ -446,27 +457,6 @@ impl Catalog {
         }
         self.is_free(name, false)?;
         self.add_view(view_definition(&sql)?, sql, None, options)
-    }
-
-    /// Applies `settings`. If there are none, this is a RESUME, and the view is returned.
-    fn alter_view(
-        &mut self,
-        name: &str,
-        if_exists: bool,
-        settings: Option<Vec<SqlOption>>,
-    ) -> Result<Option<Arc<View>>, SqlError> {
-        match self.find(name) {
-            Some((Kind::View, view)) => {
-                let options = self
-                    .options(view)
-                    .with(settings.as_deref().unwrap_or_default())?;
-                self.options.insert(view, options);
-                Ok(self.view(name).filter(|_| settings.is_none()).cloned())
-            }
-            Some(_) => Err(wrong_kind(name, Kind::View)),
-            None if if_exists => Ok(None),
-            None => Err(SqlError::no_relation(name)),
-        }
     }
 
     fn create_stream(

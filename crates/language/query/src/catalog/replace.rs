@@ -51,6 +51,9 @@ impl Catalog {
     /// Has the views of the replacement with this id take over their names.
     pub fn complete_replacement(&mut self, id: u64) {
         let replacement = self.replacements.extract_if(.., |it| it.id() == id).next();
+        if let Some((_, named)) = replacement.as_ref().and_then(|it| it.views.first()) {
+            self.hand_options_down(named);
+        }
         for (old, view) in replacement.into_iter().flat_map(|it| it.views) {
             let former = self.former_ids.entry(view.name.clone()).or_default();
             former.insert(0, old);
@@ -172,9 +175,8 @@ impl Catalog {
     }
 
     /// The statements of the inner views of `view`.
-    fn inner_definitions(&self, view: &View) -> Vec<&str> {
-        let inner = view.inner_views().iter().filter_map(|name| self.view(name));
-        inner.map(|view| view.sql.as_str()).collect()
+    fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str> {
+        Vec::from_iter(self.inner_views(view).map(|view| view.sql.as_str()))
     }
 
     /// Whether `sql`, in place of the definition of `old`, would have the same inner views.
