@@ -17,14 +17,14 @@ A view of one stream now treats its keys as a join does. `HAVING` on a key that 
 That alone would have spread a wrong answer that joins already gave: a failed key is stored as NULL, so `WHERE q > 1` on it left the record out, with no error.
 A reader's condition on such a key now also admits the groups where it is NULL, and is tested again once they are finished (`serve/src/gateway/compile.rs`).
 
-**Still open:** in a view of one table or one view, a key that fails still fails every read. Kept reads are such views, and their readers filter by keys. If the
-failure stayed in its group, a kept read must fail just where a fresh one does. Filters now visit failed keys, which may be enough, but it has not been tried.
+A view of one table or one view was left out at first, because kept reads are such views, and their readers filter by keys. Now that a filter visits failed keys,
+a kept read meets the failure as a plain one does, so those views are compiled in the same way.
 
 ## The test
 
 `test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/test_true_answers.py`](../tests/test_true_answers.py), and
-[`tests/test_failing_keys.py`](../tests/test_failing_keys.py) for filters and subscriptions. What is open is in
-[`tests/test_known_issues_answers.py`](../tests/test_known_issues_answers.py).
+[`tests/test_failing_keys.py`](../tests/test_failing_keys.py) for filters and subscriptions. Views of one table or one view, and kept reads, are in
+[`tests/test_failing_derived_keys.py`](../tests/test_failing_derived_keys.py).
 
 ## The cost
 

@@ -33,11 +33,7 @@ impl<'a> Variables<'a> {
     /// Rewrites a key from the wide row to variables: a bare one, if the key is of one source.
     pub fn key(&mut self, expr: &Expr) -> Expr {
         match self.sources.read_by(expr) {
-            Reads::One(source)
-                if expr.can_fail()
-                    && !self.reads_one_view()
-                    && self.joined(source, expr).is_none() =>
-            {
+            Reads::One(source) if expr.can_fail() && self.joined(source, expr).is_none() => {
                 position_or_push(
                     &mut self.deferred,
                     Member {
@@ -53,12 +49,6 @@ impl<'a> Variables<'a> {
             Reads::One(source) => self.variable(source, expr),
             _ => self.across(expr),
         }
-    }
-
-    /// Whether the only source is another view. A key that fails then fails every read, as an error
-    /// of that view does. A kept read relies on it, since its reader may filter by the key.
-    fn reads_one_view(&self) -> bool {
-        matches!(&self.sources.0[..], [only] if only.stream.is_signed && only.stream.table.is_none())
     }
 
     /// Rewrites an expression from the wide row to variables. A part that can fail is not made a
