@@ -3,9 +3,27 @@
 **How it showed.** A table had a version column and `remember_deletions = '1 second'`. A row of version 5 was deleted. Some seconds later the key was
 inserted with version 1, and reads and a view both showed it. After every node was killed and started again, the row was gone, with no input in between.
 
-**The cause.** A cell that is being built forgets no deletions, because its history comes in any order. So when a recovery is given both
-the deletion and the later record, the deletion wins. [Tables](../docs/tables.md#which-record-wins) admits this, but it lets a fault change an answer, and lose an acknowledged record.
+**The cause.** A cell that was being built forgot no deletions, because its history comes in any order. So when a recovery was given both
+the deletion and the later record, the deletion won. A replay could not have done better: it did not know in which version a record had been, and it combined the records of many.
 
-**The fix.** None yet. Which of the two wins should follow from the times of their cuts, which are in the log, and not from when a cell happened to forget.
+**The fix.** The control state divides a table's input into [eras](../crates/cluster/control/src/eras.rs) of a quarter of `remember_deletions`, and keeps the offsets at which each began.
+A deletion is forgotten when the fifth era after its own begins. Routers mark records with their era, and a replay never combines two eras.
+A cell that lacks history [sets aside](../crates/engine/join/src/deletions.rs) the rows of a key that are of different eras, and applies them in order once all have come.
+The rows that a cell gains in a migration are treated in the same way.
 
-**The test.** `test_a_row_that_came_after_its_deletion_was_forgotten_survives_a_restart` in `tests/test_known_issues_checked.py`.
+**The tests.** `tests/test_forgotten_deletions.py` has the case above. It also sends random late puts and deletions, and compares the rows before and after the loss of a worker and a restart.
+
+**The cost.**
+
+- The stored format is now 24, and that of messages 15. The control state holds up to 256 lists of offsets for each table that has a version column.
+- A deletion is remembered up to a quarter longer, and for at least 0.4 s. An era's deletions are all forgotten in one version.
+- A table forgets nothing while its checkpoints are more than 256 eras behind.
+- A build holds the changes to existing keys in memory, and applies them in its first readable version. None of this has been measured.
+
+## What remains
+
+Eras that the checkpoints have passed are dropped once there are 256, although the log may still be whole. If all the table's checkpoints are then lost, it is built from the log,
+and the dropped eras count as one. A row that came back in them is removed, as before. With the default of an hour, that row must be over 64 hours old.
+
+Keeping every era would let the control state grow for ever, and beginning none would do the same to the cells. The fix is to move old eras to the log's own store, or to
+mark them in the input partitions. `tests/test_known_issues_deletions.py` shows the bug.

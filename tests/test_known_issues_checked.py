@@ -41,19 +41,3 @@ def test_a_view_with_an_outer_join_resumes_once_its_memory_limit_is_lifted(clust
     eventually(lambda: read(cluster, suspended), seconds=20)
     write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = 'none')", "ALTER MATERIALIZED VIEW joined RESUME")
     assert read(cluster, "SELECT * FROM joined ORDER BY id") == [(1, 3), (2, None)]
-
-
-@pytest.mark.xfail(reason="a recovery replays a deletion, but not that it was forgotten", strict=False)
-def test_a_row_that_came_after_its_deletion_was_forgotten_survives_a_restart(tmp_path):
-    with Cluster(tmp_path, "--checkpoint-interval-ms", 600_000) as cluster:
-        options = "version_column = 'ts', remember_deletions = '1 second'"
-        write(cluster, f"CREATE TABLE t (id INT PRIMARY KEY, ts INT) WITH ({options})", "INSERT INTO t VALUES (1, 5)", "DELETE FROM t")
-
-        def is_back():
-            write(cluster, "INSERT INTO t VALUES (1, 1)")
-            return read(cluster, "SELECT * FROM t") == [(1, 1)]
-
-        eventually(is_back, seconds=30)
-        cluster.crash()
-        cluster.start()
-        assert read(cluster, "SELECT * FROM t") == [(1, 1)]

@@ -253,13 +253,18 @@ pub struct Hold {
     /// The views that are held from an earlier version than `from`, because a view that reads them
     /// is behind. Each node fills this in when it applies a cut.
     pub views: BTreeMap<ViewId, Version>,
-    /// The tables that must forget no deletion at this version, because they are being built. A new
-    /// cell may have a deletion before it has the put that this outranks, and the old cells must
-    /// stay equal to the new. Like the time, this is filled in when a cut is applied.
-    pub deletions: Vec<ViewId>,
+    /// The [era](crate::Eras) of each table that has a version column. Like the time, this is filled
+    /// in when a cut is applied.
+    pub eras: BTreeMap<ViewId, i64>,
 }
 
 impl Hold {
+    /// The era of this version's records, if `view` is a table's.
+    pub fn era_of(&self, view: ViewId) -> i64 {
+        let era = self.eras.get(&view).copied();
+        era.unwrap_or(skewproof_query::Table::FIRST_ERA)
+    }
+
     /// The version from which all of `view`'s are held.
     pub fn start_for(&self, view: ViewId) -> Version {
         self.views.get(&view).copied().unwrap_or(self.from)

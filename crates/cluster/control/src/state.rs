@@ -27,6 +27,7 @@ use skewproof_query::{Catalog, Defined, SqlError, View};
 
 use crate::checkpoints::Checkpoints;
 use crate::entry::extend_checksum;
+use crate::eras::Eras;
 use crate::kept::KeptView;
 use crate::lifecycle::Event;
 use crate::replacing::Replacing;
@@ -98,6 +99,8 @@ pub struct ControlState {
     pub checkpoints: Arc<Checkpoints>,
     /// How much of the input may be trimmed.
     pub retention: Retention,
+    /// Where in the input the tables have forgotten deletions.
+    pub(crate) eras: BTreeMap<ViewId, Eras>,
     /// Recent and running migrations, oldest first.
     pub migrations: Arc<VecDeque<(ViewId, Migration)>>,
     executed: Arc<VecDeque<u64>>,
@@ -406,9 +409,7 @@ impl ControlState {
 
     fn cut(&mut self, mut cut: Cut) {
         cut.time_micros = self.clock_micros;
-        let tables = (self.layout.views.iter()).filter(|(_, it)| it.view.table().is_some());
-        let being_built = tables.filter(|(_, table)| table.lifecycle.build().is_some());
-        cut.hold.deletions = being_built.map(|(id, _)| *id).collect();
+        cut.hold.eras = self.advance_eras(&cut);
         let origin = self.retention.origin_version();
         self.retention
             .advance(&self.catalog, &self.layout, &self.checkpoints, &cut);

@@ -85,7 +85,7 @@ fn representative_log() -> Log {
         views: Default::default(),
         from: 1,
         pinned: vec![0],
-        deletions: vec![2],
+        eras: [(2, 3)].into(),
     };
     log.decide(vec![
         Change::Admit(node(Role::Worker)),

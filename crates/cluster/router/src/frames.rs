@@ -179,7 +179,7 @@ impl Framer {
             project_under(
                 &programs,
                 &closed.entries,
-                cut.time_micros,
+                |view| cut.hold.era_of(view),
                 layout.workers.len(),
                 route,
                 supervise,
@@ -294,7 +294,7 @@ impl CompiledView {
             project(
                 &[&program],
                 &closed.entries,
-                cut.time_micros,
+                |view| cut.hold.era_of(view),
                 own.len(),
                 |_, routable| {
                     self.route(&routable, &fed, |_, worker, section| {

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use skewproof_control::{
-    Blob, Build, Deployment, Grid, GridId, Position, ReplayStart, Subject, Version,
+    Blob, Build, Deployment, Eras, Grid, GridId, Position, ReplayStart, Subject, Version,
 };
 use skewproof_follower::{Archive, ArchivedEntries, Control, InputReader, PartitionState};
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
@@ -134,8 +134,8 @@ impl History {
         let started = Instant::now();
         let delivered = match self.deliver_cached(&kept).await {
             Ok(()) => {
-                self.replay(partition, from, to, control.state().time_micros())
-                    .await
+                let eras = control.state().eras(self.program.view().id);
+                self.replay(partition, from, to, &eras).await
             }
             Err(why) => Err(Fault::Unreadable(why.to_string())),
         };
@@ -196,20 +196,23 @@ impl History {
         Ok(())
     }
 
-    /// `now_micros` is no earlier than the cut of any record that is replayed.
+    /// No step mixes two `eras`, because the records of a step are combined.
     async fn replay(
         &mut self,
         partition: u32,
         from: ReplayStart,
         to: Position,
-        now_micros: i64,
+        eras: &Eras,
     ) -> Result<(), Fault> {
         let mut state = match from {
             ReplayStart::StreamsCreated(position) => PartitionState {
                 position,
                 ..PartitionState::default()
             },
-            ReplayStart::Origin(blob, archive) => self.replay_archive(blob, archive).await?,
+            ReplayStart::Origin(blob, archive) => {
+                let (oldest, _) = eras.at(partition, 0);
+                self.replay_archive(blob, archive, oldest).await?
+            }
             ReplayStart::Checkpoint { offset, .. } if offset == to.offset => return Ok(()),
             ReplayStart::Checkpoint {
                 version,
@@ -227,10 +230,11 @@ impl History {
         let mut reader = TurnTaker::new(reader, self.queue.clone());
         while state.position.offset < to.offset {
             reader.take_turn().await;
+            let (era, era_end) = eras.at(partition, state.position.offset);
             let (mut entries, mut records, mut bytes) = (Vec::new(), 0, 0);
             while records < REPLAY_STEP_RECORDS
                 && bytes < REPLAY_STEP_BYTES
-                && state.position.offset < to.offset
+                && state.position.offset < to.offset.min(era_end)
             {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(Fault::Missing)?;
@@ -241,9 +245,7 @@ impl History {
                 entries.push(fresh);
                 self.pace.step().await;
             }
-            reader
-                .during(self.carry_entries(entries, now_micros))
-                .await?;
+            reader.during(self.carry_entries(entries, era)).await?;
         }
         if state.position != to {
             return Err(Fault::Rewritten);
@@ -257,6 +259,7 @@ impl History {
         &mut self,
         origin: Blob,
         index: Option<Blob>,
+        era: i64,
     ) -> Result<PartitionState, Fault> {
         let lost = |what: &str, why: &str| {
             Fault::Trimmed(format!(
@@ -285,20 +288,19 @@ impl History {
                 let entries = self.blobs.read::<ArchivedEntries>(segment.blob).await;
                 for entry in entries.map_err(|why| lost("archive", &why))? {
                     let fresh = Archive::unpack(entry).map_err(unreadable)?;
-                    self.carry_entries(vec![fresh], segment.times_micros.1)
-                        .await?;
+                    self.carry_entries(vec![fresh], era).await?;
                 }
             }
         }
         Ok(origin)
     }
 
-    async fn carry_entries(&mut self, entries: Vec<Fresh>, time_micros: i64) -> Result<(), Fault> {
+    async fn carry_entries(&mut self, entries: Vec<Fresh>, era: i64) -> Result<(), Fault> {
         let (program, cells) = (self.program.clone(), self.state_sender.cells());
         let projecting = move || {
             let mut batches = Vec::new();
             let keep = |_, routable| batches.push(routable);
-            project(&[program], &entries, time_micros, cells, keep).map(|()| batches)
+            project(&[program], &entries, |_| era, cells, keep).map(|()| batches)
         };
         let workload = Workload {
             view: self.program.view().id,

@@ -3,8 +3,10 @@
 //! Each entry is decoded once for all views, and only in the columns that some view reads. Rows are
 //! passed on in batches, so that all the work on a record is done while it is in the CPU's cache.
 
+use skewproof_control::ViewId;
 use skewproof_input::{Fresh, Malformed};
 use skewproof_join::{Inputs, Program, Projector};
+use skewproof_query::Table;
 use skewproof_transfer::Routable;
 
 const MIN_BATCH_ROWS: usize = 4096;
@@ -13,17 +15,15 @@ const MIN_BATCH_ROWS: usize = 4096;
 const BATCH_ROWS_A_CELL: usize = 128;
 
 /// Gives `take` the rows of each of `programs`, with its index, to be divided among about `cells` cells.
-/// `time_micros` is no earlier than the cut of any of the entries.
+/// `era_of` gives the era that all the entries belong to, for a table's view.
 pub fn project(
     programs: &[impl AsRef<Program>],
     entries: &[Fresh],
-    time_micros: i64,
+    era_of: impl Fn(ViewId) -> i64,
     cells: usize,
     take: impl FnMut(usize, Routable),
 ) -> Result<(), Malformed> {
-    project_under(programs, entries, time_micros, cells, take, |_, work| {
-        work()
-    })
+    project_under(programs, entries, era_of, cells, take, |_, work| work())
 }
 
 /// The same, with each piece of a program's work given to `supervise`, which may time it, skip it or
@@ -31,7 +31,7 @@ pub fn project(
 pub fn project_under(
     programs: &[impl AsRef<Program>],
     entries: &[Fresh],
-    time_micros: i64,
+    era_of: impl Fn(ViewId) -> i64,
     cells: usize,
     mut take: impl FnMut(usize, Routable),
     mut supervise: impl FnMut(usize, &mut dyn FnMut()),
@@ -68,8 +68,9 @@ pub fn project_under(
         entry.decode_with_positions(is_read, |stream, position, batch| {
             for (index, _, projector) in projectors.iter_mut().filter(|(_, own, _)| *own == stream)
             {
-                let table = programs[*index].as_ref().view().table();
-                let stamped = table.map(|table| table.stamp(&batch, position, time_micros));
+                let view = programs[*index].as_ref().view();
+                let stamp = |table: &Table| table.stamp(&batch, position, era_of(view.id));
+                let stamped = view.table().map(stamp);
                 let stamped = (stamped.transpose()).map_err(|why| Malformed(why.to_string()))?;
                 let records = stamped.as_ref().unwrap_or(&batch);
                 supervise(*index, &mut || {
@@ -139,7 +140,7 @@ mod tests {
             let mut damaged = entry.to_vec();
             damaged[at] = byte;
             if let Ok(fresh) = Seen::default().admit(damaged.into()) {
-                let _ = project(&[&program], &[fresh], 0, 1, |_, _| batches += 1);
+                let _ = project(&[&program], &[fresh], |_| 1, 1, |_, _| batches += 1);
             }
         }
         assert!(batches > entry.len());

@@ -406,6 +406,8 @@ impl Cells {
     ) -> Option<(Arc<Program>, Vec<Page>)> {
         let hosted = self.cells.get_mut(&cell);
         let (cell, _) = hosted.filter(|it| it.applied == version)?.idle()?;
+        // A build can start from a cell that has its history, but has yet to apply its first readable version.
+        cell.end_history();
         Some((cell.program().clone(), cell.snapshot()))
     }
 

@@ -485,22 +485,25 @@ fn apply(
     // All history has arrived by now. So this makes the version before exact, and the views that
     // read this one can be told what has changed since.
     let baseline = from.saturating_sub(1);
+    if cut.version >= from {
+        cell.end_history();
+    }
     if cut.version == from {
         cell.seal(baseline);
     }
     cell.expire(cut.time_micros);
-    if !cut.hold.deletions.contains(&cell.program().view().id) {
-        cell.forget_deletions(cut.time_micros);
+    if !gained.is_empty() {
+        cell.begin_history();
+        gained.into_iter().for_each(|inputs| cell.insert(&inputs));
+        cell.end_history();
     }
+    cell.begin_era(cut.hold.era_of(cell.program().view().id));
     let mut rows = 0;
     // The sections of one alias are inserted as one batch, so that their cache misses overlap.
     for batch in sections.chunk_by(|a, b| a.alias == b.alias) {
         let encoded = Vec::from_iter(batch.iter().map(|section| &section.rows[..]));
         rows +=
             (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
-    }
-    for inputs in gained {
-        cell.insert(&inputs);
     }
     cell.seal(cut.version);
     let pinned = &cut.hold.pinned[cut.hold.pinned.partition_point(|pin| *pin < from)..];

@@ -1,17 +1,25 @@
 //! Forgets a table's deleted keys.
 //!
-//! A deleted key keeps its row, which outranks any older record that comes late. Once the table's
-//! `remember_deletions` has passed, the row is emptied, and is then freed like any other empty row.
-//! The time of the deletion is part of the row, so it survives moves and checkpoints, and the queue
-//! here is rebuilt as rows are loaded.
+//! A deleted key keeps its row, which outranks any older record that comes late. Some *eras* later,
+//! the row is emptied, and is then freed like any other empty row. The era of the deletion is part of
+//! the row, so it survives moves and checkpoints, and the queue here is rebuilt as rows are loaded.
+//!
+//! # History
+//!
+//! The records of one era can be merged in any order, but those of different eras cannot: a deletion
+//! may have been forgotten in between. So while history arrives, a key's row takes only rows of its
+//! own era, and the others are set aside. When all have come, such keys are put together again era by
+//! era, which gives what a cell that was there all along has. A row from a snapshot or a checkpoint
+//! stands for several eras, and names one of them, so it comes before the later input.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use skewproof_query::{Type, Value, View};
 
 use crate::Cell;
-use crate::storage::{Batch, RowSet, STRIDE};
+use crate::storage::{Batch, Block, Row, RowSet, STRIDE, Width};
+use crate::word::Word;
 
 /// A table's view has only this alias.
 const ALIAS: usize = 0;
@@ -19,9 +27,17 @@ const ALIAS: usize = 0;
 /// The rows that were deletions when they were last written, each at most once.
 #[derive(Default)]
 pub(crate) struct Deletions {
-    /// By the time of the deletion, as it was when the row was queued.
+    /// By the era of the deletion, as it was when the row was queued.
     oldest_first: BinaryHeap<Reverse<(i64, u32)>>,
     queued: RowSet,
+    /// The era of the newest version.
+    era: i64,
+    /// Whether the cell has all its history. Until then it forgets nothing.
+    is_whole: bool,
+    /// The rows that were of another era than their key's stored row, by era.
+    aside: BTreeMap<i64, Block>,
+    /// The stored rows of those keys.
+    contested: Vec<u32>,
 }
 
 impl Deletions {
@@ -31,26 +47,90 @@ impl Deletions {
         }
     }
 
-    fn pop_until(&mut self, time: i64) -> Option<u32> {
-        let &Reverse((_, row)) = self.oldest_first.peek().filter(|next| next.0.0 <= time)?;
+    fn pop_until(&mut self, era: i64) -> Option<u32> {
+        let &Reverse((_, row)) = self.oldest_first.peek().filter(|next| next.0.0 <= era)?;
         self.oldest_first.pop();
         self.queued.remove(row);
         Some(row)
     }
 
+    fn set_aside(&mut self, era: i64, row: Row<'_>) {
+        let new = || Block::new(Width::of_words(row.words.len()));
+        self.aside.entry(era).or_insert_with(new).push(row);
+    }
+
+    pub fn has_rows_aside(&self) -> bool {
+        !self.aside.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
-        self.oldest_first.capacity() * size_of::<(i64, u32)>() + self.queued.bytes()
+        self.oldest_first.capacity() * size_of::<(i64, u32)>()
+            + self.queued.bytes()
+            + self.aside.values().map(Block::bytes).sum::<usize>()
+            + self.contested.capacity() * size_of::<u32>()
     }
 }
 
 impl Cell {
-    /// Forgets the deletions that a table need not remember at this time. It does nothing to any
-    /// other view. The cell must have all its earlier records, or one of them could revive a key.
-    pub fn forget_deletions(&mut self, time_micros: i64) {
+    /// Gives a table the era of the next version. Like the next two, it does nothing to other views.
+    pub fn begin_era(&mut self, era: i64) {
+        self.deletions.era = era;
+        if self.deletions.is_whole {
+            self.forget_deletions(era);
+        }
+    }
+
+    /// Says that rows may come in any order of their eras, as they may in a new cell.
+    pub fn begin_history(&mut self) {
+        self.deletions.is_whole = false;
+    }
+
+    /// Says that every earlier row has come. A table is not exact before this.
+    pub fn end_history(&mut self) {
+        if std::mem::replace(&mut self.deletions.is_whole, true) {
+            return;
+        }
+        self.set_contested_rows_aside();
+        for (era, rows) in std::mem::take(&mut self.deletions.aside) {
+            self.forget_deletions(era);
+            self.insert_in_table(rows.batch());
+        }
+        self.forget_deletions(self.deletions.era);
+    }
+
+    fn set_contested_rows_aside(&mut self) {
+        let mut contested = std::mem::take(&mut self.deletions.contested);
+        if contested.is_empty() {
+            return;
+        }
+        contested.sort_unstable();
+        contested.dedup();
+        let keys = self.program.relations[ALIAS].keys.len();
+        let mut words = Vec::new();
+        for rows in contested.chunks(STRIDE) {
+            skewproof_slice::spend(rows.len());
+            for &row in rows {
+                let payload = self.payload(row);
+                let era = self.stamp(payload).map_or(0, i64::abs);
+                words.clear();
+                words.extend(&self.table(ALIAS).rows.words(row)[..keys]);
+                words.extend(payload);
+                let (words, sums) = (&words[..], &[][..]);
+                self.deletions.set_aside(era, Row { words, sums });
+                self.deletions.queued.remove(row);
+            }
+            self.empty(rows);
+        }
+        (self.deletions.oldest_first).retain(|it| contested.binary_search(&it.0.1).is_err());
+        self.propagate(ALIAS);
+    }
+
+    /// Forgets the deletions that are not remembered in `era`.
+    fn forget_deletions(&mut self, era: i64) {
         let Some(table) = self.program.view.table() else {
             return;
         };
-        let limit = time_micros.saturating_sub(table.remember_deletions_micros);
+        let limit = table.forgotten_by(era);
         loop {
             let due = std::iter::from_fn(|| self.deletions.pop_until(limit));
             let mut rows = Vec::from_iter(due.take(STRIDE));
@@ -62,14 +142,13 @@ impl Cell {
                 .for_each(|&row| self.table(ALIAS).rows.prefetch(row));
             // A key may have been put since, or deleted again.
             rows.retain(|&row| match self.deleted_at(row) {
-                Some(time) if time > limit => {
-                    self.deletions.push(time, row);
+                Some(era) if era > limit => {
+                    self.deletions.push(era, row);
                     false
                 }
-                time => time.is_some(),
+                era => era.is_some(),
             });
-            let payload = self.program.relations[ALIAS].layout.width().words;
-            (self.target(ALIAS).0).edit(&rows, |_, stored| stored.words[..payload].fill(0));
+            self.empty(&rows);
         }
         self.propagate(ALIAS);
         let queue = &mut self.deletions.oldest_first;
@@ -78,33 +157,79 @@ impl Cell {
         }
     }
 
+    fn empty(&mut self, rows: &[u32]) {
+        let payload = self.program.relations[ALIAS].layout.width().words;
+        (self.target(ALIAS).0).edit(rows, |_, stored| stored.words[..payload].fill(0));
+    }
+
     /// Inserts records of a table, and queues the rows that are left deleted.
     pub(crate) fn insert_in_table(&mut self, batch: Batch<'_>) {
         for rows in batch.chunks(STRIDE) {
             let found = &mut [0; STRIDE];
             let found = self.target(ALIAS).0.table_mut().locate(rows, found);
-            self.add_at(ALIAS, found, rows);
-            for &row in found.iter() {
-                if let Some(time) = self.deleted_at(row) {
-                    self.deletions.push(time, row);
-                }
+            if self.deletions.is_whole {
+                self.merge_records(found, rows);
+            } else {
+                self.merge_history(found, rows);
             }
         }
         self.propagate(ALIAS);
     }
 
-    /// When a row's key was last deleted, if the winning record is a deletion.
-    fn deleted_at(&self, row: u32) -> Option<i64> {
-        let relation = &self.program.relations[ALIAS];
-        let first = relation.place.words + relation.layout.extremes_at();
-        let aggregates = &self.table(ALIAS).rows.words(row)[first..];
-        let value = |at: usize, ty| self.dictionary.boxes().value(aggregates[at], ty);
-        if value(View::TABLE_DELETED, Type::Boolean) != Value::Boolean(true) {
-            return None;
+    fn merge_records(&mut self, found: &[u32], rows: Batch<'_>) {
+        self.add_at(ALIAS, found, rows);
+        for &row in found {
+            if let Some(era) = self.deleted_at(row) {
+                self.deletions.push(era, row);
+            }
         }
-        match value(relation.layout.latest, Type::BigInt) {
-            Value::Int(time) => Some(time),
+    }
+
+    /// Merges the rows that are of their key's era, or the first of their key, and sets the rest aside.
+    fn merge_history(&mut self, found: &[u32], rows: Batch<'_>) {
+        let keys = self.program.relations[ALIAS].keys.len();
+        let (mut targets, mut eras) = (Vec::new(), Vec::new());
+        let mut merged = Block::new(rows.width);
+        for (index, &target) in found.iter().enumerate() {
+            let row = rows.row(index);
+            let era = self.stamp(&row.words[keys..]).map_or(0, i64::abs);
+            let earlier = || Some(eras[targets.iter().position(|it| *it == target)?]);
+            let held = self
+                .stamp(self.payload(target))
+                .map(i64::abs)
+                .or_else(earlier);
+            if held.is_none_or(|held| held == era) {
+                targets.push(target);
+                eras.push(era);
+                merged.push(row);
+            } else {
+                self.deletions.set_aside(era, row);
+                self.deletions.contested.push(target);
+            }
+        }
+        self.merge_records(&targets, merged.batch());
+    }
+
+    fn payload(&self, row: u32) -> &[Word] {
+        let relation = &self.program.relations[ALIAS];
+        &self.table(ALIAS).rows.words(row)[relation.place.words..][..relation.layout.width().words]
+    }
+
+    /// The era that [`skewproof_query::Table::stamp`] gave a payload, unless it is empty.
+    fn stamp(&self, payload: &[Word]) -> Option<i64> {
+        let layout = &self.program.relations[ALIAS].layout;
+        let word = payload[layout.extremes_at() + layout.latest];
+        match self.dictionary.boxes().value(word, Type::BigInt) {
+            Value::Int(era) => Some(era),
             _ => None,
         }
+    }
+
+    /// In which era a row's key was last deleted, if the winning record is a deletion.
+    fn deleted_at(&self, row: u32) -> Option<i64> {
+        let (payload, layout) = (self.payload(row), &self.program.relations[ALIAS].layout);
+        let word = payload[layout.extremes_at() + View::TABLE_DELETED];
+        let is_deleted = self.dictionary.boxes().value(word, Type::Boolean) == Value::Boolean(true);
+        self.stamp(payload).filter(|_| is_deleted)
     }
 }

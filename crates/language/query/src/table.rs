@@ -18,7 +18,7 @@
 //! | those declared, of which a deletion may leave out all but the key and the version | the writer |
 //! | `_deleted` | the writer |
 //! | `_row`, if the table has no key: the position of the record that inserted the row | `UPDATE` and `DELETE` |
-//! | the position, and the time of a deletion | the router, in [`Table::stamp`] |
+//! | the position, and the era, which is negated in a put | the router, in [`Table::stamp`] |
 
 use std::sync::Arc;
 
@@ -57,6 +57,20 @@ pub struct Table {
 }
 
 impl Table {
+    /// A table's input is divided into numbered *eras*, and deletions are forgotten only between two
+    /// of them. This is the first, and the only one of an ordered table.
+    pub const FIRST_ERA: i64 = 1;
+    /// A deletion is remembered for the rest of its own era, and for this many more.
+    pub const ERAS_REMEMBERED: i64 = 4;
+
+    /// The newest era whose deletions are forgotten when `era` begins.
+    pub fn forgotten_by(&self, era: i64) -> i64 {
+        match self.is_ordered() {
+            true => era,
+            false => era - Self::ERAS_REMEMBERED - 1,
+        }
+    }
+
     /// Whether the last record of a key wins, so that all records must share one input partition.
     pub fn is_ordered(&self) -> bool {
         self.version.is_none()
@@ -92,23 +106,23 @@ impl Table {
     }
 
     /// Prepares a batch of records for the table's view. The first has position `first`, and
-    /// `time_micros` is no earlier than the cut of any of them.
+    /// all belong to `era`.
     pub fn stamp(
         &self,
         batch: &RecordBatch,
         first: u64,
-        time_micros: i64,
+        era: i64,
     ) -> Result<RecordBatch, ArrowError> {
         let mut arrays = batch.columns().to_vec();
         let flags = (arrays.get(self.deleted_column())).and_then(|array| array.as_boolean_opt());
         let lacking = || ArrowError::SchemaError(format!("a table's records lack {DELETED}"));
         let deleted = true_values(flags.ok_or_else(lacking)?);
         let positions = (first.cast_signed()..).take(batch.num_rows());
-        let times = deleted.iter().map(|is| if is { time_micros } else { 0 });
+        let eras = deleted.iter().map(|is| if is { era } else { -era });
         arrays.push(Arc::new(Int64Array::from_iter_values(positions)));
-        arrays.push(Arc::new(Int64Array::from_iter_values(times)));
+        arrays.push(Arc::new(Int64Array::from_iter_values(eras)));
         arrays[self.deleted_column()] = Arc::new(BooleanArray::new(deleted, None));
-        let added = ["position", "deleted_at"].map(|name| Field::new(name, DataType::Int64, false));
+        let added = ["position", "era"].map(|name| Field::new(name, DataType::Int64, false));
         let fields = batch.schema_ref().fields().iter().cloned();
         let fields = Vec::from_iter(fields.chain(added.map(Arc::new)));
         RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)
@@ -175,13 +189,13 @@ impl View {
         self.table().map_or(&self.columns, |table| &table.columns)
     }
 
-    /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the time
-    /// of the key's latest deletion.
+    /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the era
+    /// of the key's latest deletion or, if it has had none, the negated era of its first put.
     pub(crate) fn of_table(stream: &Arc<Stream>, seed: Seed) -> Option<Self> {
         let table = stream.table.as_ref()?;
         let record = |at: usize| Expr::Column(at, stream.columns[at].ty);
         let position = Expr::Column(stream.columns.len(), Type::BigInt);
-        let deleted_at = Expr::Column(stream.columns.len() + 1, Type::BigInt);
+        let era = Expr::Column(stream.columns.len() + 1, Type::BigInt);
 
         let (mut columns, mut key) = (table.columns.clone(), table.key.clone());
         let mut bindings = Vec::from_iter(key.iter().map(|&at| record(at)));
@@ -243,7 +257,7 @@ impl View {
             }],
             conditions: Vec::new(),
             ranges: Vec::new(),
-            aggregates: Vec::from_iter(latest.chain([aggregate(Function::Max, deleted_at)])),
+            aggregates: Vec::from_iter(latest.chain([aggregate(Function::Max, era)])),
             having: Some(is_deleted.negated_if(true)),
             outputs,
             columns,

@@ -75,7 +75,9 @@ impl Cell {
         let values = self.dictionary.len();
         // A new value may have displaced another, and a removed row may have held one.
         let suspects = values.min(values - self.collector.values + self.collector.removed);
+        // The values of rows that a table has set aside are not marked as used.
         if suspects == 0
+            || self.deletions.has_rows_aside()
             || suspects * (self.dictionary.bytes() / values) * STATE_FOR_GARBAGE
                 < self.state_bytes()
         {

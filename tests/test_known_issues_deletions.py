@@ -1,0 +1,27 @@
+"""What a table can still lose after it has forgotten a deletion. The test is expected to fail until its bug is fixed."""
+
+import shutil
+import time
+
+import pytest
+
+from harness import Cluster, eventually, patiently
+
+
+@pytest.mark.xfail(reason="the control state keeps only the last 256 eras, and the log can be older", strict=False)
+def test_a_row_that_came_back_long_ago_survives_the_loss_of_all_checkpoints(tmp_path):
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 1000) as cluster:
+        def run(statement):
+            return patiently(lambda: cluster.sql(statement))
+
+        run("CREATE TABLE t (id INT PRIMARY KEY, ts INT) WITH (version_column = 'ts', remember_deletions = '100 ms')")
+        run("INSERT INTO t VALUES (1, 5)")
+        run("DELETE FROM t")
+        eventually(lambda: run("INSERT INTO t VALUES (1, 1)") or run("SELECT * FROM t") == [(1, 1)])
+        for ts in range(300):
+            run(f"INSERT INTO t VALUES (2, {ts})")
+            time.sleep(0.1)
+        cluster.crash()
+        shutil.rmtree(tmp_path / "checkpoints")
+        cluster.start()
+        assert run("SELECT * FROM t WHERE id = 1") == [(1, 1)]
