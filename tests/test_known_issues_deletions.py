@@ -1,11 +1,11 @@
 """What a table can still lose after it has forgotten a deletion. The test is expected to fail until its bug is fixed."""
 
-import shutil
 import time
 
 import pytest
 
 from harness import Cluster, eventually, patiently
+from test_checkpoints import objects
 
 
 @pytest.mark.xfail(reason="the control state keeps only the last 256 eras, and the log can be older", strict=False)
@@ -22,6 +22,7 @@ def test_a_row_that_came_back_long_ago_survives_the_loss_of_all_checkpoints(tmp_
             run(f"INSERT INTO t VALUES (2, {ts})")
             time.sleep(0.1)
         cluster.crash()
-        shutil.rmtree(tmp_path / "checkpoints")
+        for path in objects(tmp_path / "checkpoints"):
+            path.unlink()
         cluster.start()
         assert run("SELECT * FROM t WHERE id = 1") == [(1, 1)]
