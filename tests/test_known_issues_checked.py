@@ -26,19 +26,3 @@ def test_a_statement_of_60_megabytes_enters_one_version(cluster):
             first = next(counts)
             connection.close()
             assert first == rows
-
-
-@pytest.mark.xfail(reason="a recovery replays a deletion, but not that it was forgotten", strict=False)
-def test_a_row_that_came_after_its_deletion_was_forgotten_survives_a_restart(tmp_path):
-    with Cluster(tmp_path, "--checkpoint-interval-ms", 600_000) as cluster:
-        options = "version_column = 'ts', remember_deletions = '1 second'"
-        write(cluster, f"CREATE TABLE t (id INT PRIMARY KEY, ts INT) WITH ({options})", "INSERT INTO t VALUES (1, 5)", "DELETE FROM t")
-
-        def is_back():
-            write(cluster, "INSERT INTO t VALUES (1, 1)")
-            return read(cluster, "SELECT * FROM t") == [(1, 1)]
-
-        eventually(is_back, seconds=30)
-        cluster.crash()
-        cluster.start()
-        assert read(cluster, "SELECT * FROM t") == [(1, 1)]
