@@ -7,7 +7,7 @@
 **The fix.** `listed` in `bind/promotion.rs` follows that rule. A list of one item, and `= ANY` of an array of texts, still compare as `=` does, in both systems.
 
 **Still open.** PostgreSQL also counts a subquery, or a column of an enclosing query, among the constants. Here such an item is compared by itself. And a cast to `name` gives
-a `TEXT`, so since the fix `c IN ('ab '::name, 'x')` is true, where PostgreSQL compares names and says false. No cure has been tried. [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py) is expected to fail.
+a `TEXT`, so the fix made `c IN ('ab '::name, 'x')` true, where PostgreSQL compares names and says false. That form is now refused, but a `name` that has passed through a function is not recognised. [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py) is expected to fail.
 
 **The test.** The first two in [`test_corners.py`](../tests/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
 

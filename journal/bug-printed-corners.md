@@ -28,6 +28,7 @@ the cast's rule that a number stands for itself. A cast to `name` did nothing. A
 - A fraction of a day stays a time. A number in ISO 8601 is read as one double, as in PostgreSQL.
 
 **Still open:** a `regclass` is a `BIGINT`, so it prints as a number once it has passed through a subquery or another function. [The SQL reference](../docs/sql.md) says so.
+Once printed it is a text, so `ORDER BY 1` sorts it by name and not by id. A column of a `WITH` query or a `UNION` is printed too, so comparing it with an id is an error: cast it to `oid` inside.
 A cure needs a type of its own, and has not been tried. The test is in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
 
 ## The test
@@ -36,4 +37,4 @@ A cure needs a type of its own, and has not been tried. The test is in [`test_kn
 
 ## The cost
 
-A result column of `to_regclass` or `to_regtype` is now a `text`, and was a `bigint`.
+A result column of `to_regclass` or `to_regtype` is now a `text`, and was a `bigint`. So is such a column of a `WITH` query, which could be compared with an id before.

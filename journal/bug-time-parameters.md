@@ -15,10 +15,12 @@ A parameter that is used more than once gets one type before it is bound, and an
 An `UPDATE` that is not described still reads it anew in each place, so that no assignment loses part of it.
 
 The first use that is bound gives the type. `WHERE` used to be bound before the select list, so in `SELECT day >= $1 FROM v WHERE at >= $1` it was
-a timestamp here and a date in PostgreSQL. While types are inferred, the list now comes first, except for a parameter that is an output by itself.
+a timestamp here and a date in PostgreSQL. While types are inferred, the list now comes first, except for a parameter that is an output by itself,
+and for the definitions of windows, which PostgreSQL reads after `WHERE`.
 
 **Still open:** a parameter that is first compared with a `CHAR(n)` keeps its trailing spaces where it is then compared with a `TEXT`. PostgreSQL drops them.
-No cure has been tried; the test is in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
+And after an item that cannot be bound without a parameter's value, such as `date_trunc($1, at)`, the rest of the list still yields to `WHERE`.
+No cure has been tried; the tests are in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
 
 The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by

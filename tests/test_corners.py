@@ -53,6 +53,7 @@ def test_every_built_in_type_has_its_name(both):
 def test_an_object_that_is_looked_up_prints_as_its_name(both):
     relations = ["v", "public.V", "987654321", "nothing"]
     types = ["bigint", "INT", "int[]", "_int4", "pg_catalog.bool", "char", '"char"', "bytea", "time", "interval", "hstore"]
+    types += ['"my type"', '"public"."my-enum"']
     calls = [f"to_regclass('{name}')" for name in relations] + [f"to_regtype('{name}')" for name in types]
     assert not differing(both, [f"SELECT {call}::text, {call}::oid IS NULL" for call in calls])
     listed = f"SELECT {', '.join(calls)}"
@@ -62,6 +63,7 @@ def test_an_object_that_is_looked_up_prints_as_its_name(both):
 def test_what_would_print_otherwise_is_refused(both):
     items = ["repeat('n', 64)::name", "(repeat('n', 62) || 'é')::name", "ARRAY[repeat('n', 64)]::name[]"]
     items += ["format_type(1186, 2147418115)", "to_regtype('numeric(5, 2)')", "to_regtype('23')"]
+    items += ["'ab'::char(4) IN ('ab '::name, 'y')", "'ab ' IN ('ab'::char(4), ('y'::pg_catalog.name))"]
     assert not differing(both, [f"SELECT ({item})::text" for item in items], [REFUSED, BOTH_FAIL])
     assert not differing(both, ["SELECT repeat('n', 63)::name::text"])
 
@@ -82,6 +84,9 @@ def test_a_fraction_that_is_nearly_whole_makes_the_same_interval(both):
         "SELECT * FROM (SELECT k, day >= $1 AS is_late FROM v WHERE at >= $1) late",
         "SELECT count(*) FILTER (WHERE day >= $1) FROM v WHERE at >= $1",
         "SELECT v.k, v.day >= $1 FROM v JOIN v w ON w.at >= $1",
+        "SELECT k, sum(k) OVER (ORDER BY day >= $1) FROM v WHERE at >= $1",
+        "SELECT k, sum(k) OVER w FROM v WHERE at >= $1 WINDOW w AS (PARTITION BY day >= $1)",
+        "SELECT k, n FROM (SELECT k, at, count(*) OVER (PARTITION BY day >= $1) AS n FROM v) w WHERE at >= $1",
         "SELECT $1 FROM v WHERE day >= $1 UNION SELECT day FROM v",
     ],
 )

@@ -223,8 +223,10 @@ fn named_type(names: &Names, written: &str) -> Result<Option<Value>, SqlError> {
     let found = named(names, &type_names::without_keyword(written));
     let element = written.trim();
     let element = element.strip_suffix("[]").unwrap_or(element);
+    let mut unquoted = element.split('"').step_by(2).flat_map(str::chars);
     let is_bare = element.starts_with(|c: char| !c.is_ascii_digit())
-        && (element.chars()).all(|c| c.is_alphanumeric() || "_.\"".contains(c));
+        && element.matches('"').count().is_multiple_of(2)
+        && unquoted.all(|c| c.is_alphanumeric() || "_.".contains(c));
     if found.is_none() && !is_bare {
         let construct = format_args!("looking up a type by the name \"{written}\"");
         return Err(SqlError::unsupported(construct));

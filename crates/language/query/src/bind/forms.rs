@@ -193,7 +193,15 @@ impl Binder<'_> {
 
     fn is_in(&mut self, sought: &Written, list: &[Written]) -> Result<Expr, SqlError> {
         if row_fields(sought).is_none() {
-            return operators::is_in(self.term(sought)?, self.terms(list)?);
+            let (sought, items) = (self.term(sought)?, self.terms(list)?);
+            // PostgreSQL compares such a list as names. Here a name is a text, which would lose to the CHAR.
+            let is_char = |term: &Term| matches!(term.ty(), Some(Type::Char(_)));
+            let has_char = is_char(&sought) || items.iter().any(is_char);
+            syntax::refuse([(
+                has_char && list.len() > 1 && list.iter().any(is_cast_to_name),
+                "an IN list that mixes CHAR and name",
+            )])?;
+            return operators::is_in(sought, items);
         }
         let tests = list.iter().map(|row| self.compare_rows("=", sought, row));
         Ok(Expr::test(Operator::Or, tests.collect::<Result<_, _>>()?))
@@ -304,4 +312,15 @@ fn escape(written: Option<&ast::ValueWithSpan>) -> Result<Option<char>, SqlError
         }
         Some(other) => Err(SqlError::unsupported(format_args!("ESCAPE {other}"))),
     }
+}
+
+fn is_cast_to_name(written: &Written) -> bool {
+    let Written::Cast {
+        data_type: ast::DataType::Custom(to, _),
+        ..
+    } = syntax::unnested(written)
+    else {
+        return false;
+    };
+    syntax::name_in("pg_catalog", to).is_ok_and(|name| name == "name")
 }

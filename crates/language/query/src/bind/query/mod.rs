@@ -115,6 +115,8 @@ struct Block {
     first_column: ColumnId,
     clause: Clause,
     named_windows: Vec<(String, ast::WindowSpec)>,
+    /// While a select list is bound first, its windows, which type their parameters only after WHERE.
+    deferred_windows: Option<Vec<ast::WindowSpec>>,
     measures: Vec<(ColumnId, Measure)>,
     windows: Vec<Window>,
     set_calls: Vec<SetCall>,

@@ -23,8 +23,10 @@ impl Planner<'_> {
         let (mut plan, scope) = self.from(&select.from)?;
         self.set_scope(scope);
         self.name_windows(&select.named_window)?;
+        self.block.deferred_windows = self.binds_list_first.then(Vec::new);
         let list = (self.binds_list_first).then(|| self.select_list(&select.projection));
         let list = list.transpose()?;
+        let deferred_windows = self.block.deferred_windows.take();
         if let Some(condition) = &select.selection {
             let condition = self.condition(Clause::of_rows("WHERE"), condition)?;
             plan = plan.filter(condition.flatten(Operator::And));
@@ -35,6 +37,9 @@ impl Planner<'_> {
         let having = having.map(|having| self.condition(Clause::of_groups("HAVING"), having));
         let having = having.transpose()?;
         let mut order = self.order_by(order, &outputs)?;
+        for spec in deferred_windows.iter().flatten() {
+            self.window_parts(spec)?;
+        }
         let mut distinct_on = Vec::new();
         if let Some(ast::Distinct::On(terms)) = &select.distinct {
             for term in terms {

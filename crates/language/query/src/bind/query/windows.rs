@@ -12,6 +12,7 @@ use crate::plan::{Frame, FrameBound, Window, WindowCall, WindowFunction};
 use crate::{Expr, SortKey, SqlError, Type, Value, syntax};
 
 const FRAME_OFFSET: &str = "frame offset";
+const WINDOW_PARTS: &str = "window definitions or arguments";
 
 pub(super) fn is_window_function(name: &str) -> bool {
     matches!(
@@ -64,17 +65,17 @@ impl Planner<'_> {
                 "window functions are not allowed in {place}"
             )));
         }
-        let clause = Clause::of_groups("window definitions or arguments");
-        let spec = match over {
+        let clause = Clause::of_groups(WINDOW_PARTS);
+        let mut spec = match over {
             WindowType::NamedWindow(name) => self.named_window(&syntax::name(name))?.clone(),
             WindowType::WindowSpec(spec) => self.inherited(spec)?,
         };
         let (function, ty) = self.window_function(name, call, clause)?;
-        let partition = spec.partition_by.iter().map(|key| self.scalar(clause, key));
-        let partition: Vec<_> = partition.collect::<Result<_, _>>()?;
-        (partition.iter()).try_for_each(|key| key.ty().require_order())?;
-        let order = self.sort_keys(clause, &spec.order_by)?;
-        let frame = self.frame(spec.window_frame.as_ref(), &order)?;
+        if let Some(deferred) = &mut self.block.deferred_windows {
+            deferred.push(spec.clone());
+            (spec.partition_by, spec.order_by, spec.window_frame) = Default::default();
+        }
+        let (partition, order, frame) = self.window_parts(&spec)?;
         let call = WindowCall { function, frame };
 
         let is_same = |known: &Window| known.partition == partition && known.order == order;
@@ -98,6 +99,20 @@ impl Planner<'_> {
         let id = self.new_column()?;
         self.block.windows[position].calls.push((id, call));
         Ok(Expr::Column(id, ty))
+    }
+
+    /// The partition, the order and the frame of a window.
+    pub(super) fn window_parts(
+        &mut self,
+        spec: &ast::WindowSpec,
+    ) -> Result<(Vec<Expr>, Vec<SortKey>, Frame), SqlError> {
+        let clause = Clause::of_groups(WINDOW_PARTS);
+        let partition = spec.partition_by.iter().map(|key| self.scalar(clause, key));
+        let partition: Vec<_> = partition.collect::<Result<_, _>>()?;
+        (partition.iter()).try_for_each(|key| key.ty().require_order())?;
+        let order = self.sort_keys(clause, &spec.order_by)?;
+        let frame = self.frame(spec.window_frame.as_ref(), &order)?;
+        Ok((partition, order, frame))
     }
 
     fn named_window(&self, name: &str) -> Result<&ast::WindowSpec, SqlError> {
