@@ -50,6 +50,14 @@ def test_a_view_with_an_outer_join_resumes_once_its_memory_limit_is_lifted(clust
     eventually(resumes)
     assert read(cluster, "SELECT * FROM joined ORDER BY id") == ROWS
 
+    # Once all of them are suspended, no suspension is still to come, and one RESUME must do.
+    write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = '1 B')")
+    states = "SELECT DISTINCT state FROM skewproof.views WHERE view LIKE 'joined%'"
+    eventually(lambda: read(cluster, states) == [("suspended",)])
+    write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = 'none')")
+    write(cluster, "ALTER MATERIALIZED VIEW joined RESUME")
+    assert read(cluster, "SELECT * FROM joined ORDER BY id") == ROWS
+
 
 def test_inner_views_get_their_views_second_copies_and_priority(cluster):
     write(cluster, f"CREATE MATERIALIZED VIEW joined AS {JOINED}")
