@@ -1,10 +1,14 @@
 """A fault changes no row of a table, whichever deletions it has forgotten and whatever has come since."""
 
 import random
+import re
+import time
+from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
-from harness import Cluster, eventually, ndjson, patiently
+from harness import ARROW, Cluster, arrow, eventually, ndjson, patiently
 
 KEYS = 60
 
@@ -80,3 +84,24 @@ def test_recoveries_change_no_row_although_records_keep_coming_late(tmp_path, fl
             before = rows()
             fault()
             assert rows() == before
+
+
+def test_a_replay_takes_memory_for_the_keys_that_changed_and_not_for_every_change(tmp_path):
+    keys, changes = 50_000, 120
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 600_000, workers=1) as cluster:
+        options = "version_column = 'ts', remember_deletions = '20 seconds'"
+        run(cluster, f"CREATE TABLE t (k BIGINT PRIMARY KEY, ts BIGINT) WITH ({options})")
+
+        def peak_mib():
+            cluster.await_rows("SELECT count(*), min(ts) FROM t", [(keys, changes)])
+            status = Path(f"/proc/{cluster.node('worker-0')['pid']}/status").read_text()
+            return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) // 1024
+
+        for ts in range(changes + 1):
+            cluster.produce("t", "p", ts * keys, arrow(pa.table({"k": range(keys), "ts": pa.repeat(ts, keys)})), ARROW)
+            if ts == 0:
+                time.sleep(5.5)  # The changes are then of a later era than the rows.
+        live = peak_mib()
+        cluster.crash()
+        cluster.start()
+        assert peak_mib() < live + 250

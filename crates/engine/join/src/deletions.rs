@@ -15,6 +15,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use skewproof_hash::Map;
 use skewproof_query::{Type, Value, View};
 
 use crate::Cell;
@@ -36,8 +37,9 @@ pub(crate) struct Deletions {
     is_whole: bool,
     /// The rows that were of another era than their key's stored row, by era.
     aside: BTreeMap<i64, Block>,
-    /// The stored rows of those keys.
-    contested: Vec<u32>,
+    /// Where in `aside` each stored row's key is, for each era. One row there stands for all the
+    /// key's records of that era.
+    places: Map<(u32, i64), usize>,
 }
 
 impl Deletions {
@@ -59,15 +61,17 @@ impl Deletions {
         self.aside.entry(era).or_insert_with(new).push(row);
     }
 
-    pub fn has_rows_aside(&self) -> bool {
-        !self.aside.is_empty()
+    /// The words of the rows that are set aside: the key, and then the payload.
+    pub fn rows_aside(&self) -> impl Iterator<Item = &[Word]> {
+        let batches = self.aside.values().map(Block::batch);
+        batches.flat_map(|rows| rows.words.chunks_exact(rows.width.words))
     }
 
     pub fn bytes(&self) -> usize {
         self.oldest_first.capacity() * size_of::<(i64, u32)>()
             + self.queued.bytes()
             + self.aside.values().map(Block::bytes).sum::<usize>()
-            + self.contested.capacity() * size_of::<u32>()
+            + self.places.allocation_size()
     }
 }
 
@@ -99,7 +103,8 @@ impl Cell {
     }
 
     fn set_contested_rows_aside(&mut self) {
-        let mut contested = std::mem::take(&mut self.deletions.contested);
+        let places = std::mem::take(&mut self.deletions.places);
+        let mut contested = Vec::from_iter(places.into_keys().map(|(row, _)| row));
         if contested.is_empty() {
             return;
         }
@@ -203,11 +208,27 @@ impl Cell {
                 eras.push(era);
                 merged.push(row);
             } else {
-                self.deletions.set_aside(era, row);
-                self.deletions.contested.push(target);
+                self.merge_aside(target, era, row);
             }
         }
         self.merge_records(&targets, merged.batch());
+    }
+
+    /// Merges a row with what is set aside for its key and era. `target` is the key's stored row.
+    fn merge_aside(&mut self, target: u32, era: i64, row: Row<'_>) {
+        let (relation, boxes) = (&self.program.relations[ALIAS], self.dictionary.boxes());
+        let (layout, key) = (&relation.layout, Width::of_words(relation.keys.len()));
+        let new = || Block::new(Width::of_words(row.words.len()));
+        let rows = self.deletions.aside.entry(era).or_insert_with(new);
+        let end = rows.batch().len();
+        let place = *self.deletions.places.entry((target, era)).or_insert(end);
+        if place == end {
+            rows.push(row);
+        } else {
+            let held = rows.row_mut(place).after(key);
+            layout.add(layout.form_under(boxes), held, row.after(key), boxes);
+        }
+        skewproof_slice::spend(1);
     }
 
     fn payload(&self, row: u32) -> &[Word] {

@@ -75,9 +75,7 @@ impl Cell {
         let values = self.dictionary.len();
         // A new value may have displaced another, and a removed row may have held one.
         let suspects = values.min(values - self.collector.values + self.collector.removed);
-        // The values of rows that a table has set aside are not marked as used.
         if suspects == 0
-            || self.deletions.has_rows_aside()
             || suspects * (self.dictionary.bytes() / values) * STATE_FOR_GARBAGE
                 < self.state_bytes()
         {
@@ -104,6 +102,10 @@ impl Cell {
                 let pages = self.table(number).rows.batches();
                 let rows = pages.flat_map(|page| page.words.chunks_exact(page.width.words));
                 used.mark_rows(rows, keys, place, layout);
+            }
+            if number == 0 {
+                let aside = self.deletions.rows_aside();
+                used.mark_rows(aside, keys, Width::of_words(keys), layout);
             }
             self.upkeep[number].totals.mark(&mut used);
         }
