@@ -18,7 +18,7 @@ The rows that a cell gains in a migration are treated in the same way.
 - The stored format is now 24, and that of messages 15. The control state holds up to 256 lists of offsets for each table that has a version column.
 - A deletion is remembered up to a quarter longer, and for at least 0.4 s. An era's deletions are all forgotten in one version.
 - A table forgets nothing while its checkpoints are more than 256 eras behind.
-- A build holds one more row for each existing key and each era in which it changed, and applies them in its first readable version. The time that takes has not been measured.
+- A build holds one more row for each existing key and each era in which it changed, and applies them in its first readable version. With 3 million keys, a million changes a second and a busy machine, the slowest write of a run with a dozen migrations took 1.1 to 1.6 s to show, against 0.2 to 0.3 s before.
   At first it held every change, about 110 bytes each, so that a replay's memory grew with the log. `test_a_replay_takes_memory_for_the_keys_that_changed_and_not_for_every_change` guards against that.
 
 ## What remains
