@@ -86,6 +86,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking again, with input trimmed](checking-trimmed-input.md): S3, power loss, a coordinator that grew, and a review of changed tests.
 - [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
 - [Checking the list of promises](checking-the-list.md): 134 promises against recorded histories, and the bugs where two features meet.
+- [Checking the fixes](checking-the-fixes.md): the outside reproductions before and after, and what full runs of the tests found.
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
@@ -128,15 +129,14 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A large statement is seen in parts](bug-statement-in-parts.md)
 - [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
 - [Times that changed on their way in](bug-time-parameters.md)
-- [A few values print otherwise than in PostgreSQL](bug-printed-corners.md)
+- [A few values printed otherwise than in PostgreSQL](bug-printed-corners.md)
 - [Open: a CREATE that fails because of a suspension leaves its view](bug-suspended-create-stays.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A change of plan can gather a large, quiet key on one worker](bug-collapsed-key.md)
 - [Subscribers that stop reading can exhaust a gateway's memory](bug-stalled-readers.md)
 - [A router that keeps dying stops all checkpoints](bug-failing-router.md)
 - [Long definitions stop the control log from being trimmed](bug-large-snapshot.md)
-- [One listed value that failed broke every read](bug-failing-keys.md)
-- [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
+- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
 - [A subscription to a large `COUNT(DISTINCT)` falls far behind](bug-distinct-watch.md)
@@ -146,6 +146,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 These are fixed:
 
 - [Partitions added to the log lost records, and counted others twice](bug-added-partitions.md)
+- [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
 - [A view answered under the `on_error` that its source used to have](bug-altered-source.md)
 - [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
@@ -156,6 +157,7 @@ These are fixed:
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
+- [One listed value that failed broke every read](bug-failing-keys.md)
 - [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
@@ -175,7 +177,6 @@ These are fixed:
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
-- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [Another account could plant a note, or a link in its place](bug-planted-note.md)
 - [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)

@@ -1,0 +1,36 @@
+# Checking the fixes
+
+Each fix of [the bugs](README.md#bugs) was attacked by someone who had not written it. Most of those attacks found something, which the bug's page tells.
+One fix, for [large statements](bug-statement-in-parts.md), was taken out again as a result.
+
+## The outside reproductions
+
+People outside the project had written 79 reproductions of faults. They were run on a build with assertions, on a busy host, before the fixes (359581d) and after most of them (910751d).
+
+| What they provoke | Cases | Held before | Held after |
+|---|---|---|---|
+| A lost record | 26 | 14 | 26 |
+| A wrong answer or an untrue reply | 10 | 4 | 10 |
+| A crash or a stall | 17 | 5 | 10 |
+| An attack | 12 | 9 | 12 |
+| Another broken promise | 14 | 6 | 11 |
+
+One of the 26 had to be adapted. It pauses a guard at its last check before an election, which it knows by the guard's requests, and there are now more of those. These ten did not hold:
+
+| Cases | Bug |
+|---|---|
+| 4 | [A node that reaches only some of its peers](bug-partial-links.md) |
+| 2 | [A large, quiet key](bug-collapsed-key.md) |
+| 1 | [Subscribers that stop reading](bug-stalled-readers.md) |
+| 1 | [A subscribed `COUNT(DISTINCT)`](bug-distinct-watch.md), whose gateway passed the 2.5 GB at which the reproduction kills it |
+| 1 | [New views delay trimming](bug-new-views-keep-log.md) |
+| 1 | [A backfill's memory](bug-backfill-memory.md), which is cured. The reproduction counts its own restart of the cluster as staleness. |
+
+## What full runs of the tests found
+
+| Failure | Cause |
+|---|---|
+| `a_step_is_what_the_expression_gives...` | The fix for [failing keys](bug-failing-keys.md) hid time buckets from the code that finds them by comparison. |
+| `test_sql_writes_do_what_they_do_in_postgresql` | The fix for [moved keys](bug-moved-keys.md) called several NULL keys duplicates, where PostgreSQL refuses the NULL first. |
+| Three tests of `test_readme.py` | The run was [a background job](bug-test-races.md), in which Ctrl-C is ignored. |
+| `test_every_acknowledged_record_survives_killing_everything` | A killed node [lets go of its lock before its ports](bug-ports-after-a-crash.md). |
