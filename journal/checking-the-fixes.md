@@ -34,3 +34,10 @@ One of the 26 had to be adapted. It pauses a guard at its last check before an e
 | `test_sql_writes_do_what_they_do_in_postgresql` | The fix for [moved keys](bug-moved-keys.md) called several NULL keys duplicates, where PostgreSQL refuses the NULL first. |
 | Three tests of `test_readme.py` | The run was [a background job](bug-test-races.md), in which Ctrl-C is ignored. |
 | `test_every_acknowledged_record_survives_killing_everything` | A killed node [lets go of its lock before its ports](bug-ports-after-a-crash.md). |
+| `test_every_command_is_run_here` | A line of the README's known issues was indented by four spaces, which is how that test knows a command. |
+| The scenario `shuffled-plans`, once, at a load average of 300 | The views fell behind, input was refused, and producers that give up left records that never showed. Kafka's own heartbeats timed out too. Every answer was exact. We put it down to the starved host, and changed nothing. |
+
+## After the last fix
+
+At 9e4c734 the reproductions gave the same verdicts, except that one of the two for a quiet key held. No change explains that, so it counts as chance.
+[The check of the promises](checking-the-list.md) was repeated there on new seeds, in four runs with 1,198,989 records and 42 faults, and found no violation.
