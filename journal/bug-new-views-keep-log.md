@@ -6,4 +6,7 @@
 
 **The test.** `test_views_that_keep_being_created_do_not_hold_back_trimming` in [`test_isolation.py`](../tests/test_isolation.py).
 
-**Checked again.** Trimming goes on, but later than without new views, since they get a grace of four checkpoints. At 1.2 MB a second nothing was trimmed in the first 77 s, which still misses the 60 MB that the first report allowed. From then until 185 s it was trimmed three times, and the log held 64 to 103 MB.
+**Checked again.** Trimming went on, but new views had a grace of four checkpoints. At the default interval nothing was trimmed in the first 77 s, and at 1.2 MB a second the log held up to 103 MB.
+The grace now also ends after 10 s. The unit test `rare_checkpoints_give_new_views_no_longer_grace` in `retention.rs` covers that.
+
+**The cost.** Of several views that are created over more than 10 s, the later ones may be refused sooner for needing input that is past its retention. The stored format is 25.

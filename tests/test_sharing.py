@@ -138,10 +138,10 @@ def test_views_change_to_a_shared_view_and_back_unseen_while_plans_change(shuffl
 
 
 def test_one_more_view_needs_no_log_and_survives_a_restart(tmp_path):
-    """The views keep a range that never lets a record go, and that is within the retention."""
+    """The views keep a range that never lets a record go."""
     recent = "to_timestamp({}.job) > now() - INTERVAL '36500 days'"
     with Cluster(tmp_path, "--checkpoint-interval-ms", 200) as cluster:
-        fleet = Fleet(cluster, "WITH (retention = '40000 days')")
+        fleet = Fleet(cluster)
         template = TEMPLATES["peak"].replace("WHERE", f"WHERE {recent.format('j')} AND {recent.format('u')} AND")
         for owner in OWNERS[:3]:
             fleet.create(owner, template.format(owner=owner))
@@ -222,3 +222,14 @@ def test_a_failing_record_reaches_only_the_views_that_select_it(cluster):
     unharmed.check(fleet)
     assert cluster.sql("SELECT COUNT(*) FROM video") == [(1,)]
     assert cluster.sql("SELECT view, count FROM skewproof.errors") == [("search", 1)]
+
+
+def test_views_of_a_recent_range_are_not_shared_if_their_stream_has_a_retention(cluster):
+    """One trimmed record from the future would keep each of them from being built by itself."""
+    cluster.sql("CREATE STREAM timed (k INT, at TIMESTAMPTZ) WITH (retention = '3 hours')")
+    for k in range(8):
+        query = f"SELECT count(*) FROM timed WHERE k = {k} AND at > now() - INTERVAL '1 hour'"
+        cluster.sql(f"CREATE MATERIALIZED VIEW timed{k} AS {query}")
+    shared = "SELECT count(shared_view) FROM skewproof.views WHERE view LIKE 'timed%'"
+    assert cluster.sql(shared) == [(0,)]
+    cluster.sql("DROP STREAM timed CASCADE")

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// The format of control entries. Raise it whenever the encoding
 /// or the meaning of an [`Entry`](crate::Entry), or of anything that one holds, changes.
-pub const STORED: Format = Format(24);
+pub const STORED: Format = Format(25);
 
 /// One numbered way to encode a family of values.
 #[derive(Clone, Copy)]

@@ -154,7 +154,7 @@ impl ControlState {
 }
 
 /// The streams whose records `view` needs for longer than the log keeps them, each with its retention.
-pub(crate) fn outlived_inputs(view: &View) -> impl Iterator<Item = (&Stream, i64)> {
+fn outlived_inputs(view: &View) -> impl Iterator<Item = (&Stream, i64)> {
     view.inputs().filter_map(|input| {
         let retention = input.stream.retention_micros?;
         let mut ranges = view.ranges_of(input.alias);

@@ -49,6 +49,8 @@ const MAX_TRIM_POINTS: usize = 32;
 /// While new views hold the origin back, this many of the newest trim points are not considered. So a
 /// few views that are created together all start from the same origin.
 const POINTS_OF_GRACE: usize = 4;
+/// That grace ends when a point is this old, or rare checkpoints would let the log grow for minutes.
+const LONGEST_GRACE_MICROS: i64 = 10_000_000;
 /// Up to this many values are archived at a time, however little that frees.
 const FEW_VALUES: u64 = 4 << 20;
 
@@ -244,6 +246,8 @@ impl Retention {
                 POINTS_OF_GRACE,
             ),
         };
+        let is_recent = |point: &&Arc<TrimPoint>| point.age(cut.time_micros) < LONGEST_GRACE_MICROS;
+        let grace = grace.min(self.trim_points.iter().filter(is_recent).count());
         let points = self.trim_points.iter().rev().skip(grace);
         let (point, streams) = (points.filter(|point| point.version <= unneeded))
             .find_map(|point| Some((point.clone(), self.to_archive(point, catalog, cut)?)))?;
@@ -346,6 +350,16 @@ mod tests {
 
     #[test]
     fn the_origin_moves_on_though_some_view_is_always_new_and_never_passes_what_one_needs() {
+        assert!(origin_among_new_views(SECOND, 20) > Some(10));
+    }
+
+    #[test]
+    fn rare_checkpoints_give_new_views_no_longer_grace() {
+        assert!(origin_among_new_views(10 * SECOND, 6) >= Some(3));
+    }
+
+    /// The origin after some checkpoints, each of which is followed by a new view.
+    fn origin_among_new_views(interval: i64, checkpoints: Version) -> Option<Version> {
         let mut state = ControlState::default();
         let define = |state: &mut ControlState, sql: &str| {
             let view = Arc::make_mut(&mut state.catalog).apply(sql).unwrap().view;
@@ -362,8 +376,8 @@ mod tests {
             bytes: 0,
         });
         let mut starts = BTreeMap::new();
-        for version in 1..=20 {
-            state.clock_micros += SECOND;
+        for version in 1..=checkpoints {
+            state.clock_micros += interval;
             let checkpoint = Checkpoint {
                 version,
                 time_micros: state.clock_micros,
@@ -399,7 +413,7 @@ mod tests {
             let mut new = starts.values().rev().take(2);
             assert!(new.all(|start| state.retention.origin_version() <= *start));
         }
-        assert!(state.retention.origin_version() > Some(10));
+        state.retention.origin_version()
     }
 
     #[test]

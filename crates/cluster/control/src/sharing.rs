@@ -16,7 +16,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Catalog, Selection, Template, Value, View, ViewOptions};
 
-use crate::replacing::outlived_inputs;
 use crate::{ControlState, Deployment, Layout, Version, ViewId};
 
 /// A shared view's id is that of the view whose creation called for it, plus this.
@@ -60,12 +59,13 @@ impl Instance {
 
 /// For each view that may be read from a shared view, the options which that one must have. A view
 /// that other views read is left out, since only its own cells can give them its changes. So is one
-/// that needs input which may be trimmed, since it could then never go back to cells of its own.
+/// whose input may be trimmed, since it might then never go back to cells of its own. A recent range
+/// does not help: one trimmed record from the future is enough to refuse the view's build.
 fn shared_options(catalog: &Catalog) -> BTreeMap<ViewId, ViewOptions> {
     let readers = catalog.views().chain(catalog.pending_views());
     let sources: BTreeSet<_> = readers.flat_map(|view| view.sources()).collect();
-    let views = (catalog.views())
-        .filter(|view| !sources.contains(&view.id) && outlived_inputs(view).next().is_none());
+    let is_kept = |view: &View| view.inputs().all(|it| it.stream.retention_micros.is_none());
+    let views = (catalog.views()).filter(|view| !sources.contains(&view.id) && is_kept(view));
     (views.filter_map(|view| Some((view.id, catalog.options(view.id).shared()?)))).collect()
 }
 

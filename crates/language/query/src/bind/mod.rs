@@ -31,7 +31,9 @@ pub(crate) use aggregates::{FIRST_AGGREGATE, GREATEST, LEAST, without_aggregates
 pub(crate) use calls::ONE_ROW;
 pub(crate) use composites::row_fields;
 pub(crate) use operators::equal;
-pub(crate) use query::{bind_query, has_grouping_sets, infer_parameters, without_grouping_sets};
+pub(crate) use query::{
+    bind_query, has_grouping_sets, infer_parameters, returns_set, without_grouping_sets,
+};
 pub(crate) use scope::{Named, Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
 use term::Term;

@@ -140,6 +140,16 @@ impl Scope {
         })
     }
 
+    /// The first relation that has a column with this name and this value.
+    pub fn owner(&self, name: &str, value: &Expr) -> Option<String> {
+        let is_it = |column: &Named| column.name == name && column.expr == *value;
+        let found = self
+            .relations
+            .iter()
+            .find(|(_, columns)| columns.iter().any(is_it));
+        found.map(|(relation, _)| relation.clone())
+    }
+
     pub fn has_column(&self, name: &str) -> bool {
         self.columns.iter().any(|column| column.name == name)
     }

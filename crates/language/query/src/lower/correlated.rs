@@ -155,6 +155,13 @@ impl Block<'_, '_> {
         guards: &[Expr],
     ) -> Result<Answers, SqlError> {
         let mut values = Vec::from_iter(outer.iter().map(Reference::expr));
+        // Values that are equal, such as 1.0 and 1.00, may still have different answers.
+        for value in values.clone() {
+            let ty = self.lowering.type_of(&value, &self.relations);
+            if matches!(ty, Some(Type::Numeric | Type::Interval)) {
+                values.push(expression(&format!("CAST({value} AS text)"))?);
+            }
+        }
         values.extend(outer.is_empty().then(always));
         let (domain, name) = (
             self.domain(&values, is_exact, guards)?,
@@ -293,6 +300,7 @@ fn for_each_key(mut query: ast::Query, keys: &[Expr]) -> Result<ast::Query, SqlE
         .collect::<Result<Vec<_>, _>>()?;
     tree::late_clauses(&mut query, |expr| partition(expr, &terms))?;
     let (is_grouped, range) = (tree::is_grouped(&query), row_range(&query)?);
+    let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
     let select = tree::select_of(&mut query)?;
     let is_set = |term: &Expr| {
         matches!(
@@ -309,6 +317,10 @@ fn for_each_key(mut query: ast::Query, keys: &[Expr]) -> Result<ast::Query, SqlE
             range.is_some() && select.distinct.is_some(),
             "DISTINCT with LIMIT in a correlated subquery",
         ),
+        (
+            with_ties && range.is_some_and(|(skipped, _)| skipped > 0),
+            "OFFSET with WITH TIES in a correlated subquery",
+        ),
     ])?;
     (select.projection).extend(keys.iter().cloned().map(SelectItem::UnnamedExpr));
     if is_grouped && let ast::GroupByExpr::Expressions(grouped, _) = &mut select.group_by {
@@ -324,10 +336,7 @@ fn for_each_key(mut query: ast::Query, keys: &[Expr]) -> Result<ast::Query, SqlE
         return Ok(query);
     };
     let order = query.order_by.take().map(|it| it.to_string());
-    let function = match query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties) {
-        true => "rank",
-        false => "row_number",
-    };
+    let function = if with_ties { "rank" } else { "row_number" };
     let number = format!(
         "{function}() OVER (PARTITION BY {} {})",
         list(&terms),

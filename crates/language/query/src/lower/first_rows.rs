@@ -84,7 +84,7 @@ pub(super) fn is_ranked(query: &ast::Query) -> bool {
 }
 
 /// As in PostgreSQL, ORDER BY and LIMIT after a query in parentheses belong to that query.
-fn remove_parentheses(query: &mut ast::Query) -> Result<(), SqlError> {
+pub(super) fn remove_parentheses(query: &mut ast::Query) -> Result<(), SqlError> {
     while let SetExpr::Query(inner) = &mut *query.body {
         syntax::refuse_foreign_clauses(inner)?;
         let is_limited = query.limit_clause.is_some() || query.fetch.is_some();

@@ -76,7 +76,7 @@ fn has_lookups(query: &ast::Query) -> bool {
     })
 }
 
-fn is_lateral(factor: &TableFactor) -> bool {
+pub(super) fn is_lateral(factor: &TableFactor) -> bool {
     matches!(factor, TableFactor::Derived { lateral: true, .. })
 }
 

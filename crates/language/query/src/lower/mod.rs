@@ -29,6 +29,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, SetExpr};
 
+pub(crate) use self::tree::{computes, is_window, returns_set};
 use crate::compile::Bound;
 use crate::{Catalog, Column, OnError, SqlError, Type, View, ViewOptions, syntax, tokens};
 
@@ -81,7 +82,7 @@ pub(crate) fn lower(
         depth: 0,
         work: 0,
     };
-    let plain_views = with::expand(lowering.catalog, query)?;
+    let plain_views = with::expand(&mut lowering, query)?;
     lowering.query(query)?;
     if *query == written {
         return Ok(None);

@@ -7,6 +7,7 @@
 
 use sqlparser::ast::{self, Expr, JoinConstraint, JoinOperator, SelectItem, SetExpr, TableFactor};
 
+use super::first_rows::remove_parentheses;
 use super::tree::{self, Reference};
 use super::{Lowering, quoted};
 use crate::bind::{Named, Scope, referred_output};
@@ -50,16 +51,19 @@ struct Names<'a, 'b> {
 impl Names<'_, '_> {
     fn query(&mut self, query: &mut ast::Query) -> Result<(), SqlError> {
         syntax::refuse_foreign_clauses(query)?;
-        while let SetExpr::Query(inner) = &*query.body
-            && inner.order_by.is_none()
-            && !syntax::is_limited(inner)
-        {
-            query.body = inner.body.clone();
-        }
+        remove_parentheses(query)?;
         let is_limited = syntax::is_limited(query);
+        // ORDER BY may be dropped, and yet an aggregate in it makes the rows one group.
+        let is_grouped_by_order = query.order_by.is_some() && tree::is_total(query) && {
+            let unordered = syntax::query_of(*query.body.clone());
+            !tree::is_total(&unordered)
+        };
         let SetExpr::Select(select) = &mut *query.body else {
             return self.body(&mut query.body);
         };
+        if is_grouped_by_order {
+            make_one_group(select);
+        }
         self.select(select, &mut query.order_by)?;
         if !is_limited && !matches!(select.distinct, Some(ast::Distinct::On(_))) {
             query.order_by = None;
@@ -85,6 +89,7 @@ impl Names<'_, '_> {
         select: &mut ast::Select,
         order: &mut Option<ast::OrderBy>,
     ) -> Result<(), SqlError> {
+        drop_empty_sets(select);
         let outer = std::mem::replace(&mut self.first_own, self.relations.len());
         let mut scope = Scope::default();
         for table in &mut select.from {
@@ -311,6 +316,10 @@ impl Names<'_, '_> {
             Expr::Function(call) if matches!(call.args, ast::FunctionArguments::Subquery(_)) => {
                 return Err(SqlError::unsupported("ARRAY(subquery) in a view"));
             }
+            // A rule may drop the output that has it, though it decides how many rows there are.
+            _ if tree::returns_set(expr) => {
+                return Err(SqlError::unsupported("a set-returning function in a view"));
+            }
             _ => tree::operands(expr, |operand| self.expr(operand))?,
         }
         if tree::is_aggregate(expr) {
@@ -343,6 +352,24 @@ impl Names<'_, '_> {
     fn meaning(&self, column: &crate::Expr) -> Expr {
         self.meanings[column.as_column().unwrap_or_default()].clone()
     }
+}
+
+/// Writes `GROUP BY ()` as no GROUP BY at all, by which the rules know a query that has a row for no input.
+fn drop_empty_sets(select: &mut ast::Select) {
+    fn is_empty(term: &Expr) -> bool {
+        matches!(syntax::unnested(term), Expr::Tuple(terms) if terms.iter().all(is_empty))
+    }
+    if let ast::GroupByExpr::Expressions(terms, _) = &mut select.group_by
+        && !terms.is_empty()
+        && terms.iter().all(is_empty)
+    {
+        terms.clear();
+        make_one_group(select);
+    }
+}
+
+fn make_one_group(select: &mut ast::Select) {
+    (select.having).get_or_insert(Expr::value(ast::Value::Boolean(true)));
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -200,7 +200,7 @@ pub(super) fn contains(node: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool 
 }
 
 /// Whether `test` holds of any expression of the query's own [late clauses](late_clauses).
-pub(super) fn computes(query: &ast::Query, test: fn(&Expr) -> bool) -> bool {
+pub(crate) fn computes(query: &ast::Query, test: fn(&Expr) -> bool) -> bool {
     fn search(expr: &mut Expr, test: fn(&Expr) -> bool, found: &mut bool) -> Result<(), SqlError> {
         *found |= test(expr);
         operands(expr, |operand| search(operand, test, found))
@@ -227,7 +227,12 @@ pub(super) fn is_aggregate(expr: &Expr) -> bool {
         && (AggregateCall::is_named(&call.name) || is_call_of(expr, "grouping")))
 }
 
-pub(super) fn is_window(expr: &Expr) -> bool {
+pub(crate) fn returns_set(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call)
+        if syntax::name_in("pg_catalog", &call.name).is_ok_and(|name| crate::bind::returns_set(&name)))
+}
+
+pub(crate) fn is_window(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.over.is_some())
 }
 

@@ -6,16 +6,21 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, TableAlias, TableFactor, VisitMut, VisitorMut};
 
-use super::quoted;
-use crate::{Catalog, Column, PlainView, SqlError, position_or_push, syntax, time_windows};
+use super::joins::is_lateral;
+use super::{Lowering, quoted};
+use crate::{Column, PlainView, SqlError, position_or_push, syntax, time_windows};
 
 /// A WITH query is copied at each use, so a short statement could stand for a huge or a deep one.
 const MAX_WRITTEN_BYTES: usize = 1 << 20;
 
 /// Returns the ids of the plain views that were written out.
-pub(super) fn expand(catalog: &Catalog, query: &mut ast::Query) -> Result<Vec<u64>, SqlError> {
+pub(super) fn expand(
+    lowering: &mut Lowering,
+    query: &mut ast::Query,
+) -> Result<Vec<u64>, SqlError> {
     let mut expansion = Expansion {
-        catalog,
+        lowering,
+        scopes_entered: 0,
         plain_views: Vec::new(),
         scope: Vec::new(),
         outer: Vec::new(),
@@ -25,19 +30,21 @@ pub(super) fn expand(catalog: &Catalog, query: &mut ast::Query) -> Result<Vec<u6
     outcome.break_value().map_or(Ok(expansion.plain_views), Err)
 }
 
-struct Expansion<'a> {
-    catalog: &'a Catalog,
+struct Expansion<'a, 'b> {
+    lowering: &'a mut Lowering<'b>,
+    /// How many expressions and LATERAL subqueries lie around this place. Each can bring names into view.
+    scopes_entered: usize,
     plain_views: Vec<u64>,
-    /// The WITH queries that are in scope, innermost last.
-    scope: Vec<ast::Cte>,
+    /// The WITH queries that are in scope, innermost last, each after `scopes_entered` at its definition.
+    scope: Vec<(usize, ast::Cte)>,
     /// For each query that is being visited, how many of those were defined outside it.
     outer: Vec<usize>,
     written_bytes: usize,
 }
 
-impl Expansion<'_> {
+impl Expansion<'_, '_> {
     fn find(&self, name: &str) -> Option<usize> {
-        (self.scope.iter()).rposition(|named| syntax::name(&named.alias.name) == name)
+        (self.scope.iter()).rposition(|(_, named)| syntax::name(&named.alias.name) == name)
     }
 
     fn define(&mut self, with: ast::With) -> Result<(), SqlError> {
@@ -52,9 +59,28 @@ impl Expansion<'_> {
             if let ControlFlow::Break(error) = named.query.visit(self) {
                 return Err(error);
             }
-            self.scope.push(named);
+            self.scope.push((self.scopes_entered, named));
         }
         Ok(())
+    }
+
+    /// A WITH query's alias and query. If it reads an outer query's columns, it cannot be written out
+    /// where other relations are in view, since one of those might take its names for its own.
+    fn named(&mut self, at: usize) -> Result<(TableAlias, Box<ast::Query>), SqlError> {
+        let (scopes_entered, ast::Cte { alias, query, .. }) = self.scope[at].clone();
+        if scopes_entered != self.scopes_entered
+            && let Err(error) = self.lowering.qualify(&mut query.clone())
+            && matches!(&*error.code, "42703" | "42P01")
+        {
+            let what =
+                "in a view, a subquery that uses a WITH query which reads an outer query's columns";
+            return Err(if scopes_entered == 0 {
+                error
+            } else {
+                SqlError::unsupported(what)
+            });
+        }
+        Ok((alias, query))
     }
 
     /// A plain view's alias and query. No WITH query around its use is in scope there.
@@ -91,9 +117,9 @@ impl Expansion<'_> {
         let (name, used) = syntax::table(factor)?;
         // A qualified name never means a WITH query.
         let named = self.find(&name).filter(|_| written.0.len() == 1);
-        let (defined, query) = match (named, self.catalog.plain_view(&name)) {
-            (Some(at), _) => (self.scope[at].alias.clone(), self.scope[at].query.clone()),
-            (None, Some(view)) => self.plain(view)?,
+        let (defined, query) = match (named, self.lowering.catalog.plain_view(&name).cloned()) {
+            (Some(at), _) => self.named(at)?,
+            (None, Some(view)) => self.plain(&view)?,
             (None, None) => return Ok(()),
         };
         let mut alias = TableAlias {
@@ -118,7 +144,7 @@ impl Expansion<'_> {
     }
 }
 
-impl VisitorMut for Expansion<'_> {
+impl VisitorMut for Expansion<'_, '_> {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
@@ -131,12 +157,25 @@ impl VisitorMut for Expansion<'_> {
         ControlFlow::Continue(())
     }
 
+    fn pre_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<SqlError> {
+        self.scopes_entered += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<SqlError> {
+        self.scopes_entered -= 1;
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
         let windows = time_windows::as_subquery(factor);
-        flow(windows.map(|subquery| subquery.into_iter().for_each(|it| *factor = it)))
+        flow(windows.map(|subquery| subquery.into_iter().for_each(|it| *factor = it)))?;
+        self.scopes_entered += usize::from(is_lateral(factor));
+        ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        self.scopes_entered -= usize::from(is_lateral(factor));
         flow(self.write_out(factor))
     }
 }

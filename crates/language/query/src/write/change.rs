@@ -11,7 +11,7 @@ use sqlparser::ast::{self, AssignmentTarget, FromTable, Statement, UpdateTableFr
 use super::{Action, Batches, Records, insert, parser, type_for};
 use crate::input::within;
 use crate::table::WITH_ROW_ID;
-use crate::{Row, SqlError, Stream, Table, Value, syntax};
+use crate::{Row, SqlError, Stream, Table, Value, lower, syntax};
 
 /// The name and the alias of the table that a statement changes.
 pub(super) fn target(statement: &Statement) -> Result<(String, Option<ast::Ident>), SqlError> {
@@ -22,6 +22,10 @@ pub(super) fn target(statement: &Statement) -> Result<(String, Option<ast::Ident
             ..
         }) => tables,
         Statement::Truncate(truncate) if let [table] = &truncate.table_names[..] => {
+            syntax::refuse([
+                (truncate.partitions.is_some(), "TRUNCATE ... PARTITION"),
+                (truncate.on_cluster.is_some(), "TRUNCATE ... ON CLUSTER"),
+            ])?;
             return Ok((syntax::relation_name(&table.name)?, None));
         }
         _ => &[],
@@ -29,6 +33,11 @@ pub(super) fn target(statement: &Statement) -> Result<(String, Option<ast::Ident
     match tables {
         [table] if table.joins.is_empty() => {
             let (name, alias) = syntax::table(&table.relation)?;
+            if alias.is_some_and(|alias| !alias.columns.is_empty()) {
+                return Err(SqlError::syntax(
+                    "the columns of a table that is written to cannot be renamed",
+                ));
+            }
             Ok((name, alias.map(|alias| alias.name.clone())))
         }
         _ => Err(SqlError::unsupported("writing to anything but one table")),
@@ -106,6 +115,16 @@ pub(super) fn query(
         }
         _ => Action::Truncate,
     };
+    if lower::computes(&query, lower::is_window) {
+        return Err(SqlError::new(
+            "42P20",
+            "window functions are not allowed in UPDATE",
+        ));
+    }
+    syntax::refuse([(
+        lower::computes(&query, lower::returns_set),
+        "a set-returning function in UPDATE",
+    )])?;
     Ok((query, action))
 }
 

@@ -7,8 +7,9 @@ use arrow::array::{ArrayRef, RecordBatch};
 use sqlparser::ast;
 
 use super::batches::checked_batch;
-use super::{Write, type_for};
-use crate::bind::Binder;
+use super::{Write, parser, type_for};
+use crate::bind::{Binder, bind_query};
+use crate::catalog::Names;
 use crate::{Catalog, Column, SqlError, Stream, Value, contain, syntax, to_array};
 
 /// A few calls of `repeat` could otherwise fill the memory. No statement has this much as written.
@@ -75,47 +76,85 @@ pub(super) fn is_plain(insert: &ast::Insert) -> bool {
 
 /// The query that gives the values, unless the statement [is plain](is_plain).
 pub(super) fn query(
+    catalog: &Catalog,
     stream: &Stream,
     insert: &ast::Insert,
 ) -> Result<Option<Box<ast::Query>>, SqlError> {
     refuse_clauses(insert)?;
-    let Some(mut query) = insert.source.clone().filter(|_| !is_plain(insert)) else {
+    let Some(source) = insert.source.as_ref().filter(|_| !is_plain(insert)) else {
         return Ok(None);
     };
-    let mut lists: Vec<Vec<Option<&mut ast::Expr>>> = Vec::new();
-    match &mut *query.body {
-        ast::SetExpr::Values(values) => {
-            let rows = values.rows.iter_mut();
-            lists.extend(rows.map(|row| row.content.iter_mut().map(Some).collect()));
-        }
-        ast::SetExpr::Select(select) => {
-            lists.push(Vec::from_iter(select.projection.iter_mut().map(
-                |item| match item {
-                    ast::SelectItem::UnnamedExpr(expr)
-                    | ast::SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-                    _ => None,
-                },
-            )));
-        }
-        _ => {}
-    }
     let width = match insert.columns.len() {
         0 => stream.declared_columns().len(),
         named => named,
     };
     let targets = targets(stream, &insert.columns, width)?;
-    for list in lists {
-        // The values after a `*` are taken to fill the last columns.
-        let (length, mut place) = (list.len(), 0);
-        for (index, value) in list.into_iter().enumerate() {
-            match (value, targets.get(place)) {
-                (Some(value), Some(&target)) => type_for(&stream.columns[target], value)?,
-                _ => place = (width + index).saturating_sub(length).max(place),
+    let columns = Vec::from_iter(targets.iter().map(|&target| &stream.columns[target]));
+    let mut query = source.clone();
+    match &mut *query.body {
+        ast::SetExpr::Values(values) => {
+            let written = rows(insert).unwrap_or_default();
+            for (place, column) in columns.iter().enumerate() {
+                let varies = (written.windows(2)).any(|it| it[0].get(place) != it[1].get(place));
+                for value in (values.rows.iter_mut()).filter_map(|row| row.content.get_mut(place)) {
+                    if !type_for(column, value)? && varies {
+                        convert_for(column, value)?;
+                    }
+                }
             }
-            place += 1;
         }
+        ast::SetExpr::Select(select) => {
+            let mut place = 0;
+            for (index, item) in select.projection.iter_mut().enumerate() {
+                place += match item {
+                    ast::SelectItem::UnnamedExpr(value)
+                    | ast::SelectItem::ExprWithAlias { expr: value, .. } => {
+                        if let Some(column) = columns.get(place) {
+                            type_for(column, value)?;
+                        }
+                        1
+                    }
+                    _ if let Some(width) = star_width(catalog, source, index) => width,
+                    // A constant that is left a text goes into a text, or is refused.
+                    _ => break,
+                };
+            }
+        }
+        _ => {}
     }
     Ok(Some(query))
+}
+
+/// How many columns the `*` at this `index` of a select list stands for, if the catalog alone tells.
+fn star_width(catalog: &Catalog, query: &ast::Query, index: usize) -> Option<usize> {
+    let select = query.body.as_select()?;
+    let mut star = parser("SELECT 1").ok()?.parse_query().ok()?;
+    star.with.clone_from(&query.with);
+    if let ast::SetExpr::Select(only) = &mut *star.body {
+        only.projection = vec![select.projection.get(index)?.clone()];
+        only.from.clone_from(&select.from);
+    }
+    Some(bind_query(&Names::new(catalog), &star).ok()?.columns.len())
+}
+
+/// Converts one of several rows' values for its column. As a query, VALUES would first bring them all
+/// to one type, and a double in one row would round a BIGINT in another.
+fn convert_for(column: &Column, value: &mut ast::Expr) -> Result<(), SqlError> {
+    // Anything can be stored as a text. Otherwise `coalesce` refuses what only a cast could convert.
+    let form = match column.ty {
+        ty if ty.is_string() => "CAST(given AS text)".to_owned(),
+        ty => format!("CAST(coalesce(given, CAST(NULL AS {ty})) AS {ty})"),
+    };
+    let mut converted = parser(&form)?.parse_expr()?;
+    let mut given = Some(std::mem::replace(value, ast::Expr::value(ast::Value::Null)));
+    let _ = ast::visit_expressions_mut(&mut converted, |part| {
+        if let Some(given) = given.take_if(|_| matches!(part, ast::Expr::Identifier(_))) {
+            *part = given;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    *value = converted;
+    Ok(())
 }
 
 fn refuse_clauses(insert: &ast::Insert) -> Result<(), SqlError> {

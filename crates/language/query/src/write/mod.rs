@@ -56,7 +56,7 @@ impl Write {
             let stream = catalog.require_stream(&Self::target(statement)?)?.clone();
             let (query, action) = match statement {
                 ast::Statement::Insert(insert) => (
-                    insert::query(&stream, insert)?,
+                    insert::query(catalog, &stream, insert)?,
                     Action::Insert(insert.columns.clone()),
                 ),
                 _ => change::query(&stream, statement).map(|(query, it)| (Some(query), it))?,
@@ -176,8 +176,8 @@ fn assign(
 }
 
 /// Gives the column's type to a value that has none of its own: a quoted constant, a NULL, a
-/// parameter or `DEFAULT`. A query would otherwise make it a text.
-fn type_for(column: &Column, value: &mut ast::Expr) -> Result<(), SqlError> {
+/// parameter or `DEFAULT`. A query would otherwise make it a text. Says whether it was such a value.
+fn type_for(column: &Column, value: &mut ast::Expr) -> Result<bool, SqlError> {
     if insert::is_default(value) {
         *value = ast::Expr::value(ast::Value::Null);
     }
@@ -200,8 +200,9 @@ fn type_for(column: &Column, value: &mut ast::Expr) -> Result<(), SqlError> {
             array: false,
             format: None,
         };
+        return Ok(true);
     }
-    Ok(())
+    Ok(false)
 }
 
 fn parser(sql: &str) -> Result<Parser<'static>, SqlError> {

@@ -77,6 +77,13 @@ impl Planner<'_> {
                 |set: &Vec<_>| Vec::from_iter(choices.iter().map(|it| [&set[..], it].concat()));
             sets = sets.iter().flat_map(extended).collect();
         }
+        // Its output would have to be NULL in some rows, unlike the same constant elsewhere.
+        let is_left_out = |at| sets.iter().any(|set| !set.contains(&at));
+        let mut keys = parts.keys.iter().enumerate();
+        syntax::refuse([(
+            keys.any(|(at, (key, _))| matches!(key, Expr::Value(_)) && is_left_out(at)),
+            "a constant as a key that only some grouping sets have",
+        )])?;
         self.charge(sets.len() * select.to_string().len() / 16)?;
 
         let (mut outer, mut order) = (select.clone(), order.to_vec());
@@ -210,16 +217,18 @@ impl Parts<'_> {
         canonical
     }
 
-    /// The column of FROM that `expr` names, if it names one.
-    fn column(&self, expr: &Expr) -> Option<crate::Expr> {
-        match expr {
-            Expr::Identifier(name) => self.scope.column(None, &syntax::name(name)).ok(),
+    /// The relation and the name of the column of FROM that `expr` names, if it names one. Its value
+    /// would not tell it from another column of a subquery that has the same.
+    fn column(&self, expr: &Expr) -> Option<(Option<String>, String)> {
+        let (relation, name) = match expr {
+            Expr::Identifier(name) => (None, syntax::name(name)),
             Expr::CompoundIdentifier(parts) if let [.., relation, name] = &parts[..] => {
-                let (relation, name) = (syntax::name(relation), syntax::name(name));
-                self.scope.column(Some(&relation), &name).ok()
+                (Some(syntax::name(relation)), syntax::name(name))
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        let value = self.scope.column(relation.as_deref(), &name).ok()?;
+        Some((relation.or_else(|| self.scope.owner(&name, &value)), name))
     }
 
     /// Rewrites a clause to read the union's columns instead of keys and aggregates.

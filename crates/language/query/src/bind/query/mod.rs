@@ -26,6 +26,7 @@ use std::rc::Rc;
 use sqlparser::ast;
 
 pub(crate) use self::grouping_sets::{has_grouping_sets, without_grouping_sets};
+pub(crate) use self::set_functions::returns_set;
 use super::term::Term;
 use super::{MAX_DEPTH, MAX_WORK, Named, Scope};
 use crate::plan::{

@@ -14,7 +14,7 @@ use crate::{Expr, Operator, SqlError, Type, Value, syntax};
 
 const IN_FROM: &str = "functions in FROM";
 
-pub(super) fn returns_set(name: &str) -> bool {
+pub(crate) fn returns_set(name: &str) -> bool {
     matches!(name, "generate_series" | "generate_subscripts" | "unnest")
 }
 
