@@ -98,8 +98,9 @@ def test_the_brokers_may_compress_the_log(tmp_path, kafka):
         cluster.await_rows(COUNTS, once_each(range(160)))
 
 
-def test_no_record_is_acknowledged_while_the_logs_topics_are_too_weak(tmp_path, kafka):
-    with Cluster(tmp_path, workers=2, kafka=kafka) as cluster:
+def test_no_record_is_acknowledged_while_the_logs_topics_are_too_weak(tmp_path):
+    # The guard would not let them be weakened, but a managed service has none.
+    with Kafka(tmp_path / "kafka", "--unguarded") as kafka, Cluster(tmp_path / "up", workers=2, kafka=kafka) as cluster:
         cluster.sql(f"CREATE STREAM s (n INT); {VIEW}")
         topics, record = OwnTopics(cluster, kafka), ndjson([{"n": 0}])
         cluster.produce("s", "p", 0, record)

@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * GET  /report                       a {@link Report}
  * GET  /lineage                      its disk's {@link Lineage#mark}
  * GET  /disk                         its {@link Disk#id}
+ * GET  /snapshot/NAME                the {@link MetadataFiles#digest} of one of its controller's snapshots
  * GET  /order/ID                     whether an operator here is recovering without that node: see {@link Orders}
  * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
@@ -83,6 +84,7 @@ public final class Guard {
         proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
         brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
         Elections.install();
+        TopicSettings.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
@@ -188,6 +190,8 @@ public final class Guard {
                 answer = Lineage.mark(disk);
             } else if (request.equals("GET /disk")) {
                 answer = disk.id();
+            } else if (request.matches("GET /snapshot/" + MetadataFiles.SNAPSHOTS)) {
+                answer = MetadataFiles.digest(disk.dir().resolve(Disk.METADATA).resolve(path[2]));
             } else if (request.matches("GET /order/\\d{1,9}")) {
                 answer = orders.isGivenHere(Integer.parseInt(path[2]));
             } else if (request.equals("GET /epoch")) {

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
 record MetadataFiles(Path folder) {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
     private static final byte[] TOPIC_ID = "version: 0\ntopic_id: AAAAAAAAAAAAAAAAAAAAAQ".getBytes(ISO_8859_1);
-    private static final String SNAPSHOTS = "\\d{20}-\\d{10}\\.checkpoint";
+    static final String SNAPSHOTS = "\\d{20}-\\d{10}\\.checkpoint";
     private static final String SEGMENTS = "\\d{20}\\.log";
     private static final String LOG_FILES = "\\d{20}\\.(log|index|timeindex|snapshot)|leader-epoch-checkpoint";
     // Where more fields of a record batch start: see Segment. In a control batch, the first record's key is its type.
@@ -94,6 +96,7 @@ record MetadataFiles(Path folder) {
      * cannot differ from one with the same epoch and offset that both other controllers hold.
      */
     static void compare(Disk disk, List<Integer> otherVoters, Peers peers) throws Hold, IOException {
+        new MetadataFiles(disk.dir().resolve(Disk.METADATA)).compareSnapshot(disk.id(), otherVoters, peers);
         Copy copy = new Copy(disk.dir().resolve(Disk.METADATA), false);
         for (Segment segment : copy.segments()) {
             byte[] own = copy.batch(segment.base());
@@ -106,6 +109,47 @@ record MetadataFiles(Path folder) {
                 new MetadataFiles(copy.folder()).setAside(Disk.list(copy.folder(), LOG_FILES), "the log is another cluster's");
                 return;
             }
+        }
+    }
+
+    /**
+     * A snapshot that the leader sent to a new disk does not name that disk. But it names another controller's, unless those
+     * have been replaced since, and then their successors were sent it in turn. Any other is set aside, with its log.
+     */
+    private void compareSnapshot(String diskId, List<Integer> otherVoters, Peers peers) throws Hold, IOException {
+        List<Path> snapshots = Disk.list(folder, SNAPSHOTS);
+        Path latest = snapshots.isEmpty() ? null : snapshots.get(snapshots.size() - 1);
+        if (latest == null || offsetOf(latest) == 0 || diskId.isEmpty() || names(latest, diskId)) {
+            return;
+        }
+        String own = digest(latest);
+        Hold silence = null;
+        for (int id : otherVoters) {
+            try {
+                String theirs = peers.diskId(id);
+                if (theirs.isEmpty()
+                        || names(latest, theirs)
+                        || peers.snapshotDigest(id, latest.getFileName().toString()).orElse(own).equals(own)) {
+                    return;
+                }
+            } catch (Hold hold) {
+                silence = hold;
+            }
+        }
+        if (silence != null) {
+            throw silence;
+        }
+        setAside(List.of(latest), "a snapshot knows none of the controllers' disks");
+        mend(diskId);
+        compareSnapshot(diskId, otherVoters, peers);
+    }
+
+    /** Tells one snapshot's bytes from another's. It is "" if there is no such file. */
+    static String digest(Path snapshot) throws IOException {
+        try {
+            return UUID.nameUUIDFromBytes(Files.readAllBytes(snapshot)).toString();
+        } catch (NoSuchFileException absent) {
+            return "";
         }
     }
 

@@ -28,7 +28,7 @@ import scala.Option;
 /**
  * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>Only this, {@link Fetches}, {@link Elections} and {@link InSync} use Kafka's internals. Check them when Kafka is upgraded.
+ * <p>Only this, {@link Fetches}, {@link Elections}, {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when Kafka is upgraded.
  */
 final class Node {
     private final int id;

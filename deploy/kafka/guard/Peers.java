@@ -177,6 +177,11 @@ final class Peers {
         }
     }
 
+    /** See {@link MetadataFiles#digest}. A guard that is too old to be asked does not say. */
+    Optional<String> snapshotDigest(int id, String name) throws Hold {
+        return getUnlessTooOld(id, "/snapshot/" + name, String.class);
+    }
+
     /** See {@link QuorumState#epoch}. */
     int controllerEpoch(int id) throws Hold {
         return get(id, "/epoch", Integer.class, DISK_TIMEOUT_MS).orElseThrow(() -> silence(id));
