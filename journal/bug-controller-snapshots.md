@@ -12,3 +12,16 @@ log too if no snapshot then leads up to it. That leaves an old or empty disk, wh
 in `kafka_controllers.rs`.
 
 **The cost.** Each start reads the snapshots once more. They are not checked while the node runs.
+
+## Another cluster's snapshot
+
+**How it showed.** A snapshot from another cluster took the name of the one at which a controller's log began. It was believed, and that node knew no topics.
+
+**The cause.** A snapshot that does not name its disk was let pass in that one place, because the leader sends such a snapshot to a new disk.
+
+**The fix.** That snapshot must now name another controller's disk, or another controller must hold the same bytes. The second covers three disks that are replaced in turn,
+each of which is sent the snapshot that its predecessor was. Otherwise it is set aside with its log, and the node fetches the metadata again.
+
+**The test.** `test_a_strange_snapshot_in_the_place_of_one_that_the_leader_sent_is_not_believed` in `tests/test_kafka_former_cluster.py`.
+
+**The cost.** One more request between guards, `GET /snapshot/NAME`. If all three disks are replaced between two snapshots, a sound one may be set aside, and is fetched again.

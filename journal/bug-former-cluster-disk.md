@@ -24,5 +24,4 @@ foreign segment is in `tests/test_kafka_elections.py`.
 **The cost.** One small file, `GET /lineage` and `GET /disk`. A node checks its disk only once another controller has answered. After an outage, the other two wait
 until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start. An unmarked backup from before both other disks were replaced is held too.
 
-**What is left.** A foreign snapshot is believed if it takes the very name of one that the leader sent, as `tests/test_known_issues_controllers.py` shows.
-Asking that it name another controller's disk would not do: after all three disks have been replaced in turn, every controller would drop its metadata.
+A foreign snapshot under the very name of one that the leader sent is [found too](bug-controller-snapshots.md#another-clusters-snapshot).

@@ -1,10 +1,12 @@
-# Long definitions stop the control log from being trimmed
+# Long definitions stopped the control log from being trimmed
 
-**This is not fixed, and no fix has been tried.**
+**How it showed.** After 40 views of 400 kB of SQL each, the coordinator warned at every snapshot that "the control log stays untrimmed". That log then grew until enough of them were dropped, and a node that started had to read all of it.
 
-**How it shows.** After 40 views of 400 kB of SQL each, the coordinator warns at every snapshot that "the control log stays untrimmed". That log then grows until enough of them are dropped, and a node that starts must read all of it.
+**The cause.** A snapshot of the control state was one entry, and an entry holds 32 MiB. That snapshot took 77 MB. Each definition is [limited](../crates/cluster/control/src/definitions.rs) to 1 MiB, but their sum is not.
 
-**The cause.** A snapshot of the control state is one entry, and an entry holds 32 MiB. That snapshot took 77 MB. Each definition is [limited](../crates/cluster/control/src/definitions.rs) to 1 MiB, but their sum is not.
-A fix would refuse the definition that makes the state too large, or divide snapshots.
+**The fix.** A snapshot of over 2 MiB is [logged in pieces](../crates/cluster/control/src/snapshots.rs), and the log is trimmed only after the last. A node that starts joins them.
+Refusing the definition that makes the state too large would have changed what existing logs mean.
 
-**The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_known_issues_stalls.py`](../tests/test_known_issues_stalls.py), which is expected to fail.
+**The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_housekeeping.py`](../tests/test_housekeeping.py) waits for the trim, and then restarts every node.
+
+**The cost.** The control log has a new kind of entry. Earlier logs are read as before, but an earlier build cannot read a log that holds a piece. Every node that follows the log reads every snapshot, however large.

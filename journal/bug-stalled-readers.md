@@ -1,12 +1,13 @@
-# Subscribers that stop reading can exhaust a gateway's memory
+# Subscribers that stopped reading exhausted a gateway's memory
 
-**This is not fixed, and no fix has been tried.**
+**How it showed.** 400 subscribers to a view of 50,000 rows stopped reading, as on closed laptops. The gateway grew from 224 MB to 2.5 GB in 7 s, and was killed at that limit with all its sessions.
 
-**How it shows.** 400 subscribers to a view of 50,000 rows stopped reading, as on closed laptops. The gateway grew from 224 MB to 2.5 GB in 7 s, and was killed at that limit with all its sessions.
+**The cause.** Each reader's [inbox](../crates/engine/serve/src/gateway/subscription.rs) merges the updates that it has not taken into a copy of its own, of up to twice the result. Nothing bounded the sum of those
+copies. A subscriber over HTTP also took a copy of each update that it was sent, the first and largest included.
 
-**The cause.** Each reader's [inbox](../crates/engine/serve/src/gateway/subscription.rs) merges the updates that it has not taken into a copy of its own, of up to twice the result. Nothing bounds the sum of those
-copies. A fix would give them one budget, and end the subscriptions that are furthest behind.
+**The fix.** A gateway [counts the backlogs](../crates/engine/serve/src/gateway/backlogs.rs), with the update that each reader has half written out. Leaving out the largest, those of readers that have taken nothing
+for five versions may take 64 MiB, and all together 1 GiB. Past either, the subscriptions with the largest are ended with `53200`, and their memory is freed at once. Subscribers over HTTP share their updates, and readers that have missed the same few share their sum.
 
-**The test.** `test_subscribers_that_stop_reading_take_little_of_a_gateways_memory` in [`test_known_issues_stalls.py`](../tests/test_known_issues_stalls.py), which is expected to fail.
+**The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, and that every version which any is sent is exact.
 
-**Until then,** [limit each user's connections](../docs/security.md#limits-on-connections).
+**The cost.** A subscriber that is far behind, among many, may have to subscribe again. The error can come in the middle of a version, which is then never closed.

@@ -50,7 +50,7 @@ use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
-use skewproof_serve::{ReadError, Subscriber, Subscription, Unavailable};
+use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -86,6 +86,7 @@ struct Shared {
     control: Control,
     pins: Pins,
     polls: Polls,
+    slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
     connections: Connections,
     appender: Appender,
@@ -162,6 +163,7 @@ impl Client {
             control,
             pins,
             polls,
+            slow_readers: Arc::default(),
             memory: Arc::default(),
             connections: Connections::default(),
             appender,
@@ -437,7 +439,8 @@ impl Client {
 
     async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
         let not_before = self.fresh_state().await?.head();
-        let (subscriber, subscription) = Subscriber::new(selection, not_before);
+        let (subscriber, subscription) =
+            Subscriber::counted(selection, not_before, &self.0.slow_readers);
         self.place(subscriber);
         Ok(subscription)
     }

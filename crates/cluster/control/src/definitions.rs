@@ -16,7 +16,7 @@ use skewproof_query::{Catalog, Defined, SqlError, View, contain, contain_definit
 
 use crate::STORED;
 
-/// Every snapshot and layout holds every definition, and each of those must fit in one message.
+/// Every snapshot and layout holds every definition.
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 /// The number of workers for the trial plan. It is enough to give a plan several axes.
 const TRIAL_WORKERS: usize = 16;

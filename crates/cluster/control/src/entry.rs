@@ -13,7 +13,7 @@ use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
     CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Purpose,
-    Version, ViewId, WorkerId,
+    SnapshotPiece, Version, ViewId, WorkerId,
 };
 
 /// One entry of the control log. Changing its encoding requires a new [`STORED`](crate::STORED)
@@ -39,6 +39,8 @@ pub enum Entry {
     },
     /// The state at an earlier offset, from which a reader can start once the log is trimmed.
     Snapshot(Box<ControlState>),
+    /// A part of a snapshot that is too large for one entry.
+    SnapshotPiece(SnapshotPiece),
 }
 
 /// A request that any node may log. Unlike a decision, it needs no leader.

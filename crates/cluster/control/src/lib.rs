@@ -38,6 +38,7 @@ mod replacing;
 mod replicas;
 mod retention;
 mod sharing;
+mod snapshots;
 mod soundness;
 mod state;
 pub mod timing;
@@ -62,6 +63,7 @@ pub use lifecycle::{Lifecycle, Purpose};
 pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};
 pub use retention::{Archiving, Origin, Retention, TrimPoint};
+pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
 
 /// The number of a cut. Versions start at 1; 0 stands for the empty prefix.

@@ -199,7 +199,10 @@ impl ControlState {
                 assert!(decided.last_id >= self.last_id, "ids are never reused");
                 *self = decided;
             }
-            Entry::Claim { .. } | Entry::Decision(_) | Entry::Snapshot(_) => return None,
+            Entry::Claim { .. }
+            | Entry::Decision(_)
+            | Entry::Snapshot(_)
+            | Entry::SnapshotPiece(_) => return None,
         }
         self.chain = extend_checksum(self.chain, bytes);
         self.binding = self.mark;

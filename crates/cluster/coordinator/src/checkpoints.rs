@@ -13,6 +13,9 @@ use skewproof_control::{
 use crate::janitor::Findings;
 use crate::liveness::Liveness;
 
+/// After this many attempts in a row have been given up, the next is spared where possible.
+const INTERRUPTIONS_ALLOWED: u32 = 2;
+
 /// The timing of checkpoint attempts, as this coordinator has observed it. Times are on the clock
 /// of [`Liveness`].
 #[derive(Default)]
@@ -22,6 +25,8 @@ pub struct CheckpointSchedule {
     saved: Option<Version>,
     saved_at: Duration,
     failed_at: Option<Duration>,
+    /// How many attempts have been given up since one last came to its end.
+    interruptions: u32,
     /// The janitor's findings that have not been logged yet, and the error from its last pass.
     findings: Vec<CheckpointChange>,
     store_trouble: Option<String>,
@@ -31,11 +36,29 @@ impl CheckpointSchedule {
     /// Records the versions of the running attempt and of the newest completed checkpoint.
     pub fn note(&mut self, running: Option<Version>, saved: Option<Version>, now: Duration) {
         if running != self.running {
+            let has_failed = self.failed_at.is_some_and(|at| at >= self.started_at);
+            if self.running.is_some() {
+                self.interruptions = if has_failed {
+                    0
+                } else {
+                    self.interruptions + 1
+                };
+            }
             (self.running, self.started_at) = (running, now);
         }
         if saved > self.saved {
-            (self.saved, self.saved_at) = (saved, now);
+            (self.saved, self.saved_at, self.interruptions) = (saved, now, 0);
         }
+    }
+
+    /// Whether attempts keep being given up, so that a router which has just come should wait for one
+    /// to end before it takes partitions. It does not wait for one that is slow, or that never starts.
+    pub fn needs_calm(&self, now: Duration, interval: Duration) -> bool {
+        let patience = match self.running {
+            Some(_) => interval / 3 + timing::SLOW_CHECKPOINT,
+            None => timing::CHECKPOINT_RETRY_PAUSE,
+        };
+        self.interruptions >= INTERRUPTIONS_ALLOWED && now - self.started_at < patience
     }
 
     /// Keeps the janitor's findings for the next decision. If they never reach the log, its next
@@ -231,6 +254,22 @@ fn conclude_archiving(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn routers_wait_for_an_attempt_only_after_two_were_given_up_and_not_for_long() {
+        let (at, interval) = (Duration::from_secs, Duration::from_secs(30));
+        let mut schedule = CheckpointSchedule::default();
+        let attempts = [Some(1), None, Some(2), None, Some(3)];
+        let needs_calm = attempts.map(|running| {
+            schedule.note(running, None, at(1));
+            schedule.needs_calm(at(1), interval)
+        });
+        assert_eq!(needs_calm, [false, false, false, true, true]);
+        assert!(schedule.needs_calm(at(20), interval));
+        assert!(!schedule.needs_calm(at(21), interval));
+        schedule.note(None, Some(3), at(5));
+        assert!(!schedule.needs_calm(at(5), interval));
+    }
 
     #[test]
     fn a_round_that_is_given_up_is_tried_again_at_once() {

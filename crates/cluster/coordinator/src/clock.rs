@@ -254,6 +254,14 @@ mod tests {
         assert_eq!(trial.run(1, &[Some(DAY), RIGHT, RIGHT]), 0);
     }
 
+    /// A known issue: two hosts cannot tell which of them is right. See journal/bug-one-clock.md.
+    #[test]
+    #[should_panic(expected = "the slower clock is followed")]
+    fn time_catches_up_after_an_outage_though_one_of_two_hosts_is_slow() {
+        let error = Trial::after_outage(DAY).run(100, &[RIGHT, Some(-DAY / 2)]);
+        assert_eq!(error, 0, "the slower clock is followed");
+    }
+
     #[test]
     fn a_jump_of_all_clocks_is_followed_only_if_it_lasts() {
         let patience = timing::CLOCK_JUMP_BELIEVED_AFTER.as_secs();

@@ -250,7 +250,9 @@ impl Decider {
         if !evictions.is_empty() {
             return evictions;
         }
-        let mut changes = membership::changes(&state.layout, liveness, self.positions.len());
+        let needs_calm = (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval);
+        let mut changes =
+            membership::changes(&state.layout, liveness, self.positions.len(), needs_calm);
         let members = state.layout.workers.len().min(1000) as u32;
         if liveness.now < self.last.admission + timing::ADMISSION_SPACING * members {
             changes.retain(|change| !matches!(change, Change::Admit(_)));

@@ -45,7 +45,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
-use skewproof_control::{ControlState, Entry, Layout, Position, Role, Subject, Version, timing};
+use skewproof_control::{
+    ControlState, Layout, Position, Role, Subject, Version, snapshot_entries, timing,
+};
 use skewproof_follower::{Control, shortened_input};
 use skewproof_hypercube::{ByTraffic, Partitioning, Replanning};
 use skewproof_log::{Log, Partition, Topic};
@@ -414,13 +416,15 @@ impl Coordinator {
     fn snapshot(&mut self, state: &ControlState) {
         let before = std::mem::replace(&mut self.snapshot_offset, state.mark.offset);
         let (log, control) = (self.log.clone(), self.control.clone());
-        let snapshot = Entry::Snapshot(Box::new(state.clone()));
+        let state = state.clone();
         self.jobs.start(Job::Snapshot, async move {
-            let trimmed = match control.append(&snapshot).await {
-                Ok(()) => log.trim(Partition::CONTROL, before).await,
-                failed => failed,
+            let trimming = async {
+                for entry in snapshot_entries(state) {
+                    control.append(&entry).await?;
+                }
+                log.trim(Partition::CONTROL, before).await
             };
-            if let Err(error) = trimmed {
+            if let Err(error) = trimming.await {
                 tracing::warn!("the control log stays untrimmed for now: {error}");
             }
             None

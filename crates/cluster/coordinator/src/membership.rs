@@ -7,8 +7,14 @@ use skewproof_control::{Change, Layout, Node, Role};
 use crate::liveness::Liveness;
 use crate::suspects::Suspects;
 
-/// The changes that bring `layout` in line with who is alive.
-pub fn changes(layout: &Layout, liveness: &Liveness, partitions: usize) -> Vec<Change> {
+/// The changes that bring `layout` in line with who is alive. Moving a partition gives up the running
+/// checkpoint, so `needs_calm` keeps them with the routers that have some, while any of those is left.
+pub fn changes(
+    layout: &Layout,
+    liveness: &Liveness,
+    partitions: usize,
+    needs_calm: bool,
+) -> Vec<Change> {
     let replaced = Suspects::new(layout, liveness).replaced(layout);
     let unfit = layout
         .workers
@@ -32,7 +38,7 @@ pub fn changes(layout: &Layout, liveness: &Liveness, partitions: usize) -> Vec<C
         .filter(listens)
         .filter(|node| taken.insert(&node.address));
     changes.extend(newcomers.cloned().map(Change::Admit));
-    let assignment = assign_routers(&layout.assignment, liveness, partitions);
+    let assignment = assign_routers(&layout.assignment, liveness, partitions, needs_calm);
     if assignment != layout.assignment {
         changes.push(Change::AssignRouters(assignment));
     }
@@ -44,6 +50,7 @@ fn assign_routers(
     current: &[Option<Node>],
     liveness: &Liveness,
     partitions: usize,
+    needs_calm: bool,
 ) -> Vec<Option<Node>> {
     let mut assignment: Vec<Option<&Node>> = (0..partitions)
         .map(|index| {
@@ -57,6 +64,9 @@ fn assign_routers(
         liveness.available(Role::Router).map(|r| (r, 0)).collect();
     for router in assignment.iter().flatten() {
         counts.entry(router).and_modify(|count| *count += 1);
+    }
+    if needs_calm && counts.values().any(|count| *count > 0) {
+        counts.retain(|_, count| *count > 0);
     }
     // Place the partitions that have no router first, since that may be enough to balance the
     // routers.

@@ -35,8 +35,8 @@ use std::convert::Infallible;
 use anyhow::Context;
 use bytes::Bytes;
 use skewproof_control::{
-    ClusterId, Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, Unreadable,
-    pause_after_check, timing,
+    ClusterId, Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, SnapshotFinder,
+    Unreadable, pause_after_check, timing,
 };
 use skewproof_hash::Seed;
 use skewproof_log::{LogError, Partition, Reader};
@@ -251,19 +251,19 @@ impl Follower {
         let mut reader = log.read(Partition::CONTROL, start).await?;
         // A snapshot is saved before the log is trimmed, so it lies before any end seen afterwards.
         let end = log.bounds(Partition::CONTROL).await?.end;
-        let mut read = Vec::new();
+        let (mut read, mut snapshots) = (Vec::new(), SnapshotFinder::default());
         self.state = ControlState::default();
         while self.state.mark.offset < start {
             if start + read.len() as u64 >= end {
                 return Ok(None);
             }
             let entry = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
-            match STORED.decode(&entry.bytes) {
-                Ok(Entry::Snapshot(state))
+            match STORED.decode(&entry.bytes).map(|it| snapshots.take(it)) {
+                Ok(Some(state))
                     if state.mark.offset <= entry.offset
                         && state.is_sound(&ControlState::default()) =>
                 {
-                    self.state = *state;
+                    self.state = state;
                 }
                 Err(Unreadable::Format(..)) => {
                     self.state.mark.offset = entry.offset;

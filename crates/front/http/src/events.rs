@@ -22,7 +22,7 @@ use serde::Deserialize;
 use serde_json::json;
 use skewproof_client::Client;
 use skewproof_query::{Row, Type, Value};
-use skewproof_serve::{Subscription, Update};
+use skewproof_serve::{Cursor, Subscription};
 
 use crate::Rejection;
 
@@ -76,38 +76,31 @@ struct Events {
     subscription: Subscription,
     /// Each column's name as a JSON string, and its type.
     keys: Vec<(String, Type)>,
-    /// The rest of an update, with its changes in reverse.
-    unsent: Option<Update>,
+    /// How much has been sent of the update that is set aside in the subscription, if one is.
+    unsent: Option<Cursor>,
 }
 
 impl Events {
     /// Some whole events, or as an error the last event of all.
     async fn next_chunk(&mut self) -> Result<String, String> {
-        let mut update = match self.unsent.take() {
-            Some(update) => update,
-            None => match tokio::time::timeout(KEEP_ALIVE, self.subscription.next()).await {
-                Ok(Ok(mut update)) => {
-                    update.changes.reverse();
-                    update
-                }
-                Ok(Err(error)) => {
-                    let data = json!({"error": error.message, "code": error.code});
-                    return Err(format!("event: error\ndata: {data}\n\n"));
-                }
+        let (shared, mut cursor) = match self.unsent.take() {
+            Some(cursor) => (self.subscription.take_back(), cursor),
+            None => match tokio::time::timeout(KEEP_ALIVE, self.subscription.next_shared()).await {
+                Ok(next) => (next, Cursor::default()),
                 Err(_) => return Ok(":\n\n".into()),
             },
         };
-        let (version, mut chunk) = (update.version, String::new());
-        while let Some((row, copies)) = update.changes.last_mut() {
-            if *copies == 0 {
-                update.changes.pop();
-            } else if chunk.len() < CHUNK_BYTES {
-                let (diff, row) = (copies.signum(), self.object(row));
-                chunk +=
-                    &format!("data: {{\"version\":{version},\"diff\":{diff},\"row\":{row}}}\n\n");
-                *copies -= diff;
-            } else {
-                self.unsent = Some(update);
+        let shared = shared.map_err(|error| {
+            let data = json!({"error": error.message, "code": error.code});
+            format!("event: error\ndata: {data}\n\n")
+        })?;
+        let (version, mut chunk) = (shared.version(), String::new());
+        while let Some((row, copies)) = cursor.next(&shared) {
+            let (diff, row) = (copies.signum(), self.object(row));
+            chunk += &format!("data: {{\"version\":{version},\"diff\":{diff},\"row\":{row}}}\n\n");
+            if chunk.len() >= CHUNK_BYTES {
+                self.subscription.set_aside(shared);
+                self.unsent = Some(cursor);
                 return Ok(chunk);
             }
         }

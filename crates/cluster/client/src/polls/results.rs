@@ -61,7 +61,7 @@ impl Versions {
     }
 
     fn numbers(&self) -> impl DoubleEndedIterator<Item = Version> {
-        self.updates.iter().map(|(it, _)| it.update().version)
+        self.updates.iter().map(|(it, _)| it.version())
     }
 
     pub fn bytes(&self) -> usize {
@@ -70,7 +70,7 @@ impl Versions {
 
     fn apply(&mut self, update: Arc<SharedUpdate>) {
         let mut size = 0;
-        for (row, copies) in &update.update().changes {
+        for (row, copies) in update.changes() {
             let (bytes, count) = (row_bytes(row), copies.unsigned_abs() as usize);
             size += bytes;
             self.row_bytes = match *copies > 0 {
@@ -93,7 +93,7 @@ impl Versions {
         let position = self.numbers().position(|it| it == version)?;
         let mut rows = self.rows.clone();
         for (later, _) in self.updates.range(position + 1..).rev() {
-            let changes = later.update().changes.iter().rev();
+            let changes = later.changes().iter().rev();
             changes.for_each(|(row, copies)| add(&mut rows, row, copies.saturating_neg()));
         }
         Some(rows)

@@ -3,7 +3,7 @@
 use hashbrown::hash_map::EntryRef;
 use skewproof_query::{Row, Value};
 
-use crate::Map;
+use crate::{Map, values_bytes};
 
 /// Rows with the copies of each to add. A row may come many times.
 pub(crate) type Changes = Vec<(Row, i64)>;
@@ -23,30 +23,46 @@ pub(crate) fn net(mut changes: Changes) -> Changes {
     changes
 }
 
+/// About the memory that a change takes, with its place in a list or a map.
+pub(crate) fn change_bytes(row: &Row) -> usize {
+    2 * size_of::<(Row, i64)>() + values_bytes(row)
+}
+
 /// The sum of some changes.
 #[derive(Debug, Default)]
-pub(crate) struct Bag(Map<Row, i64>);
+pub(crate) struct Bag {
+    copies: Map<Row, i64>,
+    bytes: usize,
+}
 
 impl Bag {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.copies.is_empty()
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn apply(&mut self, changes: &Changes) {
         for (row, copies) in changes.iter().filter(|(_, copies)| *copies != 0) {
-            match self.0.entry_ref::<[Value]>(row) {
+            match self.copies.entry_ref::<[Value]>(row) {
                 EntryRef::Occupied(mut entry) => match entry.get().saturating_add(*copies) {
-                    0 => drop(entry.remove()),
+                    0 => self.bytes -= change_bytes(&entry.remove_entry().0),
                     sum => *entry.get_mut() = sum,
                 },
-                EntryRef::Vacant(entry) => drop(entry.insert(*copies)),
+                EntryRef::Vacant(entry) => {
+                    entry.insert(*copies);
+                    self.bytes += change_bytes(row);
+                }
             }
         }
     }
 
     /// Becomes `rows`, and returns what that changed.
     pub fn replace(&mut self, rows: &[(&Row, i64)]) -> Changes {
-        let mut sums: Map<&Row, i64> = self.0.iter().map(|(row, had)| (row, -had)).collect();
+        let mut sums: Map<&Row, i64> = self.copies.iter().map(|(row, had)| (row, -had)).collect();
         for (row, copies) in rows {
             let sum = sums.entry(row).or_default();
             *sum = sum.saturating_add(*copies);
@@ -58,7 +74,7 @@ impl Bag {
     }
 
     pub fn rows(&self) -> Changes {
-        let rows = self.0.iter();
+        let rows = self.copies.iter();
         rows.map(|(row, copies)| (row.clone(), *copies)).collect()
     }
 }

@@ -6,13 +6,14 @@
 //! | `aggregate` | a one-off aggregate over a view's rows, which the cells compute |
 //! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
 //! | `lane` | which subscriptions are too costly to share their rounds with the rest |
-//! | `subscription`, `changes` | the delivery of changes to each reader |
+//! | `subscription`, `updates`, `changes`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
 //! | `compile`, `slices` | from a selection to the search that cells run |
 //! | `tracker` | one selection: decides whether its answer is known, and what to ask next |
 //! | `held`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
 //! | `links`, `cells` | rounds of requests, and what they need from the cluster |
 
 mod aggregate;
+mod backlogs;
 mod cells;
 mod changes;
 mod compile;
@@ -27,11 +28,14 @@ mod slices;
 mod standing;
 mod subscription;
 mod tracker;
+mod updates;
 
 pub use aggregate::aggregate;
+pub use backlogs::Backlogs;
 pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
 pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
 pub use lane::{Lane, Leaver, Presence};
 pub use select::{is_light, is_scan, select};
 pub use standing::Standing;
-pub use subscription::{Publisher, SharedUpdate, Subscriber, Subscription, Update};
+pub use subscription::{Publisher, Subscriber, Subscription};
+pub use updates::{Cursor, SharedUpdate, Update};

@@ -6,92 +6,123 @@
 //!
 //! Each reader has an inbox that holds a few updates. Older ones are merged, and changes that
 //! cancel are dropped. A slow reader's backlog is therefore bounded by the size of the result that
-//! it last read plus that of a later result, besides those few updates.
+//! it last read plus that of a later result, besides those few updates. [`Backlogs`] bounds their sum.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use skewproof_query::{Row, Selection, SqlError};
 use tokio::sync::Notify;
 
-use crate::gateway::changes::{Bag, Changes, net};
+use crate::gateway::backlogs::{Backlog, Backlogs};
+use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::updates::{SharedUpdate, Step, Update};
 
 /// The updates that wait in an inbox as they are, for the reader itself to merge.
 const MAX_UNMERGED: usize = 4;
 
-/// The step from the version last read (or from no rows, the first time) to `version`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Update {
-    /// The version that the reader has once it applies `changes`.
-    pub version: u64,
-    /// Rows with the copies of each to add. Removals are negative, and come first.
-    pub changes: Vec<(Row, i64)>,
-}
-
-/// An update that other readers may have been given too.
-#[derive(Debug)]
-pub struct SharedUpdate {
-    version: u64,
-    /// Taken to make `update`.
-    listed: Mutex<Changes>,
-    update: OnceLock<Update>,
-    /// Its lines of COPY text, once the first of its readers has made them.
-    pub text: OnceLock<Vec<u8>>,
-}
-
-impl SharedUpdate {
-    fn new(version: u64, changes: Changes) -> Arc<Self> {
-        Arc::new(Self {
-            version,
-            listed: Mutex::new(changes),
-            update: OnceLock::new(),
-            text: OnceLock::new(),
-        })
-    }
-
-    /// The update itself.
-    pub fn update(&self) -> &Update {
-        self.update.get_or_init(|| Update {
-            version: self.version,
-            changes: net(std::mem::take(&mut lock(&self.listed))),
-        })
-    }
-
-    /// The same, copied only if another reader has it too.
-    fn into_update(mut self: Arc<Self>) -> Update {
-        self.update();
-        let own = Arc::get_mut(&mut self).and_then(|own| own.update.take());
-        own.unwrap_or_else(|| self.update().clone())
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[derive(Debug, Default)]
 struct Unread {
-    /// The updates before `latest`.
+    /// The steps before `earlier`.
     merged: Bag,
-    latest: VecDeque<Arc<SharedUpdate>>,
+    /// The steps before `last`, but for those that are empty.
+    earlier: VecDeque<Arc<Step>>,
+    last: Option<Arc<SharedUpdate>>,
+    /// Whether the backlog has been counted since the reader last took it.
+    is_counted: bool,
+    /// The update that the reader is writing out, while it waits for its client.
+    set_aside: Option<Arc<SharedUpdate>>,
+    /// How many updates have come since the reader last took anything.
+    ignored: usize,
+    /// Whether the inbox has been emptied for good, to free its memory.
+    is_discarded: bool,
     end: Option<SqlError>,
 }
 
 impl Unread {
-    fn add(&mut self, update: Arc<SharedUpdate>) {
-        if self.latest.len() == MAX_UNMERGED
-            && let Some(oldest) = self.latest.pop_front()
-        {
-            self.merged.apply(&oldest.update().changes);
+    /// Returns the memory that the backlog takes, if the reader is behind.
+    fn add(&mut self, update: Arc<SharedUpdate>) -> Option<usize> {
+        if self.is_discarded {
+            return None;
         }
-        self.latest.push_back(update);
+        self.ignored += 1;
+        let previous = self.last.replace(update).map(|it| it.step.clone());
+        self.earlier.extend(previous.filter(|step| !step.is_empty));
+        if self.earlier.len() == MAX_UNMERGED
+            && let Some(oldest) = self.earlier.pop_front()
+        {
+            self.merged.apply(oldest.changes());
+        }
+        self.is_counted |= self.has_stopped() || !self.merged.is_empty();
+        self.is_counted.then(|| {
+            let set_aside =
+                (self.set_aside.iter()).map(|it| it.step.share() / Arc::strong_count(it));
+            let shares: usize = self.earlier.iter().map(Step::share).chain(set_aside).sum();
+            self.merged.bytes() + shares
+        })
+    }
+
+    fn has_stopped(&self) -> bool {
+        self.ignored > MAX_UNMERGED
     }
 }
 
-#[derive(Debug, Default)]
-struct Inbox {
+#[derive(Debug)]
+pub(super) struct Inbox {
     unread: Mutex<Unread>,
     filled: Notify,
+    /// Where its backlog is counted, and under which id.
+    counted: Option<(Arc<Backlogs>, u64)>,
+}
+
+impl Inbox {
+    fn add(self: &Arc<Self>, update: Arc<SharedUpdate>) {
+        let mut unread = lock(&self.unread);
+        let ended = match unread.add(update).zip(self.counted.as_ref()) {
+            Some((bytes, (backlogs, id))) => {
+                let backlog = Backlog {
+                    inbox: Arc::downgrade(self),
+                    bytes,
+                    has_stopped: unread.has_stopped(),
+                };
+                backlogs.note(*id, backlog)
+            }
+            None => Vec::new(),
+        };
+        drop(unread);
+        self.filled.notify_one();
+        for inbox in ended.iter().filter_map(Weak::upgrade) {
+            inbox.discard();
+        }
+    }
+
+    fn discard(&self) {
+        let why =
+            "this subscriber is too far behind, and the gateway needs its memory: subscribe again";
+        *lock(&self.unread) = Unread {
+            is_discarded: true,
+            end: Some(SqlError::new("53200", why)),
+            ..Unread::default()
+        };
+        self.forget_backlog();
+        self.filled.notify_one();
+    }
+
+    fn forget_backlog(&self) {
+        if let Some((backlogs, id)) = &self.counted {
+            backlogs.forget(*id);
+        }
+    }
+}
+
+impl Drop for Inbox {
+    fn drop(&mut self) {
+        self.forget_backlog();
+    }
 }
 
 /// A reader's end of a standing query. Dropping it unsubscribes.
@@ -101,7 +132,11 @@ pub struct Subscription(Arc<Inbox>);
 impl Subscription {
     /// Waits for a later version than the last one returned. An error is final. Cancel-safe.
     pub async fn next(&mut self) -> Result<Update, SqlError> {
-        Ok(self.next_shared().await?.into_update())
+        let shared = self.next_shared().await?;
+        Ok(Update {
+            version: shared.version(),
+            changes: shared.changes().to_vec(),
+        })
     }
 
     /// The same, without making a copy.
@@ -114,22 +149,41 @@ impl Subscription {
         }
     }
 
+    /// Keeps an update that is half written out, while the reader waits for its client. It then counts as
+    /// part of the backlog, and is freed with it.
+    pub fn set_aside(&mut self, update: Arc<SharedUpdate>) {
+        let mut unread = lock(&self.0.unread);
+        if !unread.is_discarded {
+            unread.set_aside = Some(update);
+        }
+    }
+
+    /// Takes back the update that was set aside, unless the subscription was too far behind.
+    pub fn take_back(&mut self) -> Result<Arc<SharedUpdate>, SqlError> {
+        let mut unread = lock(&self.0.unread);
+        unread.ignored = 0;
+        let nothing = || SqlError::internal("no update was set aside");
+        (unread.set_aside.take()).ok_or_else(|| unread.end.clone().unwrap_or_else(nothing))
+    }
+
     fn take(&self) -> Result<Option<Arc<SharedUpdate>>, SqlError> {
         let mut unread = lock(&self.0.unread);
-        let Some(last) = unread.latest.pop_back() else {
+        unread.ignored = 0;
+        if std::mem::take(&mut unread.is_counted) {
+            self.0.forget_backlog();
+        }
+        let Some(last) = unread.last.take() else {
             return unread.end.clone().map_or(Ok(None), Err);
         };
-        if unread.latest.is_empty() && unread.merged.is_empty() {
+        if unread.earlier.is_empty() && unread.merged.is_empty() {
             return Ok(Some(last));
         }
         let merged = std::mem::take(&mut unread.merged);
-        let earlier = std::mem::take(&mut unread.latest);
+        let mut steps = Vec::from(std::mem::take(&mut unread.earlier));
         drop(unread);
-        let (version, mut changes) = (last.version, merged.rows());
-        for update in earlier.into_iter().chain([last]) {
-            changes.extend(update.into_update().changes);
-        }
-        Ok(Some(SharedUpdate::new(version, changes)))
+        steps.extend((!last.step.is_empty).then(|| last.step.clone()));
+        let sum = Step::sum(merged.rows(), steps);
+        Ok(Some(SharedUpdate::new(last.version(), sum)))
     }
 }
 
@@ -151,7 +205,32 @@ pub struct Subscriber {
 impl Subscriber {
     /// Both ends of a subscription that starts with the first version published from `not_before` on.
     pub fn new(asked: Option<Selection>, not_before: u64) -> (Self, Subscription) {
-        let inbox = Arc::<Inbox>::default();
+        Self::with_inbox(asked, not_before, None)
+    }
+
+    /// The same for a client, which may stop reading. It is ended if `backlogs` grow too large.
+    pub fn counted(
+        asked: Option<Selection>,
+        not_before: u64,
+        backlogs: &Arc<Backlogs>,
+    ) -> (Self, Subscription) {
+        Self::with_inbox(
+            asked,
+            not_before,
+            Some((backlogs.clone(), backlogs.new_id())),
+        )
+    }
+
+    fn with_inbox(
+        asked: Option<Selection>,
+        not_before: u64,
+        counted: Option<(Arc<Backlogs>, u64)>,
+    ) -> (Self, Subscription) {
+        let inbox = Arc::new(Inbox {
+            unread: Mutex::default(),
+            filled: Notify::new(),
+            counted,
+        });
         let subscriber = Self {
             asked: asked.map(Arc::new),
             inbox: inbox.clone(),
@@ -174,11 +253,11 @@ impl Subscriber {
 
     /// Ends the subscription, after any update that has not been read yet.
     pub fn close(self, error: SqlError) {
-        lock(&self.inbox.unread).end = Some(error);
+        lock(&self.inbox.unread).end.get_or_insert(error);
     }
 
     fn is_read(&self) -> bool {
-        Arc::strong_count(&self.inbox) > 1
+        Arc::strong_count(&self.inbox) > 1 && !lock(&self.inbox.unread).is_discarded
     }
 
     fn send(&mut self, update: &Arc<SharedUpdate>) {
@@ -186,13 +265,12 @@ impl Subscriber {
             None => update.clone(),
             Some(earlier) => {
                 let removed = earlier.iter().map(|(row, copies)| (row.clone(), -copies));
-                let added = update.update().changes.iter().cloned();
-                SharedUpdate::new(update.version, removed.chain(added).collect())
+                let added = update.changes().iter().cloned();
+                SharedUpdate::new(update.version(), Step::new(removed.chain(added).collect()))
             }
         };
-        (self.has_snapshot, self.next_version) = (true, update.version.saturating_add(1));
-        lock(&self.inbox.unread).add(update);
-        self.inbox.filled.notify_one();
+        (self.has_snapshot, self.next_version) = (true, update.version().saturating_add(1));
+        self.inbox.add(update);
     }
 }
 
@@ -244,8 +322,8 @@ impl Subscribers {
     /// Publishes a version, given how it differs from the last, and its rows if they are awaited.
     pub fn publish(&mut self, version: u64, changes: Changes, rows: Option<Changes>) {
         self.readers.retain(Subscriber::is_read);
-        let changes = SharedUpdate::new(version, changes);
-        let rows = rows.map(|rows| SharedUpdate::new(version, rows));
+        let changes = SharedUpdate::new(version, Step::new(changes));
+        let rows = rows.map(|rows| SharedUpdate::new(version, Step::new(rows)));
         for reader in &mut self.readers {
             let update = match &rows {
                 _ if version < reader.next_version => continue,

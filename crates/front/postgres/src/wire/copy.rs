@@ -6,7 +6,7 @@ use std::fmt::Write;
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use skewproof_query::{Column, Row, Value};
-use skewproof_serve::{Subscription, Update};
+use skewproof_serve::{Cursor, Subscription};
 
 use super::Failure;
 use super::socket::{Socket, put_message};
@@ -15,6 +15,7 @@ use crate::command::CopyFormat;
 
 /// A longer update is written out by each of its readers, a little at a time.
 const MAX_SHARED_LINES: usize = 1024;
+const MAX_SHARED_BYTES: usize = 1 << 20;
 
 pub(super) async fn table(
     socket: &mut Socket,
@@ -52,30 +53,36 @@ pub(super) async fn changes(
     let blank = (vec![Value::Null; width], 0);
     loop {
         socket.flush().await?;
-        let shared = subscription.next_shared().await?;
-        let Update { version, changes } = shared.update();
+        let mut shared = subscription.next_shared().await?;
+        let (version, changes) = (shared.version(), shared.changes());
         let lines = || {
             let copies = changes
                 .iter()
                 .flat_map(|change| std::iter::repeat_n(change, change.1.unsigned_abs() as usize));
             copies.chain([&blank])
         };
-        if lines().nth(MAX_SHARED_LINES).is_none() {
+        if lines().nth(MAX_SHARED_LINES).is_none() && shared.bytes() <= MAX_SHARED_BYTES {
             socket.send_messages(shared.text.get_or_init(|| {
                 let mut text = BytesMut::new();
                 for change in lines() {
                     put_message(b'd', &mut text, |out| {
-                        write_change(*version, change, columns, out)
+                        write_change(version, change, columns, out)
                     });
                 }
                 text.into()
             }));
             continue;
         }
-        for change in lines() {
-            socket.send_with(b'd', |out| write_change(*version, change, columns, out));
-            socket.flush_if_full().await?;
+        let mut cursor = Cursor::default();
+        while let Some(change) = cursor.next(&shared) {
+            socket.send_with(b'd', |out| write_change(version, change, columns, out));
+            if socket.is_full() {
+                subscription.set_aside(shared);
+                socket.flush().await?;
+                shared = subscription.take_back()?;
+            }
         }
+        socket.send_with(b'd', |out| write_change(version, &blank, columns, out));
     }
 }
 

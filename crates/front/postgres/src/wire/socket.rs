@@ -148,9 +148,13 @@ impl Socket {
         self.transport.flush().await
     }
 
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= FULL_BYTES
+    }
+
     /// Bounds the buffer: a client that does not read stops its own statement and nothing else.
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.output.len() >= FULL_BYTES {
+        if self.is_full() {
             self.flush().await?;
         }
         Ok(())

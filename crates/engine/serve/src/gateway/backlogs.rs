@@ -1,0 +1,96 @@
+//! Bounds the memory that all of a gateway's slow readers take together.
+//!
+//! One reader's backlog is bounded by the size of its result, but there may be thousands. Past a
+//! limit, the subscriptions with the largest backlogs are ended. Readers that have stopped have a much
+//! lower limit than those that are only slow. The largest backlog does not count, so that a reader
+//! who is alone in being behind is never ended.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, Weak};
+
+use crate::gateway::subscription::{Inbox, lock};
+
+/// The most that the readers which have stopped may take.
+const STOPPED_BYTES: usize = 64 << 20;
+/// The most that all may take.
+const ALL_BYTES: usize = 1 << 30;
+
+/// The backlogs of the readers that are behind.
+#[derive(Debug, Default)]
+pub struct Backlogs {
+    last_id: AtomicU64,
+    by_reader: Mutex<BTreeMap<u64, Backlog>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Backlog {
+    pub inbox: Weak<Inbox>,
+    pub bytes: usize,
+    /// Whether its reader has taken nothing for several versions.
+    pub has_stopped: bool,
+}
+
+impl Backlogs {
+    pub(super) fn new_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Records a reader's backlog, and returns the inboxes of those that must now be ended.
+    pub(super) fn note(&self, reader: u64, backlog: Backlog) -> Vec<Weak<Inbox>> {
+        let mut all = lock(&self.by_reader);
+        let has_grown = all.get(&reader).is_none_or(|known| {
+            backlog.bytes > known.bytes || (backlog.has_stopped && !known.has_stopped)
+        });
+        all.insert(reader, backlog);
+        let mut ended = Vec::new();
+        while has_grown
+            && let Some(reader) = excess(&all, STOPPED_BYTES, |it| it.has_stopped)
+                .or_else(|| excess(&all, ALL_BYTES, |_| true))
+        {
+            ended.extend(all.remove(&reader).map(|it| it.inbox));
+        }
+        ended
+    }
+
+    pub(super) fn forget(&self, reader: u64) {
+        lock(&self.by_reader).remove(&reader);
+    }
+}
+
+/// The reader with the largest of the backlogs that count, if the rest of them pass `limit`.
+fn excess(
+    all: &BTreeMap<u64, Backlog>,
+    limit: usize,
+    counts: impl Fn(&Backlog) -> bool,
+) -> Option<u64> {
+    let counted = || all.iter().filter(|(_, it)| counts(it));
+    let (reader, largest) = counted().max_by_key(|(_, it)| it.bytes)?;
+    let sum: usize = counted().map(|(_, it)| it.bytes).sum();
+    (sum - largest.bytes > limit).then_some(*reader)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_of_many_are_ended_and_readers_that_stopped_much_sooner() {
+        let backlogs = Backlogs::default();
+        let ended = |reader, bytes, has_stopped| {
+            let backlog = Backlog {
+                inbox: Weak::new(),
+                bytes,
+                has_stopped,
+            };
+            backlogs.note(reader, backlog).len()
+        };
+        assert_eq!(ended(0, 2 * ALL_BYTES, true), 0);
+        assert_eq!(ended(1, 100, true), 0);
+        assert_eq!(ended(2, 2 * STOPPED_BYTES, false), 0);
+        assert_eq!(ended(2, 2 * STOPPED_BYTES, true), 1);
+        assert_eq!(Vec::from_iter(lock(&backlogs.by_reader).keys()), [&1, &2]);
+        assert_eq!(ended(3, ALL_BYTES, false), 0);
+        assert_eq!(ended(4, ALL_BYTES, false), 1);
+    }
+}
