@@ -11,6 +11,9 @@
 | is `EXISTS (SELECT generate_series(...))` | The select list was dropped. | It is refused, like any set-returning function in a view. |
 | tells equal outer values apart, such as `1 month` and `30 days`, or 1.0 and 1.00 | They were one key. So they were in an outer join's condition. | The text of a `NUMERIC` or an interval is a key too. |
 
+A subquery whose own join reads the outer row in `ON` failed with an inner name, and is now refused by its own.
+The parser also took `NOT EXISTS (...)` for one operand, so that an `IS NULL` after it applied to the `NOT` too. That affected reads as well.
+
 **The test.** [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py) compares each with PostgreSQL.
 
 **The cost.** Three forms are refused. Such a subquery on a `NUMERIC` or an interval stores one more key. A logged definition can now mean something else, so the stored format is 25.

@@ -1,5 +1,8 @@
 """Views and writes are rewritten before they run. These are the forms whose meaning that once changed."""
 
+import contextlib
+
+import psycopg
 import pytest
 
 from differential.compare import AGREES, BOTH_FAIL, REFUSED, Failure, judge, run, run_when_live
@@ -25,6 +28,8 @@ ANSWERED = [
     "WITH w AS (SELECT a FROM u) SELECT id, (SELECT count(*) FROM w WHERE w.a = t.a) FROM t",
     "SELECT k, a, count(*) FROM (SELECT a AS k, a FROM t) x GROUP BY ROLLUP (k, x.a)",
     "SELECT x.k AS one, y.k AS other, count(*) FROM (SELECT 5 AS k FROM t) x, (SELECT 5 AS k FROM u) y GROUP BY ROLLUP (x.k, y.k)",
+    "SELECT CAST(a AS bigint) AS a FROM t GROUP BY t.a, ROLLUP (t.a::int8)",
+    "SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.a = t.a) IS NULL",
     "SELECT t.a, count(*) FROM t JOIN u USING (a) GROUP BY ROLLUP (a)",
     f"SELECT id, (SELECT count(*) FROM u WHERE DATE '2027-01-01' + s.span > DATE '2027-01-30' + u.a) FROM {SPANS}",
     f"SELECT s.id, u.id AS other FROM {SPANS} LEFT JOIN u ON u.id > scale(s.n) + 3",
@@ -35,6 +40,7 @@ ANSWERED_OR_REFUSED = [
     "WITH w AS (SELECT c FROM u WHERE c = b) SELECT id, (SELECT count(*) FROM w) FROM t",
     "SELECT t.id, c FROM t, LATERAL (SELECT c FROM u WHERE u.a = t.a ORDER BY c OFFSET 1 FETCH FIRST 1 ROW WITH TIES) x",
     "SELECT id FROM t WHERE EXISTS (SELECT generate_series(1, c) FROM u WHERE u.a = t.a)",
+    "SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u LEFT JOIN u w ON w.a = t.a WHERE w.id IS NULL)",
     "SELECT 5 AS k, count(*) FROM t GROUP BY ROLLUP (1)",
 ]
 
@@ -85,3 +91,40 @@ def test_a_write_stores_what_postgresql_does(both, statement):
     assert isinstance(ours, Failure) == isinstance(theirs, Failure), (ours, theirs)
     ours, theirs = (run_when_live(connection, "SELECT * FROM w") for connection in both)
     assert judge(ours, theirs) == AGREES, (ours, theirs)
+
+
+def test_a_subscription_to_a_plain_view_ends_when_that_is_replaced(both, cluster):
+    cluster.sql("CREATE VIEW chosen AS SELECT id FROM t WHERE a = 1; CREATE VIEW outermost AS SELECT id FROM chosen")
+    with contextlib.closing(cluster.connect()) as connection, pytest.raises(psycopg.errors.UndefinedTable):
+        with connection.cursor().copy("COPY (SUBSCRIBE (SELECT id FROM outermost)) TO STDOUT") as copy:
+            assert copy.read_row()[1:] == ("1", "1")
+            cluster.sql("CREATE OR REPLACE VIEW chosen AS SELECT id FROM t WHERE a = 2")
+            [(replaced,)] = cluster.sql("SELECT current_version()")
+            for version, _, _ in copy.rows():
+                if int(version) > replaced:
+                    connection.close()
+                    pytest.fail("it went on with the old definition")
+
+
+def test_a_key_that_fails_on_two_tables_values_is_not_left_out(both, cluster):
+    query = "SELECT 12 / (t.b - 2 * u.c) AS q, count(*) FROM t JOIN u USING (a) GROUP BY 1"
+    cluster.sql(f"CREATE MATERIALIZED VIEW quotients AS {query}")
+    cluster.sql(f"CREATE MATERIALIZED VIEW positive AS {query} HAVING 12 / (t.b - 2 * u.c) > 0")
+    for read in ("quotients WHERE q > 0", "quotients WHERE q = 0", "quotients WHERE q IN (0, 1)", "positive"):
+        assert run_when_live(both[0], f"SELECT * FROM {read}")[0] == "22012", read
+
+
+@pytest.mark.parametrize("options", ["", "CSV", "CSV NULL '1'"])
+def test_copy_writes_arrays_as_postgresql_does(both, options):
+    statement = f"COPY (SELECT 1, ARRAY[1, 2], ARRAY['a' || chr(9) || 'b', chr(92), chr(10)]) TO STDOUT {options}"
+    written = []
+    for connection in both:
+        with connection.cursor().copy(statement) as copy:
+            written.append(b"".join(copy))
+    assert written[0] == written[1]
+
+
+def test_copy_does_not_take_lines_that_end_in_a_carriage_return_for_one(both):
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        with both[0].cursor().copy("COPY nothing FROM STDIN CSV HEADER") as copy:
+            copy.write(b"id\r1\r2\r")

@@ -49,7 +49,7 @@ use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
-use skewproof_query::{Catalog, Defined, Row, Selection, SqlError, View};
+use skewproof_query::{Catalog, Defined, PlainView, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -430,6 +430,24 @@ impl Client {
     /// The rows of `selection` now, and then their changes.
     pub async fn subscribe(&self, selection: Selection) -> Result<Subscription, SqlError> {
         self.subscribe_to(Some(selection)).await
+    }
+
+    /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
+    /// This gateway has applied that definition before it publishes any later version.
+    pub fn tie_to(&self, subscription: Subscription, views: Vec<Arc<PlainView>>) -> Subscription {
+        if views.is_empty() {
+            return subscription;
+        }
+        let control = self.0.control.clone();
+        subscription.only_while(move || {
+            let state = control.state();
+            let is_gone =
+                |view: &&Arc<PlainView>| state.catalog.plain_views().all(|it| it.id != view.id);
+            views.iter().find(is_gone).map_or(Ok(()), |view| {
+                let why = format!("view \"{}\" has been dropped or replaced", view.name);
+                Err(SqlError::new("42P01", why))
+            })
+        })
     }
 
     /// The rows of `skewproof.producers` now, and then their changes.

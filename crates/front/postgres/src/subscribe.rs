@@ -35,9 +35,11 @@ pub(crate) async fn to_query(
         }
         error
     })?;
+    let columns = selection.columns.clone();
+    let subscription = client.subscribe(selection).await?;
     Ok((
-        selection.columns.clone(),
-        client.subscribe(selection).await?,
+        columns,
+        client.tie_to(subscription, catalog.plain_views_in(query)),
     ))
 }
 

@@ -3,6 +3,7 @@
 //! - `a IS DISTINCT FROM b AND c` is read as `(a IS DISTINCT FROM b) AND c`.
 //! - `-a ^ b` is read as `(-a) ^ b`, and `~a + b` as `~(a + b)`.
 //! - `~` and the other pattern operators bind as tightly as `||`, and not as loosely as `=`.
+//! - `NOT EXISTS (...) IS NULL` is read as `NOT (EXISTS (...) IS NULL)`.
 //! - `a ISNULL` is a test, and not a column with an alias.
 //! - `a = b = c`, `a IS DISTINCT FROM b IS NULL` and `a NOT NULL` are errors.
 //! - `COLLATE` may follow a cast, and `ARRAY` after one is not an alias.
@@ -57,6 +58,23 @@ impl Corrected {
         {
             parser.advance_token();
             return parser.parse_identifier().map(Expr::Identifier);
+        }
+        if is_word(parser.peek_nth_token_ref(1), "exists") && parser.parse_keyword(Keyword::NOT) {
+            return Ok(
+                match parser.parse_subexpr(self.prec_value(Precedence::UnaryNot))? {
+                    Expr::Exists {
+                        subquery,
+                        negated: false,
+                    } => Expr::Exists {
+                        subquery,
+                        negated: true,
+                    },
+                    other => Expr::UnaryOp {
+                        op: UnaryOperator::Not,
+                        expr: Box::new(other),
+                    },
+                },
+            );
         }
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::Caret),

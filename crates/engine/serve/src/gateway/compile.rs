@@ -109,9 +109,10 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
 pub(super) fn key_can_fail(view: &View, key: usize) -> bool {
     let variables = view.keys[key].columns();
     let mut bindings = view.aliases.iter().flat_map(|alias| &alias.bindings);
-    bindings.any(|(variable, value)| {
-        variables.contains(variable) && matches!(value, Expr::Call(Operator::Try, ..))
-    })
+    view.keys[key].can_fail()
+        || bindings.any(|(variable, value)| {
+            variables.contains(variable) && matches!(value, Expr::Call(Operator::Try, ..))
+        })
 }
 
 /// The group keys that `expr` reads, and that can fail.

@@ -9,6 +9,7 @@
 //! it last read plus that of a later result, besides those few updates. [`Backlogs`] bounds their sum.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use skewproof_query::{Row, Selection, SqlError};
@@ -126,10 +127,29 @@ impl Drop for Inbox {
 }
 
 /// A reader's end of a standing query. Dropping it unsubscribes.
-#[derive(Debug)]
-pub struct Subscription(Arc<Inbox>);
+pub struct Subscription {
+    inbox: Arc<Inbox>,
+    condition: Option<Condition>,
+}
+
+type Condition = Box<dyn Fn() -> Result<(), SqlError> + Send + Sync>;
+
+impl fmt::Debug for Subscription {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inbox.fmt(f)
+    }
+}
 
 impl Subscription {
+    /// Has it end with the error of `condition`, which is asked before each update is handed over.
+    pub fn only_while(
+        mut self,
+        condition: impl Fn() -> Result<(), SqlError> + Send + Sync + 'static,
+    ) -> Self {
+        self.condition = Some(Box::new(condition));
+        self
+    }
+
     /// Waits for a later version than the last one returned. An error is final. Cancel-safe.
     pub async fn next(&mut self) -> Result<Update, SqlError> {
         let shared = self.next_shared().await?;
@@ -143,16 +163,17 @@ impl Subscription {
     pub async fn next_shared(&mut self) -> Result<Arc<SharedUpdate>, SqlError> {
         loop {
             if let Some(update) = self.take()? {
+                self.condition.as_ref().map_or(Ok(()), |holds| holds())?;
                 return Ok(update);
             }
-            self.0.filled.notified().await;
+            self.inbox.filled.notified().await;
         }
     }
 
     /// Keeps an update that is half written out, while the reader waits for its client. It then counts as
     /// part of the backlog, and is freed with it.
     pub fn set_aside(&mut self, update: Arc<SharedUpdate>) {
-        let mut unread = lock(&self.0.unread);
+        let mut unread = lock(&self.inbox.unread);
         if !unread.is_discarded {
             unread.set_aside = Some(update);
         }
@@ -160,17 +181,17 @@ impl Subscription {
 
     /// Takes back the update that was set aside, unless the subscription was too far behind.
     pub fn take_back(&mut self) -> Result<Arc<SharedUpdate>, SqlError> {
-        let mut unread = lock(&self.0.unread);
+        let mut unread = lock(&self.inbox.unread);
         unread.ignored = 0;
         let nothing = || SqlError::internal("no update was set aside");
         (unread.set_aside.take()).ok_or_else(|| unread.end.clone().unwrap_or_else(nothing))
     }
 
     fn take(&self) -> Result<Option<Arc<SharedUpdate>>, SqlError> {
-        let mut unread = lock(&self.0.unread);
+        let mut unread = lock(&self.inbox.unread);
         unread.ignored = 0;
         if std::mem::take(&mut unread.is_counted) {
-            self.0.forget_backlog();
+            self.inbox.forget_backlog();
         }
         let Some(last) = unread.last.take() else {
             return unread.end.clone().map_or(Ok(None), Err);
@@ -238,7 +259,13 @@ impl Subscriber {
             has_snapshot: false,
             earlier_rows: None,
         };
-        (subscriber, Subscription(inbox))
+        (
+            subscriber,
+            Subscription {
+                inbox,
+                condition: None,
+            },
+        )
     }
 
     /// What its reader asked for, if that is a selection.

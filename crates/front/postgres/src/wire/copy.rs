@@ -124,8 +124,14 @@ fn write_line(
         match value.borrow() {
             Value::Null => out.put_slice(null.as_bytes()),
             Value::Text(text) => write_text(text, delimiter, null, out),
-            // Only text can hold a tab, a comma or a quote. Writing to memory does not fail.
-            other if format.delimiter.is_none() => drop(write!(out, "{other}")),
+            // Only a text or an array can hold a tab, a comma or a quote. Writing to memory does not fail.
+            other
+                if format.delimiter.is_none()
+                    && format.null.is_none()
+                    && !matches!(other, Value::Array(_)) =>
+            {
+                let _ = write!(out, "{other}");
+            }
             other => write_text(&other.to_string(), delimiter, null, out),
         }
     }

@@ -87,6 +87,17 @@ impl RowReader {
             match byte {
                 b'"' if self.format.csv => is_quoted = !is_quoted,
                 b'\\' if !self.format.csv => at += 1,
+                b'\r' if !is_quoted => match self.unread.get(at) {
+                    Some(b'\n') => {}
+                    Some(_) => {
+                        let what = "in COPY, a carriage return without a newline, unless it is quoted or escaped,";
+                        return Err(SqlError::unsupported(what));
+                    }
+                    None => {
+                        at -= 1;
+                        break;
+                    }
+                },
                 b'\n' if !is_quoted => {
                     self.scanned = (0, false);
                     return Ok(Some(self.unread.split_to(at)));

@@ -15,7 +15,7 @@ use super::names::Names;
 use super::{Catalog, Defined, name_columns, wrong_kind};
 use crate::bind::bind_query;
 use crate::definition::{Definition, Kind, ViewDefinition};
-use crate::{Column, SqlError, View, syntax, tokens};
+use crate::{Column, SqlError, View, contain, syntax, tokens};
 
 /// A `CREATE VIEW`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,18 @@ impl Catalog {
     /// Every such view, by name. [`Catalog::views`] has none of them.
     pub fn plain_views(&self) -> impl Iterator<Item = &Arc<PlainView>> {
         self.plain.values()
+    }
+
+    /// The plain views that are written out in `query`, directly or in one another.
+    pub fn plain_views_in(&self, query: &ast::Query) -> Vec<Arc<PlainView>> {
+        let names = Names::new(self);
+        // What is wrong with the query is reported when it is planned.
+        let _ = contain(|| bind_query(&names, query));
+        let used = names.into_used();
+        Vec::from_iter(
+            used.iter()
+                .filter_map(|name| self.plain_view(name).cloned()),
+        )
     }
 
     pub(super) fn create_plain_view(

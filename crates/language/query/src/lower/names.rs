@@ -339,7 +339,13 @@ impl Names<'_, '_> {
             None => scope.has_column(name),
         };
         let nowhere = Scope::default();
-        let scope = self.scopes.iter().rfind(has_it).unwrap_or(&nowhere);
+        let scope = self.scopes.iter().rfind(has_it);
+        // The domain is put beside a correlated subquery's joins, where their conditions cannot see it.
+        syntax::refuse([(
+            scope.is_none() && relation.is_some_and(|it| it.starts_with("outer#")),
+            "in a view, a subquery whose own join reads the outer row in ON",
+        )])?;
+        let scope = scope.unwrap_or(&nowhere);
         Ok(self.meaning(&scope.column(relation, name)?))
     }
 

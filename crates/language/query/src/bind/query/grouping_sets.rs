@@ -11,7 +11,7 @@ use sqlparser::ast::{self, Expr, Ident, SelectItem, SetExpr, VisitMut, VisitorMu
 use super::Planner;
 use super::aggregates::is_aggregate;
 use super::expressions::positional;
-use crate::bind::Scope;
+use crate::bind::{Binder, Scope};
 use crate::plan::Environment;
 use crate::{SqlError, position_or_push, syntax};
 
@@ -197,7 +197,26 @@ impl Parts<'_> {
 
     fn key(&self, expr: &Expr) -> Option<usize> {
         let canonical = self.canonical(expr);
-        self.keys.iter().position(|(key, _)| *key == canonical)
+        let mut keys = self.keys.iter();
+        keys.position(|(key, written)| *key == canonical || self.is_respelled(written, expr))
+    }
+
+    /// Whether two expressions compute the same from the same columns, as `a::int8` and `CAST(a AS bigint)` do.
+    fn is_respelled(&self, one: &Expr, other: &Expr) -> bool {
+        let columns = |expr: &Expr| {
+            let mut columns = Vec::new();
+            let _ = ast::visit_expressions(expr, |part| {
+                columns.extend(self.column(part));
+                ControlFlow::<()>::Continue(())
+            });
+            columns
+        };
+        let (read, bound) = (columns(one), |expr| {
+            Binder::new(self.scope).scalar(expr).ok()
+        });
+        !read.is_empty()
+            && read == columns(other)
+            && bound(one).is_some_and(|it| Some(it) == bound(other))
     }
 
     /// The same for expressions that differ only in parentheses, and in how they spell a name.
