@@ -33,8 +33,10 @@ ANSWERED = [
     "SELECT t.a, count(*) FROM t JOIN u USING (a) GROUP BY ROLLUP (a)",
     f"SELECT id, (SELECT count(*) FROM u WHERE DATE '2027-01-01' + s.span > DATE '2027-01-30' + u.a) FROM {SPANS}",
     f"SELECT s.id, u.id AS other FROM {SPANS} LEFT JOIN u ON u.id > scale(s.n) + 3",
+    "SELECT id FROM (SELECT id, ARRAY[places::numeric] AS ns FROM spans) s WHERE EXISTS (SELECT 1 FROM u WHERE u.id < scale(ns[1]))",
 ]
 ANSWERED_OR_REFUSED = [
+    "SELECT count(*) OVER () FROM t ORDER BY max(a)",
     "SELECT id, (WITH w AS (SELECT c FROM u WHERE u.a = t.a) SELECT (SELECT count(*) FROM w) FROM u t WHERE t.id = 1) FROM t",
     "SELECT id, (WITH w AS (SELECT c FROM u WHERE u.a * 10 = b) SELECT max(n) FROM t i, LATERAL (SELECT count(*) AS n FROM w) x) FROM t",
     "WITH w AS (SELECT c FROM u WHERE c = b) SELECT id, (SELECT count(*) FROM w) FROM t",
@@ -116,7 +118,7 @@ def test_a_key_that_fails_on_two_tables_values_is_not_left_out(both, cluster):
 
 @pytest.mark.parametrize("options", ["", "CSV", "CSV NULL '1'"])
 def test_copy_writes_arrays_as_postgresql_does(both, options):
-    statement = f"COPY (SELECT 1, ARRAY[1, 2], ARRAY['a' || chr(9) || 'b', chr(92), chr(10)]) TO STDOUT {options}"
+    statement = f"COPY (SELECT 1, ARRAY[1, 2], ARRAY['a\tb', '\\', '\n']) TO STDOUT {options}"
     written = []
     for connection in both:
         with connection.cursor().copy(statement) as copy:

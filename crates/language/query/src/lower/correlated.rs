@@ -158,7 +158,7 @@ impl Block<'_, '_> {
         // Values that are equal, such as 1.0 and 1.00, may still have different answers.
         for value in values.clone() {
             let ty = self.lowering.type_of(&value, &self.relations);
-            if matches!(ty, Some(Type::Numeric | Type::Interval)) {
+            if matches!(ty, Some(Type::Numeric | Type::Interval | Type::Array(_))) {
                 values.push(expression(&format!("CAST({value} AS text)"))?);
             }
         }

@@ -6,6 +6,7 @@
 
 use sqlparser::ast::{self, Distinct, SetExpr, TableFactor};
 
+use super::names::keep_one_group;
 use super::split::{BASE, Base, Split, item_expr, item_name, listed};
 use super::{Lowering, parse, quoted};
 use crate::bind::{Binder, Named, referred_output};
@@ -40,6 +41,7 @@ impl Lowering<'_> {
     #[inline(never)]
     pub(super) fn first_rows(&mut self, query: &mut ast::Query) -> Result<bool, SqlError> {
         remove_parentheses(query)?;
+        keep_one_group(query);
         if is_ranked(query) {
             return Ok(true);
         }

@@ -53,17 +53,10 @@ impl Names<'_, '_> {
         syntax::refuse_foreign_clauses(query)?;
         remove_parentheses(query)?;
         let is_limited = syntax::is_limited(query);
-        // ORDER BY may be dropped, and yet an aggregate in it makes the rows one group.
-        let is_grouped_by_order = query.order_by.is_some() && tree::is_total(query) && {
-            let unordered = syntax::query_of(*query.body.clone());
-            !tree::is_total(&unordered)
-        };
+        keep_one_group(query);
         let SetExpr::Select(select) = &mut *query.body else {
             return self.body(&mut query.body);
         };
-        if is_grouped_by_order {
-            make_one_group(select);
-        }
         self.select(select, &mut query.order_by)?;
         if !is_limited && !matches!(select.distinct, Some(ast::Distinct::On(_))) {
             query.order_by = None;
@@ -370,6 +363,17 @@ fn drop_empty_sets(select: &mut ast::Select) {
         && terms.iter().all(is_empty)
     {
         terms.clear();
+        make_one_group(select);
+    }
+}
+
+/// A rule may drop ORDER BY, and yet an aggregate in it makes the rows one group. This has HAVING say so.
+pub(super) fn keep_one_group(query: &mut ast::Query) {
+    if tree::contains(&query.order_by, tree::is_aggregate)
+        && tree::is_total(query)
+        && !tree::is_total(&syntax::query_of(*query.body.clone()))
+        && let SetExpr::Select(select) = &mut *query.body
+    {
         make_one_group(select);
     }
 }
