@@ -150,6 +150,39 @@ def test_truncating_a_partition_does_not_empty_the_table(cluster):
     assert read(cluster, f"SELECT count(*) FROM {name}") == [(2,)]
 
 
+@known_issue("only a line feed ends a line of COPY")
+def test_a_copy_whose_lines_end_in_carriage_returns_saves_them_or_fails(cluster):
+    name = next(NAMES)
+    write(cluster, f"CREATE TABLE {name} (a INT)")
+
+    def copy_in():
+        with cluster.connect() as connection, connection.cursor().copy(f"COPY {name} FROM STDIN CSV HEADER") as copy:
+            copy.write(b"a\r1\r2\r")
+
+    try:
+        patiently(copy_in)
+    except (errors.FeatureNotSupported, errors.BadCopyFileFormat):
+        return
+    assert read(cluster, f"SELECT a FROM {name} ORDER BY a") == [(1,), (2,)]
+
+
+@known_issue("COPY escapes texts, but not arrays")
+@pytest.mark.parametrize("form, expected", [("csv", b'"{a,""b\tc""}"\n'), ("text", b'{a,"b\\tc"}\n')], ids=["csv", "text"])
+def test_an_array_is_one_field_of_a_copy(cluster, form, expected):
+    statement = f"COPY (SELECT ARRAY['a', E'b\\tc']) TO STDOUT WITH (FORMAT {form})"
+    with cluster.connect() as connection, connection.cursor().copy(statement) as copy:
+        assert b"".join(copy) == expected
+
+
+@known_issue("only a key of one stream is known to be able to fail")
+@pytest.mark.parametrize("having, where", [("true", "q > 0"), ("12 / (t.a - u.a) > 0", "true")], ids=["filter", "having"])
+def test_a_condition_on_a_key_of_two_tables_meets_its_failure(filled, having, where):
+    name = next(NAMES)
+    write(filled, f"CREATE MATERIALIZED VIEW {name} AS SELECT 12 / (t.a - u.a) AS q FROM t JOIN u USING (id) GROUP BY 1 HAVING {having}")
+    with pytest.raises(errors.DivisionByZero):
+        read(filled, f"SELECT * FROM {name} WHERE {where}")
+
+
 @known_issue("a subscription does not know which plain views were written out in it")
 def test_a_subscription_to_a_plain_view_follows_its_replacement_or_ends(filled):
     write(filled, "CREATE VIEW chosen AS SELECT id FROM t WHERE a = 1")
@@ -158,7 +191,8 @@ def test_a_subscription_to_a_plain_view_follows_its_replacement_or_ends(filled):
             with connection.cursor().copy("COPY (SUBSCRIBE (SELECT id FROM chosen)) TO STDOUT") as copy:
                 lines, rows = copy.rows(), Counter()
                 rows.update([next(lines)[2]])
-                write(filled, "CREATE OR REPLACE VIEW chosen AS SELECT id FROM t WHERE a = 2", "INSERT INTO u VALUES (99, 99)", "DELETE FROM u WHERE id = 99")
+                write(filled, "CREATE OR REPLACE VIEW chosen AS SELECT id FROM t WHERE a = 2")
+                write(filled, "UPDATE u SET a = a")  # This makes a later version.
                 [(replaced,)] = read(filled, "SELECT current_version()")
                 for version, diff, row in lines:
                     rows[row] += int(diff)
