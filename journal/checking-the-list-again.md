@@ -1,7 +1,7 @@
 # Checking the list of promises again
 
 Someone who had written none of the engine repeated [the check](checking-the-list.md) of [the promises](../docs/promises.md) on the build of d81a088, with new seeds.
-**Random faults again gave no wrong answer, lost no record and never made a version go backward.** Two runs were too stale, on a starved host.
+**Random faults again gave no wrong answer, lost no record and never made a version go backward.** Three runs were too stale, on a starved host.
 Reading the code, and writing statements against it, found the bugs below.
 
 ## The runs
@@ -11,15 +11,17 @@ Every node was its own process. Nodes were killed, paused, drained, cut off, or 
 | What was recorded | Log | Seed | Records | Faults | Answers compared | Violations |
 |---|---|---|---|---|---|---|
 | [The history checker](../tests/history)'s workload at 100,000 records a second | Kafka | 52100 | 49,448,350 | 10 | 43,309 | p99 staleness of 4.4 s in its first ten seconds. In its last ten it was 0.73 s. |
+| The same, with every node and broker killed at once | Kafka | 52301 | 10,565,463 | 2 | 1,151 | It did not keep up, even before the first fault: most requests got 429 or no answer, and both measures of staleness failed. |
 | The same at 10,000, with trimmed input | embedded | 52002 | 815,194 | 7 | 20,260 | None |
 | Streams, ranges, a topic and subscriptions | Kafka | 52000 | 334,001 | 6 | 66,765 | None |
 | The same with the causes of earlier bugs: a flipped bit, a backup over a stopped broker, a costly read, deep SQL and idle transactions | Kafka | 52200 | 198,620 | 2 | 10,346 | p99 staleness of 2.7 s |
 | Tables, outer joins, views on views, shared views, second copies, kept reads and writes in SQL, with ever-changing plans | embedded | 52001 | 25,647 | 4 | 3,269 | None |
 | The same with trimmed input, and links that were cut, also to only some peers | embedded | 52010 | 43,684 | 17 | 6,571 | None |
-| All | | | 50,865,496 | 46 | 150,520 | 2, both of staleness |
+| All | | | 61,430,959 | 48 | 151,671 | 4, all of staleness |
 
-The host had 32 cores, and a load average of 160 to 220 during the two stale runs. That is the likely cause, but it was not shown to be. The checker of streams objected to each of 12 lies that were put into its record,
+The host had 32 cores, and a load average of 160 to 300 during the three stale runs. That is the likely cause, but it was not shown to be. The checker of streams objected to each of 12 lies that were put into its record,
 and that of tables to each of 5. In the first run, all faults fell in the first 80 of 500 seconds.
+One more run gave no verdict: it waited for Kafka to be trimmed, without declaring its checkpoint store durable.
 
 Five more runs drew 479 views over tables of awkward values, such as NaN, -0, 1.0 beside 1.00, and `CHAR`s with trailing spaces. They had outer joins, subqueries, rankings, set operations, ranges, failing
 expressions, second copies and shared siblings. After each write, the views, plain reads, kept reads and subscriptions were compared with PostgreSQL 15, and views with failing expressions also with new copies of themselves.
