@@ -355,7 +355,7 @@ mod tests {
 
     #[test]
     fn rare_checkpoints_give_new_views_no_longer_grace() {
-        assert!(origin_among_new_views(10 * SECOND, 6) >= Some(3));
+        assert!(origin_among_new_views(10 * SECOND, 7) >= Some(4));
     }
 
     /// The origin after some checkpoints, each of which is followed by a new view.
