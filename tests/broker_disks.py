@@ -15,6 +15,7 @@ from harness import PATIENCE, Kafka, eventually
 
 NODES = (1, 2, 3)
 EPOCHS = "leader-epoch-checkpoint"
+EPOCH_STARTS = "skewproof-epoch-starts"
 # Ten records fill a segment, so a round of them ends in a later segment than it began.
 RECORD_BYTES, SEGMENT_BYTES, ROUND = 100_000, 1 << 20, 13
 LABEL = re.compile(rb"<<[\w -]+>>")

@@ -6,7 +6,7 @@ import struct
 
 from confluent_kafka import Producer
 
-from broker_disks import EPOCHS, NODES, ROUND, Brokers, another_clusters_disk, batch_starts
+from broker_disks import EPOCH_STARTS, EPOCHS, NODES, ROUND, Brokers, another_clusters_disk, batch_starts
 from harness import eventually
 
 BAD, BETWEEN, GOOD = 3, 1, 2
@@ -65,6 +65,7 @@ def test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage(tmp
         kafka.script("kill")
         for topic in topics[:2]:
             shutil.rmtree(kafka.folder(BAD, topic))
+        (kafka.data(BAD) / EPOCH_STARTS).unlink()
         kafka.heal()
         assert {topic: kafka.holds(GOOD, topic) for topic in topics} == dict.fromkeys(topics, True)
         for topic in topics:

@@ -1,6 +1,8 @@
 package skewproof;
 
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,7 +71,8 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
     /** The copies that hold the most. A later epoch does not outweigh entries that only those last {@link InSync} have. */
     private List<Integer> furthest(Report.Leaderless partition) throws Hold {
         Map<Integer, Position> positions = peers.positions(partition);
-        List<Integer> furthest = furthest(partition, positions);
+        Map<Integer, Position> ranks = ranks(partition, positions);
+        List<Integer> furthest = furthest(partition, positions, ranks);
         Set<Integer> parted = new HashSet<>();
         for (int id : positions.keySet()) {
             if (!furthest.contains(id) && hasWhatAnotherLacks(partition, positions, id, furthest.get(0))) {
@@ -80,8 +83,33 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
             return furthest;
         }
         positions.keySet().retainAll(peers.lastInSync(activeController().leader(), partition));
-        List<Integer> furthestInSync = furthest(partition, positions);
+        List<Integer> furthestInSync = furthest(partition, positions, ranks);
         return furthestInSync.stream().anyMatch(parted::contains) ? furthestInSync : furthest;
+    }
+
+    /** A copy that holds all that a leader began with counts as being in that leader's epoch: see {@link EpochStarts}. */
+    private Map<Integer, Position> ranks(Report.Leaderless partition, Map<Integer, Position> positions) throws Hold {
+        Set<EpochStarts.Note> notes = new HashSet<>();
+        for (int id : positions.keySet()) {
+            notes.addAll(peers.epochStarts(id));
+        }
+        notes.removeIf(note -> !note.isAbout(partition.topicId(), partition.index()));
+        Map<Integer, Position> ranks = new HashMap<>(positions);
+        for (int id : positions.keySet()) {
+            for (EpochStarts.Note note : notes) {
+                boolean wouldRaise = ranks.get(id).isBehind(note.rank()) && positions.get(id).offset() >= note.end().offset();
+                if (wouldRaise && holdsOrHasTrimmed(partition, id, note.end())) {
+                    ranks.put(id, note.rank());
+                }
+            }
+        }
+        return ranks;
+    }
+
+    /** Two copies with a batch of the same epoch at an offset are the same up to there. */
+    private boolean holdsOrHasTrimmed(Report.Leaderless partition, int id, Position end) throws Hold {
+        Segment.Mark mark = peers.mark(id, partition, end.offset() - 1);
+        return mark.equals(Segment.Mark.NONE) ? peers.start(id, partition) >= end.offset() : mark.epoch() == end.epoch();
     }
 
     private boolean hasWhatAnotherLacks(Report.Leaderless partition, Map<Integer, Position> positions, int id, int other)
@@ -94,13 +122,15 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         return !own.equals(Segment.Mark.NONE) && !own.equals(peers.mark(other, partition, last));
     }
 
-    private static List<Integer> furthest(Report.Leaderless partition, Map<Integer, Position> positions) {
+    private static List<Integer> furthest(
+            Report.Leaderless partition, Map<Integer, Position> positions, Map<Integer, Position> ranks) {
         // A copy that was trimmed to its end has no epoch. Only what is committed is trimmed, so a shorter one is behind.
         long trimmed = positions.values().stream().filter(end -> end.epoch() < 0).mapToLong(Position::offset).max().orElse(0);
-        Position best = positions.values().stream()
-                .filter(end -> end.offset() >= trimmed)
-                .reduce(Position.EMPTY, Position::furthest);
-        return partition.replicas().stream().filter(id -> best.equals(positions.get(id))).toList();
+        List<Integer> candidates = partition.replicas().stream()
+                .filter(id -> positions.containsKey(id) && positions.get(id).offset() >= trimmed)
+                .toList();
+        var order = Comparator.<Integer, Position>comparing(ranks::get).thenComparing(positions::get);
+        return candidates.stream().filter(id -> candidates.stream().allMatch(other -> order.compare(id, other) >= 0)).toList();
     }
 
     /**

@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
  * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
  * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /in-sync/TOPIC_ID/INDEX       the brokers that were last {@link InSync}, if its controller is the active one
+ * GET  /epoch-starts                 its disk's {@link EpochStarts}
+ * POST /epoch-starts/ID              fetch that node's, and save them; answers whether that was done
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
@@ -60,6 +62,8 @@ public final class Guard {
     private final Reach reach;
     private final SlowDisk slowDisk;
     private final Scrubber scrubber;
+    private final EpochStarts epochStarts;
+    private final Commits commits;
     /** Until then the disk may be cut short, so nobody is told how far it goes. */
     private volatile boolean isMended;
     private volatile Report.Stage stage = Report.Stage.HELD;
@@ -90,6 +94,8 @@ public final class Guard {
         orders = new Orders(disk.dir().getParent(), others, peers);
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);
+        epochStarts = new EpochStarts(disk);
+        commits = new Commits(self, epochStarts, disk.skewproofPartitions(), node, peers, reach);
 
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
@@ -117,6 +123,7 @@ public final class Guard {
             await(() -> MetadataFiles.compare(disk, others.stream().filter(voters::contains).toList(), peers));
         }
         isMended = true;
+        others.forEach(id -> startDaemon(() -> commits.shareWith(id), "skewproof-epoch-starts-" + id));
         if (voters.contains(self)) {
             await(new ControllerGate(self, voters, peers, disk)::check);
         }
@@ -196,9 +203,13 @@ public final class Guard {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.matches("GET /(position|extent|mark)/.*") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark)/.*|.* /epoch-starts.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
+            } else if (request.equals("GET /epoch-starts")) {
+                answer = epochStarts.all();
+            } else if (request.matches("POST /epoch-starts/\\d{1,9}")) {
+                answer = takeEpochStarts(Integer.parseInt(path[2]));
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
             } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
@@ -239,6 +250,19 @@ public final class Guard {
             byte[] body = answer instanceof byte[] bytes ? bytes : Peers.JSON.writeValueAsBytes(answer);
             exchange.sendResponseHeaders(200, body.length == 0 ? -1 : body.length);
             exchange.getResponseBody().write(body);
+        }
+    }
+
+    /** They are fetched and not sent, so reaching this port is not enough to plant one. */
+    private boolean takeEpochStarts(int from) throws IOException {
+        if (!others.contains(from)) {
+            return false;
+        }
+        try {
+            epochStarts.add(peers.epochStarts(from));
+            return true;
+        } catch (Hold silent) {
+            return false;
         }
     }
 

@@ -1,6 +1,7 @@
 package skewproof;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,12 +12,16 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.stream.IntStream;
+import kafka.cluster.Partition;
 import kafka.server.BrokerServer;
 import kafka.server.ControllerServer;
 import kafka.server.KafkaConfig;
 import kafka.server.KafkaRaftServer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.image.MetadataImage;
 import org.apache.kafka.image.TopicImage;
 import org.apache.kafka.metadata.BrokerRegistration;
@@ -28,7 +33,8 @@ import scala.Option;
 /**
  * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>Only this, {@link Fetches}, {@link Elections} and {@link InSync} use Kafka's internals. Check them when Kafka is upgraded.
+ * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections} and {@link InSync} use Kafka's internals. Check them when
+ * Kafka is upgraded.
  */
 final class Node {
     private final int id;
@@ -37,13 +43,18 @@ final class Node {
     private final Option<BrokerServer> broker;
     private final Set<String> awaited = new TreeSet<>();
     private final Field readyToUnfence = BrokerLifecycleManager.class.getDeclaredField("readyToUnfence");
+    private final Field leadershipLock = Partition.class.getDeclaredField("leaderIsrUpdateLock");
+    private final Method tryToCommit = Partition.class.getDeclaredMethod("maybeIncrementLeaderHW", UnifiedLog.class, long.class);
+    private final SteadyTime time = new SteadyTime();
 
     Node(int id, Properties settings) throws ReflectiveOperationException {
         this.id = id;
-        server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), new SteadyTime());
+        server = new KafkaRaftServer(KafkaConfig.fromProps(settings, false), time);
         controller = part("controller");
         broker = part("broker");
         readyToUnfence.setAccessible(true);
+        leadershipLock.setAccessible(true);
+        tryToCommit.setAccessible(true);
     }
 
     @SuppressWarnings("unchecked")
@@ -122,10 +133,39 @@ final class Node {
 
     /** Whether the broker believes that it leads this partition. */
     boolean leads(String partition) {
+        return online(partition).filter(Partition::isLeader).isPresent();
+    }
+
+    /** A partition's replicas, as far as the broker knows. There are none if it has been deleted. */
+    List<Integer> replicas(String topicId, int index) {
+        var found = broker.get().metadataCache().currentImage().topics().getPartition(Uuid.fromString(topicId), index);
+        return found == null ? List.of() : Arrays.stream(found.replicas).boxed().toList();
+    }
+
+    /** Has the broker commit what it can, if it leads. Kafka itself tries only when a log or the in-sync set changes. */
+    void commit(String partition) throws ReflectiveOperationException {
+        Partition online = online(partition).orElse(null);
+        if (online == null) {
+            return;
+        }
+        Lock lock = ((ReadWriteLock) leadershipLock.get(online)).readLock();
+        lock.lock();
+        try {
+            Option<UnifiedLog> led = online.leaderLogIfLocal();
+            if (led.isDefined()) {
+                tryToCommit.invoke(online, led.get(), time.milliseconds());
+            }
+        } finally {
+            lock.unlock();
+        }
+        online.tryCompleteDelayedRequests();
+    }
+
+    private Optional<Partition> online(String partition) {
         return log(partition)
                 .map(log -> broker.get().replicaManager().onlinePartition(log.topicPartition()))
-                .filter(online -> online.isDefined() && online.get().isLeader())
-                .isPresent();
+                .filter(Option::isDefined)
+                .map(Option::get);
     }
 
     private Optional<UnifiedLog> log(String partition) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -109,6 +110,39 @@ final class Peers {
                 .orElse(List.of());
     }
 
+    /** A node's {@link EpochStarts}. A guard that is too old to be asked has none. */
+    List<EpochStarts.Note> epochStarts(int id) throws Hold {
+        return getUnlessTooOld(id, "/epoch-starts", EpochStarts.Note[].class).map(List::of).orElse(List.of());
+    }
+
+    /** Whether node {@code id} has fetched and saved those of node {@code from}, or is too old ever to do so. */
+    boolean takesEpochStarts(int id, int from) {
+        try {
+            return JSON.readValue(send("POST", id, "/epoch-starts/" + from, DISK_TIMEOUT_MS), Boolean.class);
+        } catch (FileNotFoundException tooOld) {
+            return true;
+        } catch (IOException silent) {
+            return false;
+        }
+    }
+
+    /** Whether nothing listens on the port of a node's guard. */
+    boolean refusesConnections(int id) {
+        try {
+            fetch(id, "/report", REPORT_TIMEOUT_MS);
+            return false;
+        } catch (IOException failure) {
+            return failure instanceof ConnectException;
+        }
+    }
+
+    /** Where a copy's first segment starts. */
+    long start(int id, Report.Leaderless partition) throws Hold {
+        return getUnlessTooOld(id, "/extent/" + partition.name() + "/" + partition.topicId(), Proof.Extent.class)
+                .orElse(Proof.Extent.NOTHING)
+                .start();
+    }
+
     private <T> Optional<T> getUnlessTooOld(int id, String path, Class<T> type) throws Hold {
         try {
             return Optional.of(JSON.readValue(fetch(id, path, DISK_TIMEOUT_MS), type));
@@ -209,8 +243,13 @@ final class Peers {
     }
 
     private byte[] fetch(int id, String path, int timeoutMs) throws IOException {
+        return send("GET", id, path, timeoutMs);
+    }
+
+    private byte[] send(String method, int id, String path, int timeoutMs) throws IOException {
         var url = URI.create("http://" + addresses.get(id) + path).toURL();
         var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
         connection.setConnectTimeout(REPORT_TIMEOUT_MS);
         connection.setReadTimeout(timeoutMs);
         try (var body = connection.getInputStream()) {
