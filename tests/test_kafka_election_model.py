@@ -11,78 +11,63 @@ import pytest
 NODES, BAD = range(3), 0
 EPOCHS, ENTRIES = 4, 2
 
-# A log is the epoch of each entry. A note is an epoch, and the log that it began with.
-Disk = namedtuple("Disk", "log notes")
-State = namedtuple("State", "disks backup leader epoch began committed")
-EMPTY = Disk((), frozenset())
+# A log is the epoch of each entry. A note is an epoch and the log that it began with; `notes` are those on good disks.
+State = namedtuple("State", "logs backup notes leader epoch began committed")
 
 
 def holds(log, entries):
     return log[: len(entries)] == entries
 
 
-def elected(disks):
-    def rank(node):
-        log = disks[node].log
+def elected(logs, notes):
+    def rank(log):
         position = (log[-1] if log else -1, len(log))
-        noted = [(epoch, len(began)) for disk in disks for epoch, began in disk.notes if holds(log, began)]
-        return max([position, *noted]), position
+        return max([position, *((epoch, len(began)) for epoch, began in notes if holds(log, began))]), position
 
-    return [node for node in NODES if rank(node) == max(map(rank, NODES))]
-
-
-def replaced(disks, node, disk):
-    return (*disks[:node], disk, *disks[node + 1 :])
+    return max(logs, key=rank)
 
 
-def steps(state, disks_with_note):
-    """`disks_with_note` is how many a leader waits for before it commits only older entries."""
-    disks, leader = state.disks, state.leader
-    led, note = disks[leader].log, (state.epoch, state.began)
+def steps(state, noted_on):
+    led, note = state.logs[state.leader], (state.epoch, state.began)
+    is_noted = {"no disk": True, "the leader's": state.leader == BAD or note in state.notes, "two": note in state.notes}
 
-    def change(node, **fields):
-        return state._replace(disks=replaced(disks, node, disks[node]._replace(**fields)))
+    def with_log(node, log):
+        return state._replace(logs=(*state.logs[:node], log, *state.logs[node + 1 :]))
 
-    yield state._replace(backup=disks[BAD])
+    yield state._replace(backup=state.logs[BAD])
     if len(led) < ENTRIES:
-        yield change(leader, log=(*led, state.epoch))
-    for node, disk in enumerate(disks):
-        if state.epoch < EPOCHS and holds(disk.log, state.committed):
-            yield state._replace(leader=node, epoch=state.epoch + 1, began=disk.log)
-        if disks_with_note and state.began and (node == leader or note in disks[leader].notes):
-            yield change(node, notes=disk.notes | {note})
-        if node == leader:
+        yield with_log(state.leader, (*led, state.epoch))
+    if state.began and not is_noted[noted_on]:
+        yield state._replace(notes=state.notes | {note})
+    for node, log in enumerate(state.logs):
+        if state.epoch < EPOCHS and holds(log, state.committed):
+            yield state._replace(leader=node, epoch=state.epoch + 1, began=log)
+        if node == state.leader:
             continue
-        if not holds(led, disk.log):
-            yield change(node, log=disk.log[:-1])
-            continue
-        yield change(node, log=led[: len(disk.log) + 1])
-        is_noted = sum(note in other.notes for other in disks) >= disks_with_note
-        may_commit = len(disk.log) > len(state.began) or (disk.log == state.began and is_noted)
-        if may_commit and len(disk.log) > len(state.committed):
-            yield state._replace(committed=disk.log)
+        yield with_log(node, led[: len(log) + 1] if holds(led, log) else log[:-1])
+        may_commit = len(log) > len(state.began) or (log == state.began and is_noted[noted_on])
+        if holds(led, log) and may_commit and len(log) > len(state.committed):
+            yield state._replace(committed=log)
 
 
-def a_loss(disks_with_note):
+def a_loss(noted_on):
     """A state in which an outage, and the bad disk's return to its backup, would lose a committed entry."""
-    seen = {State((EMPTY,) * 3, EMPTY, node, 1, (), ()) for node in NODES}
+    seen = {State(((), (), ()), (), frozenset(), node, 1, (), ()) for node in NODES}
     unvisited = list(seen)
     while unvisited:
         state = unvisited.pop()
-        restored = replaced(state.disks, BAD, state.backup)
-        for disks in (state.disks, restored):
-            if not all(holds(disks[node].log, state.committed) for node in elected(disks)):
-                return state
-        new = set(steps(state, disks_with_note)) - seen
+        if not holds(elected((state.backup, *state.logs[BAD + 1 :]), state.notes), state.committed):
+            return state
+        new = set(steps(state, noted_on)) - seen
         seen |= new
         unvisited += new
     return None
 
 
 def test_no_history_loses_an_entry_if_a_note_is_on_two_disks():
-    assert a_loss(disks_with_note=2) is None
+    assert a_loss(noted_on="two") is None
 
 
-@pytest.mark.parametrize("disks_with_note", [0, 1])
-def test_the_model_finds_a_loss_with_fewer(disks_with_note):
-    assert a_loss(disks_with_note)
+@pytest.mark.parametrize("noted_on", ["no disk", "the leader's"])
+def test_the_model_finds_a_loss_with_fewer(noted_on):
+    assert a_loss(noted_on)
