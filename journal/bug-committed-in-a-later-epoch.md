@@ -6,6 +6,9 @@ Broker A led, and appended entries that nobody else had yet. B led next, appende
 and they were committed and read. Before A appended anything more there was an outage. The guard elected B, and the others cut the
 committed entries off to match. It did so when A's copy was lost, and also **with every disk intact**.
 
+It did so too when B itself had come back, dropped its own entries and been the follower with which A committed, if B's disk was then
+put back to the moment when it was deposed.
+
 ## The cause
 
 The guard ranked copies by the epoch of their last entry. Kafka commits a new leader's older entries without appending any, so C's copy
@@ -14,26 +17,34 @@ is dropped when its broker starts.
 
 ## The fix
 
-The controllers' log does say who had it: a leader commits only what all that are in sync hold. So when another copy has an entry that
-the furthest lacks, the guard asks the active controller for the last two or more brokers that were in sync together, and any that has
-led alone since (`InSync.java`). The furthest of those is elected. Where the furthest copy contains all the others, nothing has changed.
+**A leader commits nothing until two disks show its epoch** (`Commits.java`). A batch of that epoch does so. Failing that, it writes a note
+of the log that it began with, and waits until another replica's guard has saved it too. It commits that log whole or not at all. In an
+election, a copy that holds a noted log counts as being in the note's epoch (`EpochStarts.java`). So every commit leaves a good disk whose copy
+ranks above those of all earlier leaders.
 
-## The test
+This is what Raft gets from a leader's empty first entry. A real batch would take an offset, and the log's readers allow no gaps.
 
-`test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage`, in `tests/test_kafka_elections.py`.
+A note describes the partition and not one copy, so it cannot go stale, and an old disk only has fewer. Each has a checksum. Guards keep
+offering theirs to each other, so a replaced disk has them again at once. A note is dropped when a later one shows that more was committed.
+
+An earlier, partial fix stays, for commits that were made without notes: by an older guard, or with a follower that had none. When another
+copy has an entry that the furthest lacks, the guard asks the active controller for the last two or more brokers that were in sync together,
+and any that has led alone since (`InSync.java`). The furthest of those is elected. That cannot decide when the old disk is one of them.
+
+## The tests
+
+`tests/test_kafka_epoch_starts.py` forces the old disk, and keeps a follower from saving a note to see that nothing is committed meanwhile.
+`test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage`, in `tests/test_kafka_elections.py`, covers the earlier fix.
+
+`tests/test_kafka_election_model.py` tries the rule on every history of four epochs and two entries, with one disk put back to any earlier
+state. It finds a loss without notes, and also with a note on the leader's disk alone, but none with the rule as built.
 
 ## The cost
 
-One more request between guards, `/in-sync`, which reads the controllers' log (up to about 100 MB) and is sent only when copies have
-parted. If the controller's guard is too old to answer, or its log has been trimmed past the partition's last change, copies are ranked
-as before. That needs a partition with no append since its last election, for as long as the controllers keep their log.
+After a change of leader, entries that were not yet committed wait for four fsyncs and two requests, or for the next append if that is
+sooner. One write covers all the partitions that are waiting. Appends never wait for a note. If no other replica's guard can be reached,
+those entries wait for the next append. After a full outage that is the whole partition, since nothing is known to be committed.
 
-## What is left
-
-Say that B comes back, drops its own entries, and is the follower with which A commits. If there is an outage before the next append, and
-B's disk is then put back to the moment when it was deposed, B is elected and the committed entries are lost.
-`tests/test_known_issues_disks.py` forces this, and is expected to fail.
-
-The list of those in sync cannot decide, as both are on it. The same two copies result if B's entries were committed and A's disk is the
-old one. A follower's note of what is committed would come too late, for the leader acknowledges first. A cure needs each new leader to
-append a batch before it commits anything, which changes what Kafka stores, and has not been tried.
+Each data directory has one more file, with a line or a few for each partition. Those of a deleted topic stay. Guards have three more
+requests: `/in-sync`, which reads the controllers' log (up to about 100 MB) and is sent only when copies have parted, and two for the notes,
+which each guard exchanges with each other twice a second. A node with an older guard, or none, is not waited for, so nodes can be upgraded in turn.

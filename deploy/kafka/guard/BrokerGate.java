@@ -1,6 +1,8 @@
 package skewproof;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,9 +18,13 @@ import java.util.Set;
  * copy is further on than its own. Otherwise it first has the furthest copy elected, and is then heir no more.
  * A broker that is not an heir is harmless: Kafka will not let it lead before it has caught up. Either way, its
  * copies must first pass the {@link Proof}.
+ *
+ * <p>Only a running broker can be elected, so heirs may each be waiting for another. The first of them then takes the
+ * furthest copies of its own partitions by a {@link Handover}.
  */
-record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elections elections) {
+record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elections elections, Handover handover) {
     void check() throws Hold, IOException {
+        handover.discardDraft();
         proof.complete(metadata().leaderless());
         Report.Metadata metadata = metadata();
         if (metadata.unfenced().contains(self)) {
@@ -27,16 +33,18 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         }
         boolean elected = false;
         Hold hold = null;
+        Map<Report.Leaderless, List<Integer>> behindHeirs = new HashMap<>();
         for (Report.Leaderless partition : metadata.leaderless()) {
             if (!partition.heirs().contains(self)) {
                 continue;
             }
             List<Integer> serving = serving(partition.replicas());
             List<Integer> furthest = furthest(partition);
-            // Two heirs can each wait for the other. An intact heir holds all that was acknowledged, so
-            // an operator's word that the disks are intact ends that wait.
-            boolean mayBeWaitingToo = furthest.stream().allMatch(id -> isHeir(id, metadata));
-            if (furthest.contains(self) || (peers.isVouchedFor() && mayBeWaitingToo)) {
+            if (furthest.contains(self)) {
+                continue;
+            }
+            if (furthest.stream().allMatch(id -> isHeir(id, metadata))) {
+                behindHeirs.put(partition, furthest);
                 continue;
             }
             try {
@@ -48,6 +56,13 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         }
         if (hold != null || elected) {
             throw hold != null ? hold : new Hold("the new leaders to be confirmed");
+        }
+        Set<Integer> stuck = behindHeirs.isEmpty() ? Set.of() : stuck(metadata);
+        for (var behind : behindHeirs.entrySet()) {
+            if (!stuck.containsAll(behind.getValue()) || Collections.min(stuck) != self) {
+                throw awaiting(behind.getValue(), behind.getKey());
+            }
+            takeFurthest(behind.getKey());
         }
     }
 
@@ -68,9 +83,43 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
                 && metadata.leaderless().stream().anyMatch(partition -> partition.heirs().contains(id));
     }
 
-    /** The copies that hold the most. A later epoch does not outweigh entries that only those last {@link InSync} have. */
+    /** The heirs that would never start, because each needs another of them to start first. */
+    private Set<Integer> stuck(Report.Metadata metadata) throws Hold {
+        // For each heir and each partition in which it is behind, the nodes of which it needs one.
+        Map<Integer, List<List<Integer>>> needs = new HashMap<>();
+        for (Report.Leaderless partition : metadata.leaderless()) {
+            Map<Integer, Position> positions = peers.positions(partition);
+            List<Integer> furthest = furthest(partition, positions);
+            for (int id : partition.heirs()) {
+                if (positions.containsKey(id) && isHeir(id, metadata) && !furthest.contains(id)) {
+                    needs.computeIfAbsent(id, unused -> new ArrayList<>()).add(furthest);
+                }
+            }
+        }
+        Set<Integer> stuck = new HashSet<>(needs.keySet());
+        for (int round = 0; round < needs.size(); round++) {
+            stuck.removeIf(id -> needs.get(id).stream().noneMatch(stuck::containsAll));
+        }
+        return stuck;
+    }
+
+    /** An epoch with no batch is left out, as it would be once its broker had started: see {@link #elect}. */
+    private void takeFurthest(Report.Leaderless partition) throws Hold, IOException {
+        Map<Integer, Position> ends = peers.batchesEnds(partition);
+        List<Integer> furthest = furthest(partition, ends);
+        if (!furthest.contains(self)) {
+            handover.take(furthest.get(0), partition, ends.get(furthest.get(0)));
+            throw new Hold("its new copy of " + partition.name() + " to be compared");
+        }
+    }
+
     private List<Integer> furthest(Report.Leaderless partition) throws Hold {
-        Map<Integer, Position> positions = peers.positions(partition);
+        return furthest(partition, peers.positions(partition));
+    }
+
+    /** The copies that hold the most. A later epoch does not outweigh entries that only those last {@link InSync} have. */
+    private List<Integer> furthest(Report.Leaderless partition, Map<Integer, Position> ends) throws Hold {
+        Map<Integer, Position> positions = new HashMap<>(ends);
         Map<Integer, Position> ranks = ranks(partition, positions);
         List<Integer> furthest = furthest(partition, positions, ranks);
         Set<Integer> parted = new HashSet<>();
@@ -140,7 +189,7 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
     private void elect(Report.Leaderless partition, List<Integer> candidates, List<Integer> servingBefore) throws Hold {
         List<Integer> serving = serving(candidates.stream().filter(servingBefore::contains).toList());
         if (serving.isEmpty()) {
-            throw new Hold("one of brokers " + candidates + ", which hold the most of " + partition.name());
+            throw awaiting(candidates, partition);
         }
         int winner = serving.get(0);
         elections.steer(partition, winner, order -> {
@@ -151,6 +200,10 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
                 throw new Hold("broker " + winner + " to be first in line for " + partition.name());
             }
         });
+    }
+
+    private static Hold awaiting(List<Integer> furthest, Report.Leaderless partition) {
+        return new Hold("one of brokers " + furthest + ", which hold the most of " + partition.name());
     }
 
     private List<Integer> serving(List<Integer> ids) {

@@ -111,13 +111,18 @@ record Copy(Path folder, boolean hasGaps) {
         return Position.EMPTY;
     }
 
+    /** How far the copy goes, leaving out any epoch that has no batch. */
+    Position batchesEnd() throws IOException {
+        List<Segment> segments = segments();
+        Position last = lastBatch();
+        // Everything may have been trimmed.
+        return last.equals(Position.EMPTY) && !segments.isEmpty() ? new Position(-1, segments.get(0).base()) : last;
+    }
+
     /** How far the copy goes. */
     Position position() throws IOException {
         List<Segment> segments = segments();
-        Position last = lastBatch();
-        if (last.equals(Position.EMPTY) && !segments.isEmpty()) { // Everything may have been trimmed.
-            last = new Position(-1, segments.get(0).base());
-        }
+        Position last = batchesEnd();
         // An epoch counts from when it began here, even with no entry yet: its leader had all that was
         // acknowledged before. So a deposed leader's unacknowledged tail does not put it ahead.
         Integer begun = Epochs.read(folder, hasGaps).byStart().get(last.offset());

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -91,14 +92,14 @@ record Disk(Path dir) {
         return position;
     }
 
-    /** A partition's log. Kafka discards a folder that does not have its topic's id, so that counts as empty. */
-    Position partition(String name, String topicId) throws IOException {
+    /** A partition's log. Kafka discards a folder that does not have its topic's id, so that counts as none. */
+    Optional<Copy> partition(String name, String topicId) throws IOException {
         Path folder = dir.resolve(name);
         Copy checked = new Copy(folder, false);
         if (!checked.topicId().equals(topicId)) {
-            return Position.EMPTY;
+            return Optional.empty();
         }
-        return (checkedCopies().contains(checked) ? checked : new Copy(folder, true)).position();
+        return Optional.of(checkedCopies().contains(checked) ? checked : new Copy(folder, true));
     }
 
     /** See {@link Copy#batch}. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
@@ -34,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * GET  /epoch                        the latest that its controller has entered
  * GET  /position/metadata            a {@link Position}
  * GET  /position/PARTITION/TOPIC_ID  a {@link Position}
+ * GET  /batches/PARTITION/TOPIC_ID   the same, but see {@link Copy#batchesEnd}
+ * GET  /copy/PARTITION/TOPIC_ID      its files, for a {@link Handover}
  * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
  * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /in-sync/TOPIC_ID/INDEX       the brokers that were last {@link InSync}, if its controller is the active one
@@ -85,7 +88,7 @@ public final class Guard {
         peers = new Peers(guards);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
         proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
-        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers));
+        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers), new Handover(disk, peers));
         Elections.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
@@ -212,12 +215,21 @@ public final class Guard {
                 answer = takeEpochStarts(Integer.parseInt(path[2]));
             } else if (request.equals("GET /position/metadata")) {
                 answer = disk.metadata();
-            } else if (request.matches("GET /position/[\\w.-]+-\\d+/[\\w-]+")) {
+            } else if (request.matches("GET /(position|batches|copy)/[\\w.-]+-\\d+/[\\w-]+")) {
                 if (!proof.isDone()) {
                     exchange.sendResponseHeaders(503, -1);
                     return;
                 }
-                answer = disk.partition(path[2], path[3]);
+                Optional<Copy> copy = disk.partition(path[2], path[3]);
+                if (copy.isEmpty()) {
+                    answer = Position.EMPTY;
+                } else if (path[1].equals("copy")) {
+                    exchange.sendResponseHeaders(200, 0);
+                    Handover.send(copy.get().folder(), exchange.getResponseBody());
+                    return;
+                } else {
+                    answer = path[1].equals("batches") ? copy.get().batchesEnd() : copy.get().position();
+                }
             } else if (request.matches("GET /extent/[\\w.-]+-\\d{1,9}/[\\w-]+")) {
                 answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
             } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -117,8 +118,8 @@ final class Peers {
 
     /** Whether node {@code id} has fetched and saved those of node {@code from}, or is too old ever to do so. */
     boolean takesEpochStarts(int id, int from) {
-        try {
-            return JSON.readValue(send("POST", id, "/epoch-starts/" + from, DISK_TIMEOUT_MS), Boolean.class);
+        try (var body = open("POST", id, "/epoch-starts/" + from, DISK_TIMEOUT_MS)) {
+            return JSON.readValue(body.readAllBytes(), Boolean.class);
         } catch (FileNotFoundException tooOld) {
             return true;
         } catch (IOException silent) {
@@ -224,6 +225,16 @@ final class Peers {
         return positions(partition.replicas(), "/position/" + partition.name() + "/" + partition.topicId());
     }
 
+    /** See {@link Copy#batchesEnd}. */
+    Map<Integer, Position> batchesEnds(Report.Leaderless partition) throws Hold {
+        return positions(partition.replicas(), "/batches/" + partition.name() + "/" + partition.topicId());
+    }
+
+    /** See {@link Handover#send}. */
+    InputStream wholeCopy(int id, Report.Leaderless partition) throws IOException {
+        return open("GET", id, "/copy/" + partition.name() + "/" + partition.topicId(), DISK_TIMEOUT_MS);
+    }
+
     /** Every copy must be heard from, for the silent one may be the only one that is whole. */
     private Map<Integer, Position> positions(List<Integer> ids, String path) throws Hold {
         Map<Integer, Position> positions = new HashMap<>();
@@ -243,18 +254,18 @@ final class Peers {
     }
 
     private byte[] fetch(int id, String path, int timeoutMs) throws IOException {
-        return send("GET", id, path, timeoutMs);
+        try (var body = open("GET", id, path, timeoutMs)) {
+            return body.readAllBytes();
+        }
     }
 
-    private byte[] send(String method, int id, String path, int timeoutMs) throws IOException {
+    private InputStream open(String method, int id, String path, int timeoutMs) throws IOException {
         var url = URI.create("http://" + addresses.get(id) + path).toURL();
         var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
         connection.setRequestMethod(method);
         connection.setConnectTimeout(REPORT_TIMEOUT_MS);
         connection.setReadTimeout(timeoutMs);
-        try (var body = connection.getInputStream()) {
-            return body.readAllBytes();
-        }
+        return connection.getInputStream();
     }
 
     private <T> Optional<T> get(int id, String path, Class<T> type, int timeoutMs) {
