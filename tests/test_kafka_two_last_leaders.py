@@ -18,7 +18,7 @@ def elect(kafka, node, topic):
     def leads():
         with contextlib.suppress(KafkaException):
             admin = kafka.client(AdminClient, node)
-            admin.elect_leaders(ElectionType.UNCLEAN, [TopicPartition(f"{topic}-input", 0)], request_timeout=5).result()
+            admin.elect_leaders(ElectionType.UNCLEAN, [TopicPartition(f"{topic}-input", 0)]).result()
         found = kafka.partitions(node)
         return topic in found and found[topic].leader == node
 
