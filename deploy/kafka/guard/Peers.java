@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -109,6 +111,39 @@ final class Peers {
                 .orElse(List.of());
     }
 
+    /** A node's {@link EpochStarts}. A guard that is too old to be asked has none. */
+    List<EpochStarts.Note> epochStarts(int id) throws Hold {
+        return getUnlessTooOld(id, "/epoch-starts", EpochStarts.Note[].class).map(List::of).orElse(List.of());
+    }
+
+    /** Whether node {@code id} has fetched and saved those of node {@code from}, or is too old ever to do so. */
+    boolean takesEpochStarts(int id, int from) {
+        try (var body = open("POST", id, "/epoch-starts/" + from, DISK_TIMEOUT_MS)) {
+            return JSON.readValue(body.readAllBytes(), Boolean.class);
+        } catch (FileNotFoundException tooOld) {
+            return true;
+        } catch (IOException silent) {
+            return false;
+        }
+    }
+
+    /** Whether nothing listens on the port of a node's guard. */
+    boolean refusesConnections(int id) {
+        try {
+            fetch(id, "/report", REPORT_TIMEOUT_MS);
+            return false;
+        } catch (IOException failure) {
+            return failure instanceof ConnectException;
+        }
+    }
+
+    /** Where a copy's first segment starts. */
+    long start(int id, Report.Leaderless partition) throws Hold {
+        return getUnlessTooOld(id, "/extent/" + partition.name() + "/" + partition.topicId(), Proof.Extent.class)
+                .orElse(Proof.Extent.NOTHING)
+                .start();
+    }
+
     private <T> Optional<T> getUnlessTooOld(int id, String path, Class<T> type) throws Hold {
         try {
             return Optional.of(JSON.readValue(fetch(id, path, DISK_TIMEOUT_MS), type));
@@ -195,6 +230,16 @@ final class Peers {
         return positions(partition.replicas(), "/position/" + partition.name() + "/" + partition.topicId());
     }
 
+    /** See {@link Copy#batchesEnd}. */
+    Map<Integer, Position> batchesEnds(Report.Leaderless partition) throws Hold {
+        return positions(partition.replicas(), "/batches/" + partition.name() + "/" + partition.topicId());
+    }
+
+    /** See {@link Handover#send}. */
+    InputStream wholeCopy(int id, Report.Leaderless partition) throws IOException {
+        return open("GET", id, "/copy/" + partition.name() + "/" + partition.topicId(), DISK_TIMEOUT_MS);
+    }
+
     /** Every copy must be heard from, for the silent one may be the only one that is whole. */
     private Map<Integer, Position> positions(List<Integer> ids, String path) throws Hold {
         Map<Integer, Position> positions = new HashMap<>();
@@ -214,13 +259,18 @@ final class Peers {
     }
 
     private byte[] fetch(int id, String path, int timeoutMs) throws IOException {
-        var url = URI.create("http://" + addresses.get(id) + path).toURL();
-        var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-        connection.setConnectTimeout(REPORT_TIMEOUT_MS);
-        connection.setReadTimeout(timeoutMs);
-        try (var body = connection.getInputStream()) {
+        try (var body = open("GET", id, path, timeoutMs)) {
             return body.readAllBytes();
         }
+    }
+
+    private InputStream open(String method, int id, String path, int timeoutMs) throws IOException {
+        var url = URI.create("http://" + addresses.get(id) + path).toURL();
+        var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setConnectTimeout(REPORT_TIMEOUT_MS);
+        connection.setReadTimeout(timeoutMs);
+        return connection.getInputStream();
     }
 
     private <T> Optional<T> get(int id, String path, Class<T> type, int timeoutMs) {
