@@ -4,6 +4,10 @@
 //! must know where between two records a cell forgot it. Cells therefore forget only when an era
 //! begins, and the control state keeps the offsets at which each began. A record's era follows from
 //! those, and is the same however often the record is read.
+//!
+//! While the log holds all of a table's records, the table can be built from it again, so no era
+//! that the log holds is dropped. Eras grow longer instead, once there are very many. Their number
+//! then follows the logarithm of the log's age.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,8 +19,12 @@ use crate::{ControlState, Cut, Version, ViewId};
 
 /// No era is shorter, however briefly a table remembers its deletions.
 const SHORTEST_MICROS: i64 = 100_000;
-/// A table that has this many begins no new era until its checkpoints have passed the oldest.
-const MOST_KEPT: usize = 256;
+/// A table begins no new era while its checkpoints are this many behind.
+const MOST_UNSAVED: usize = 256;
+/// Once this many eras are kept, new ones are twice as long.
+const FIRST_DOUBLING: usize = 1024;
+/// They double again with each further this many.
+const BETWEEN_DOUBLINGS: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 struct Era {
@@ -34,7 +42,7 @@ impl Era {
     }
 }
 
-/// The latest eras of one table, oldest first.
+/// The eras of one table that a replay may need, oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Eras(Arc<VecDeque<Arc<Era>>>);
 
@@ -54,6 +62,8 @@ impl Eras {
     fn is_over(&self, table: &Table, time_micros: i64) -> bool {
         let remembered = table.remember_deletions_micros;
         let length = (remembered / Table::ERAS_REMEMBERED + 1).max(SHORTEST_MICROS);
+        let doublings = (self.0.len() + BETWEEN_DOUBLINGS).saturating_sub(FIRST_DOUBLING);
+        let length = length.saturating_mul(1 << (doublings / BETWEEN_DOUBLINGS).min(62));
         (self.0.back()).is_none_or(|era| time_micros.saturating_sub(era.time_micros) >= length)
     }
 
@@ -64,6 +74,12 @@ impl Eras {
             eras.pop_back();
         }
         eras.push_back(Arc::new(era));
+    }
+
+    /// Whether too many eras have begun since `saved`, the version that checkpoints cover.
+    fn is_far_ahead_of(&self, saved: Option<Version>) -> bool {
+        let oldest = self.0.len().checked_sub(MOST_UNSAVED);
+        oldest.is_some_and(|oldest| Some(self.0[oldest + 1].version) > saved)
     }
 
     /// Drops the oldest era, if it is over by `version`.
@@ -92,10 +108,14 @@ impl ControlState {
                 continue;
             }
             while eras.drop_oldest(self.retention.origin_version()) {}
-            if eras.0.len() >= MOST_KEPT
-                && !eras.drop_oldest(self.checkpoints.covers([view].into_iter()))
-            {
+            let saved = self.checkpoints.covers([view].into_iter());
+            if eras.is_far_ahead_of(saved) {
                 continue;
+            }
+            // Once some of its records are gone, a replay can only start from a checkpoint.
+            let mut streams = deployment.view.logged_streams();
+            if streams.any(|stream| self.retention.has_trimmed(stream.id)) {
+                while eras.0.len() >= MOST_UNSAVED && eras.drop_oldest(saved) {}
             }
             let before = self.cuts.back().into_iter().flat_map(|it| &it.positions);
             let era = Era {
@@ -108,5 +128,38 @@ impl ControlState {
         }
         let newest = |(view, eras): (&ViewId, &Eras)| Some((*view, eras.0.back()?.number));
         self.eras.iter().filter_map(newest).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_year_of_the_shortest_eras_leaves_few_and_each_is_a_small_part_of_it() {
+        const YEAR_MICROS: i64 = 365 * 86_400 * 1_000_000;
+        let table = Table {
+            columns: Vec::new(),
+            key: Vec::new(),
+            version: Some(0),
+            remember_deletions_micros: 1,
+        };
+        let (mut eras, mut time_micros, mut step) = (Eras::default(), 0, SHORTEST_MICROS);
+        while time_micros < YEAR_MICROS {
+            while !eras.is_over(&table, time_micros + step) {
+                step *= 2;
+            }
+            time_micros += step;
+            let count = eras.0.len() as u64;
+            eras.push(Era {
+                number: Table::FIRST_ERA + count.cast_signed(),
+                version: count,
+                time_micros,
+                offsets: vec![count],
+            });
+            assert!(step == SHORTEST_MICROS || step < time_micros / 256);
+        }
+        assert!(eras.0.len() < 11_000);
+        assert_eq!(eras.at(0, 7), (Table::FIRST_ERA + 7, 8));
     }
 }

@@ -141,6 +141,11 @@ impl Retention {
         (self.origin_for(None)).is_some_and(|origin| origin.point.records.get(&stream) > Some(&0))
     }
 
+    /// Whether some records of the stream with this id lie before the origin.
+    pub(crate) fn has_trimmed(&self, stream: u64) -> bool {
+        (self.origin.as_ref()).is_some_and(|origin| origin.records.get(&stream) > Some(&0))
+    }
+
     /// The first entry of an input partition that must still be in the log.
     pub fn first_kept(&self, partition: u32) -> u64 {
         (self.origin.as_ref()).map_or(0, |origin| origin.first_needed(partition))

@@ -22,7 +22,7 @@
 //!
 //! A slow writer can only add garbage, which a later pass finds because every pass lists the store
 //! again. If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
-//! nothing.
+//! nothing. What a cluster on another copy of the log needs is spared too (see `claims.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,6 +34,8 @@ use skewproof_follower::Archive;
 use skewproof_transfer::{Blobs, Manifest};
 use tokio::time::Instant;
 
+use crate::claims::Claims;
+use crate::marker;
 use crate::writers::Strangers;
 
 /// How much one pass reads in order to find damage in blobs that nothing else is reading.
@@ -54,6 +56,7 @@ pub struct Janitor {
     /// Whether checkpoints in this store may be the only copy of input.
     is_durable: bool,
     strangers: Strangers,
+    claims: Claims,
     /// The blobs that each kept manifest refers to.
     manifests: BTreeMap<Blob, BTreeSet<Blob>>,
     /// The segments of each archive that is in use, or is about to be.
@@ -67,11 +70,12 @@ pub struct Janitor {
 type Uses = BTreeMap<Blob, Vec<(Subject, Version)>>;
 
 impl Janitor {
-    pub fn new(blobs: Blobs, is_durable: bool, strangers: Strangers) -> Self {
+    pub fn new(blobs: Blobs, is_durable: bool, strangers: Strangers, claims: Claims) -> Self {
         Self {
             blobs,
             is_durable,
             strangers,
+            claims,
             manifests: BTreeMap::new(),
             archives: BTreeMap::new(),
             to_scrub: VecDeque::new(),
@@ -96,6 +100,7 @@ impl Janitor {
     ) -> Result<(), Unavailable> {
         let store = self.blobs.store();
         let listing = store.list().await?;
+        let marked = renew_marker(&store, state, &listing).await;
         let mut faults = self.read_manifests(&store, state).await;
         faults.extend(self.read_archives(&store, state).await);
         let (uses, knows_all_uses) = (self.uses(state), faults.is_empty());
@@ -106,9 +111,9 @@ impl Janitor {
         let scrubbed: Vec<_> = scrubbed.collect().await;
         faults.extend((scrubbed.into_iter()).filter_map(|(blob, end)| Some((blob, end.err()?))));
 
-        let is_newest_whole = judge(state, &listing, &uses, &faults, found);
-        if !listing.is_marked() && is_newest_whole {
-            store.mark().await?;
+        let is_newest_whole = judge(state, (&listing, marked), &uses, &faults, found);
+        if marked.is_none() && is_newest_whole {
+            store.mark(marker::newest_version(state)).await?;
         }
         let newest = state.checkpoints.newest_version(Subject::Partitions);
         if self.is_durable && is_newest_whole && found.changes.is_empty() && found.trouble.is_none()
@@ -126,6 +131,10 @@ impl Janitor {
                 .map_or(state.head() + 1, |(cut, _)| cut.version);
             let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
             let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
+            let (mut listing, needed) = (listing, uses.keys().map(Blob::name).collect());
+            (self.claims)
+                .exchange(&store, &mut listing, needed, (state.head(), horizon))
+                .await?;
             let listing = self.strangers.spare(listing);
             store
                 .collect(&listing, &uses.into_keys().collect(), horizon)
@@ -217,11 +226,22 @@ impl Janitor {
     }
 }
 
+/// Brings the store's marker up to date if it may be, and returns the version that it then has.
+async fn renew_marker(store: &Store, state: &ControlState, listing: &Listing) -> Option<Version> {
+    let (marked, newest) = (store.marked().await.ok()??, marker::newest_version(state));
+    let is_due = marked != newest && marker::is_recent_enough(state, listing, marked);
+    // A store that is full must still be cleared, so a failure does not end the pass.
+    match is_due && store.mark(newest).await.is_ok() {
+        true => Some(newest),
+        false => Some(marked),
+    }
+}
+
 /// Adds the consequences of `faults` to `found`. Returns whether every subject's newest checkpoint
 /// is intact.
 fn judge(
     state: &ControlState,
-    listing: &Listing,
+    (listing, marked): (&Listing, Option<Version>),
     uses: &Uses,
     faults: &BTreeMap<Blob, Error>,
     found: &mut Findings,
@@ -243,9 +263,9 @@ fn judge(
                 }
                 Error::Unavailable(why) => {
                     found.trouble = Some(why.to_string());
-                    // The store may have been emptied or replaced, so the next checkpoint must not
+                    // The store may have been emptied or set back, so the next checkpoint must not
                     // use this one as its base.
-                    let is_absent = !listing.is_marked() && !listing.has(*blob);
+                    let is_absent = marked < Some(blob.version) && !listing.has(*blob);
                     (is_absent && is_newest && checkpoints.trusted(subject).is_some())
                         .then_some(CheckpointChange::Distrust(subject, version))
                 }

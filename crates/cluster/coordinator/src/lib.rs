@@ -16,6 +16,7 @@
 mod announcements;
 mod builds;
 mod checkpoints;
+mod claims;
 mod clock;
 mod controller;
 mod cuts;
@@ -26,6 +27,7 @@ mod janitor;
 mod lag;
 mod laggards;
 mod liveness;
+mod marker;
 mod membership;
 mod overview;
 mod placement;
@@ -54,6 +56,7 @@ use skewproof_transfer::{Blobs, Jobs};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use crate::claims::Claims;
 use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
@@ -117,6 +120,7 @@ pub async fn run(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
         Strangers::new(writers.clone(), policy.checkpoint_interval),
+        Claims::new(log.clone(), endpoint.node().incarnation, writers.clone()),
     );
     let coordinator = Coordinator {
         decider: Decider::new(

@@ -1,4 +1,5 @@
-//! Keeps the janitor from deleting the blobs of a cluster that runs on another copy of this log.
+//! Keeps the janitor from deleting the blobs of a cluster that runs on another copy of this log, and
+//! that has not said what it needs (see `claims.rs`), for example because it runs an earlier build.
 //!
 //! Two such clusters have one id, so in a shared store they use one folder, and each one's blobs
 //! are garbage to the other. A blob's id shows who wrote it, because a node counts its ids up from
@@ -29,10 +30,19 @@ impl Writers {
         self.0.borrow_mut().insert(node.incarnation);
     }
 
-    fn has_written(&self, id: u64) -> bool {
-        let range = id.saturating_sub(IDS_OF_A_NODE)..id;
-        self.0.borrow().range(range).next().is_some()
+    pub fn all(&self) -> BTreeSet<u64> {
+        self.0.borrow().clone()
     }
+
+    fn has_written(&self, id: u64) -> bool {
+        writer_among(&self.0.borrow(), id).is_some()
+    }
+}
+
+/// Which of these incarnations wrote the blob with this id, if any.
+pub fn writer_among(incarnations: &BTreeSet<u64>, id: u64) -> Option<u64> {
+    let range = id.saturating_sub(IDS_OF_A_NODE)..id;
+    incarnations.range(range).next_back().copied()
 }
 
 pub struct Strangers {
@@ -65,7 +75,7 @@ impl Strangers {
     /// The part of a pass's listing whose garbage may be deleted.
     pub fn spare(&mut self, listing: Listing) -> Listing {
         let mut own = listing.clone();
-        let mut blobs = own.take_out(|id| !self.writers.has_written(id));
+        let mut blobs = own.take_out(|(_, id)| !self.writers.has_written(id));
         blobs.retain(|(version, _)| Some(*version) > self.first_head);
         if !blobs.is_subset(&self.later_blobs) && self.seen_at.replace(Instant::now()).is_none() {
             tracing::warn!(

@@ -26,6 +26,8 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::BlobName;
+
 /// Raised whenever the meaning of stored bytes changes, including the encoding of any value that
 /// is saved. It has nothing to do with the format of messages or of the log.
 pub(crate) const FORMAT: u8 = 1;
@@ -57,6 +59,11 @@ impl Blob {
     /// Its compressed size, without parity.
     pub fn bytes(&self) -> u64 {
         self.length
+    }
+
+    /// Its version and id.
+    pub fn name(&self) -> BlobName {
+        (self.version, self.id)
     }
 
     /// The names of each stripe's objects. The last of a stripe is its parity.

@@ -11,8 +11,8 @@
 //! 3. A read returns what was saved or fails. It never returns anything else.
 //! 4. One damaged, unreadable or missing object costs nothing. It is rebuilt from parity, and
 //!    written again.
-//! 5. A blob is called [damaged](Error::Damaged) only on proof. A store that is down, or that is
-//!    not the one that the cluster wrote to, is [unavailable](Error::Unavailable).
+//! 5. A blob is called [damaged](Error::Damaged) only on proof. A store that is down, that is
+//!    out of date, or that is not the one that the cluster wrote to, is [unavailable](Error::Unavailable).
 //!
 //! This crate knows nothing of views, cells or the log.
 //!
@@ -20,14 +20,17 @@
 //! crate decides what to save, and the coordinator decides what to delete.
 
 mod backend;
+mod claim;
 mod format;
 mod listing;
+mod marker;
 mod objects;
 mod s3;
 mod spread;
 mod store;
 
 pub use backend::{Location, open};
+pub use claim::{BlobName, Claim};
 pub use format::Blob;
 pub use listing::Listing;
 pub use objects::{MemoryObjects, Objects, Unavailable};

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::Blob;
 use crate::format::blob_of;
-use crate::store::MARKER;
+use crate::marker::MARKER;
+use crate::{Blob, BlobName, claim};
 
 /// The names of one cluster's objects.
 #[derive(Clone)]
@@ -21,12 +21,21 @@ impl Listing {
         blob.stripes().flatten().all(|name| self.0.contains(&name))
     }
 
-    /// Leaves out the blobs whose ids are `chosen`, so that they are no garbage. Returns the
-    /// version and the id of each.
-    pub fn take_out(&mut self, chosen: impl Fn(u64) -> bool) -> BTreeSet<(u64, u64)> {
+    /// The blobs of which some object is there.
+    pub fn blobs(&self) -> BTreeSet<BlobName> {
+        self.0.iter().filter_map(|name| blob_of(name)).collect()
+    }
+
+    /// The names of the [claims](crate::Claim).
+    pub fn claims(&self) -> impl Iterator<Item = &String> {
+        (self.0.iter()).filter(|name| name.starts_with(claim::PREFIX))
+    }
+
+    /// Leaves out the blobs that are `chosen`, so that they are no garbage, and returns them.
+    pub fn take_out(&mut self, chosen: impl Fn(BlobName) -> bool) -> BTreeSet<BlobName> {
         let mut blobs = BTreeSet::new();
         self.0.retain(|name| {
-            let blob = blob_of(name).filter(|(_, id)| chosen(*id));
+            let blob = blob_of(name).filter(|blob| chosen(*blob));
             blobs.extend(blob);
             blob.is_none()
         });

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::store::MARKER;
+use crate::marker::MARKER;
 use crate::{Objects, Unavailable};
 
 /// Two or more servers, in an order that must never change.
@@ -52,7 +52,8 @@ impl Objects for Spread {
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable> {
         let copies = self.copies(key);
         let found = try_join_all(copies.iter().map(|(server, key)| server.get(key))).await?;
-        Ok(found.into_iter().reduce(Option::and).flatten())
+        // The store is only as recent as its oldest marker.
+        Ok(found.into_iter().min().flatten())
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {
@@ -93,7 +94,7 @@ mod tests {
         };
         let (value, right) = (Vec::from_iter(0..4000_u32), store(&[0, 1, 2]));
         let blob = right.put(1, 1, value.clone()).await.unwrap();
-        right.mark().await.unwrap();
+        right.mark(1).await.unwrap();
         assert!(servers.iter().all(|server| server.contents().len() > 20));
         assert_eq!(right.get::<Vec<u32>>(blob).await.unwrap(), value);
 

@@ -1,12 +1,12 @@
 //! Saves, reads, repairs and deletes blobs.
 //!
-//! Objects never change their meaning: a name stands for the same bytes for ever. So any number of
+//! Shards never change their meaning: a name stands for the same bytes for ever. So any number of
 //! nodes may repair one object at once, and a write that lands late is harmless. At worst it brings
 //! back garbage, which the next collection removes.
 //!
 //! A missing object proves nothing by itself, because a disk that is not mounted and a mistyped
 //! bucket look the same as a loss. Each cluster therefore keeps a *marker* among its objects, and
-//! only a store that has the marker can show that a blob is damaged.
+//! only a store whose marker is as recent as a blob can show that the blob is damaged.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,15 +20,17 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::Handle;
 
 use crate::format::{self, Blob, FORMAT, Shard};
-use crate::{Listing, Objects, Unavailable};
+use crate::marker::{self, MARKER};
+use crate::{Claim, Listing, Objects, Unavailable};
 
-pub(crate) const MARKER: &str = "cluster";
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a request about all of a cluster's objects.
 const BULK_TIMEOUT: Duration = Duration::from_secs(300);
 const WRITES_AT_ONCE: usize = 4;
+/// A shard counts as lost only if it is missing or damaged in this many further reads.
+const REREADS: usize = 8;
 
 /// Why a blob could not be read.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -129,7 +131,7 @@ impl Store {
             if found.iter().any(Result::is_err) {
                 found.extend(self.read_shards(parity).await);
                 // The read succeeds even if the store is too full to accept the repaired object.
-                if let Some((name, object)) = self.rebuild(&names, &mut found).await? {
+                if let Some((name, object)) = self.rebuild(blob, &names, &mut found).await? {
                     let _logged = self.repair(name, object).await;
                 }
             }
@@ -143,17 +145,34 @@ impl Store {
     pub async fn scrub(&self, blob: Blob) -> Result<(), Error> {
         for names in blob.stripes() {
             let mut found = self.read_shards(&names).await;
-            if let Some((name, object)) = self.rebuild(&names, &mut found).await? {
+            if let Some((name, object)) = self.rebuild(blob, &names, &mut found).await? {
                 self.repair(name, object).await?;
             }
         }
         Ok(())
     }
 
-    /// Notes in the store that it is the one that holds this cluster's checkpoints.
-    pub async fn mark(&self) -> Result<(), Unavailable> {
-        let text = "This folder holds the checkpoints of one Skewproof cluster.\n";
-        self.write_verified(MARKER, text.into()).await
+    /// Notes in the store that it is the one that holds this cluster's checkpoints up to `version`.
+    pub async fn mark(&self, version: u64) -> Result<(), Unavailable> {
+        (self.write_verified(MARKER, marker::text(version).into())).await
+    }
+
+    /// The version in the store's marker, if it has one.
+    pub async fn marked(&self) -> Result<Option<u64>, Unavailable> {
+        let bytes = self.read(MARKER).await?;
+        Ok(bytes.and_then(|bytes| marker::version(&bytes)))
+    }
+
+    /// Writes or replaces the claim with this name.
+    pub async fn put_claim(&self, name: &str, claim: &Claim) -> Result<(), Unavailable> {
+        self.write_verified(name, claim.seal(name)).await
+    }
+
+    /// The claim with this name, if there is one.
+    pub async fn claim(&self, name: &str) -> Result<Option<Claim>, Error> {
+        let damaged = || Error::Damaged(format!("{} is damaged", self.key(name)));
+        let unseal = |object| Claim::unseal(name, &object).ok_or_else(damaged);
+        self.read(name).await?.map(unseal).transpose()
     }
 
     /// The cluster's objects.
@@ -182,6 +201,7 @@ impl Store {
     /// Fills the gap in a whole stripe, if it has one, and returns the object that belongs there.
     async fn rebuild<'a>(
         &self,
+        blob: Blob,
         names: &'a [String],
         stripe: &mut [Found],
     ) -> Result<Option<(&'a str, Bytes)>, Error> {
@@ -194,37 +214,50 @@ impl Store {
                 stripe[gap] = Ok(shard.into());
                 Ok(Some((&names[gap], object)))
             }
-            _ => Err(self.diagnose(names, stripe).await),
+            _ => Err(self.diagnose(blob, names, stripe).await),
         }
     }
 
     /// Whether a stripe with several gaps is beyond repair, or only out of reach.
-    async fn diagnose(&self, names: &[String], stripe: &[Found]) -> Error {
-        let lost = |stripe: &[Found]| {
-            let shards = names.iter().zip(stripe);
-            let lost = shards.filter(|(_, found)| matches!(found, Err(Gap::Lost)));
-            Vec::from_iter(lost.map(|(name, _)| self.key(name)))
-        };
+    async fn diagnose(&self, blob: Blob, names: &[String], stripe: &[Found]) -> Error {
+        let mut lost = lost_among(names, stripe);
         let mut gaps = stripe.iter().filter_map(|found| found.as_ref().err());
-        if lost(stripe).len() < 2
+        if lost.len() < 2
             && let Some(Gap::Unreadable(why)) = gaps.find(|gap| !matches!(gap, Gap::Lost))
         {
             return why.clone().into();
         }
-        let why = format!("{} are damaged or missing", lost(stripe).join(" and "));
-        let doubt = match self.read(MARKER).await {
-            // The right store may have come back only just now, so it is asked again.
-            Ok(Some(_)) if lost(&self.read_shards(names).await).len() >= 2 => {
-                return Error::Damaged(why);
+        let keys = Vec::from_iter(lost.iter().map(|name| self.key(name)));
+        let why = format!("{} are damaged or missing", keys.join(" and "));
+        // The store may go wrong or come right at any moment, so the marker is read on both sides
+        // of the further reads.
+        if let Err(doubt) = self.check_marker(blob, &why).await {
+            return doubt.into();
+        }
+        for _ in 0..REREADS {
+            lost = lost_among(&lost, &self.read_shards(&lost).await);
+            if lost.len() < 2 {
+                return Unavailable(format!("{why} at times")).into();
             }
-            Ok(Some(_)) => Unavailable(format!("{why} at times")),
-            Ok(None) => Unavailable(format!(
-                "{why}, and so is {}: is this the store that the cluster wrote to?",
-                self.key(MARKER)
-            )),
-            Err(error) => error,
-        };
-        doubt.into()
+        }
+        match self.check_marker(blob, &why).await {
+            Ok(()) => Error::Damaged(why),
+            Err(doubt) => doubt.into(),
+        }
+    }
+
+    /// Fails unless the marker shows that this store was given `blob`, which `fault` describes.
+    async fn check_marker(&self, blob: Blob, fault: &str) -> Result<(), Unavailable> {
+        let marker = self.key(MARKER);
+        match self.marked().await? {
+            Some(version) if version >= blob.version => Ok(()),
+            Some(version) => Err(Unavailable(format!(
+                "{fault}, and {marker} dates from version {version}: is this an old copy of the store?"
+            ))),
+            None => Err(Unavailable(format!(
+                "{fault}, and so is {marker}: is this the store that the cluster wrote to?"
+            ))),
+        }
     }
 
     async fn repair(&self, name: &str, object: Bytes) -> Result<(), Unavailable> {
@@ -287,6 +320,11 @@ impl Store {
     fn key(&self, name: &str) -> String {
         format!("{}/{name}", self.folder)
     }
+}
+
+fn lost_among(names: &[String], shards: &[Found]) -> Vec<String> {
+    let lost = (names.iter().zip(shards)).filter(|(_, found)| matches!(found, Err(Gap::Lost)));
+    lost.map(|(name, _)| name.clone()).collect()
 }
 
 async fn within<T>(

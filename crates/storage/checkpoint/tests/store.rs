@@ -63,7 +63,7 @@ async fn a_loss_is_believed_only_of_a_store_that_has_the_marker() {
         store.get::<Bytes>(blob).await,
         Err(Error::Unavailable(_))
     ));
-    store.mark().await.unwrap();
+    store.mark(1).await.unwrap();
     assert!(matches!(
         store.get::<Bytes>(blob).await,
         Err(Error::Damaged(_))
@@ -77,7 +77,7 @@ async fn one_file_that_gives_errors_is_repaired_and_two_are_waited_for() {
     let store = open(&Location::Folder(folder.path().into()), None)
         .unwrap()
         .of_cluster(1);
-    store.mark().await.unwrap();
+    store.mark(1).await.unwrap();
     let blob = store.put(1, 2, 'a').await.unwrap();
     // A link to itself cannot be opened, even by root.
     let spoil = |place| {
@@ -113,7 +113,7 @@ async fn collection_spares_live_blobs_later_blobs_and_other_clusters() {
     let folder = tempfile::tempdir().unwrap();
     let all = open(&Location::Folder(folder.path().into()), None).unwrap();
     let (store, other) = (all.of_cluster(1), all.of_cluster(2));
-    store.mark().await.unwrap();
+    store.mark(1).await.unwrap();
     let live = store.put(1, 1, 'a').await.unwrap();
     let dead = store.put(1, 2, 'b').await.unwrap();
     let later = store.put(5, 3, 'c').await.unwrap();

@@ -86,6 +86,12 @@ pub trait Log: Send + Sync {
     /// Lets the log drop the entries before an offset. It may keep more.
     async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError>;
 
+    /// A number for where this log is kept. It survives a restart, and a copy that is kept elsewhere
+    /// has another, although its entries are the same.
+    async fn place(&self) -> Result<u64, LogError> {
+        Ok(0)
+    }
+
     /// The damaged copies that this process's readers have met. Each is read again first, and is
     /// forgotten if it has been mended.
     async fn damage(&self) -> Vec<Damage> {

@@ -210,6 +210,13 @@ impl Log for Client {
         }
     }
 
+    async fn place(&self) -> Result<u64, LogError> {
+        match self.call(Topic::Control, Request::Place, &[]).await? {
+            Reply::Place(place) => Ok(place),
+            other => Err(other.into_error()),
+        }
+    }
+
     async fn trim(&self, partition: Partition, before: u64) -> Result<(), LogError> {
         let request = Request::Trim { partition, before };
         match self.call(partition.topic, request, &[]).await? {

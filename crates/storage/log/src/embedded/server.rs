@@ -105,6 +105,7 @@ fn serve_connection(store: &Store, connection: Blocking) -> io::Result<()> {
                 }
                 store.append(partition, entry).map(Reply::Appended)
             }
+            Request::Place => Ok(Reply::Place(store.place)),
             Request::Bounds(partition) => {
                 let ledger = store.ledger(partition);
                 ledger.map(|ledger| Reply::Bounds(ledger.bounds()))

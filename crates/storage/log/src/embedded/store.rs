@@ -6,12 +6,14 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, TryLockError},
     io,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::{
         Arc,
         mpsc::{SyncSender, sync_channel},
     },
     thread,
+    time::UNIX_EPOCH,
 };
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +63,8 @@ impl Label {
 
 pub struct Store {
     pub label: Label,
+    /// See [`crate::Log::place`].
+    pub place: u64,
     partitions: BTreeMap<Partition, (Arc<Ledger>, SyncSender<Append>)>,
 }
 
@@ -86,6 +90,7 @@ impl Store {
         };
         let mut store = Self {
             label,
+            place: place_of(&path)?,
             partitions: BTreeMap::new(),
         };
         for partition in label.partitions.all() {
@@ -125,6 +130,15 @@ impl Store {
         let found = self.partitions.get(&partition);
         found.ok_or_else(|| partition.unknown())
     }
+}
+
+/// When the label's file was created, or its inode if the file system does not say. Renaming a
+/// directory keeps both, and no tool that copies files can.
+fn place_of(label: &Path) -> io::Result<u64> {
+    let file = fs::metadata(label)?;
+    let created = (file.created().ok()).and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    let created = created.filter(|since| !since.is_zero());
+    Ok(created.map_or(file.ino(), |since| since.as_nanos() as u64))
 }
 
 fn take_ownership(dir: &Path) -> Result<File, LogError> {

@@ -38,6 +38,7 @@ pub enum Request {
         partition: Partition,
         from: u64,
     },
+    Place,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub enum Reply {
     /// Followed by this many records, as they are on disk. Zero is a heartbeat.
     Records(u64),
     Failed(LogError),
+    Place(u64),
 }
 
 pub fn encode(message: &impl Serialize) -> io::Result<Vec<u8>> {

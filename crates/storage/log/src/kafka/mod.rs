@@ -40,6 +40,7 @@ const MOST_READERS: usize = 3;
 
 struct KafkaLog {
     counts: Partitions,
+    place: u64,
     producers: [Producers; Topic::ALL.len()],
     copies: Arc<Copies>,
 }
@@ -67,6 +68,7 @@ pub async fn open(
     };
     let log = Arc::new(KafkaLog {
         counts,
+        place: place_of(brokers, prefix),
         producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
         copies: Arc::new(Copies {
             consumers: Topic::ALL.map(|topic| Consumers::new(brokers, topic, topics.name(topic))),
@@ -118,6 +120,10 @@ impl Log for KafkaLog {
         self.copies.clone().read(partition, from)
     }
 
+    async fn place(&self) -> Result<u64, LogError> {
+        Ok(self.place)
+    }
+
     async fn damage(&self) -> Vec<Damage> {
         let copies = &self.copies;
         copies.damage.review(|damage| copies.is_gone(damage)).await
@@ -138,6 +144,13 @@ impl Log for KafkaLog {
             .trim(partition, before.min(held.end))
             .await
     }
+}
+
+/// A checksum of the topics' prefix, and of the brokers' addresses in any order.
+fn place_of(brokers: &Brokers, prefix: &str) -> u64 {
+    let mut addresses = Vec::from_iter(brokers.addresses.split(',').map(str::trim));
+    addresses.sort_unstable();
+    crc32fast::hash(format!("{}/{prefix}", addresses.join(",")).as_bytes()).into()
 }
 
 /// The key of an entry's message.

@@ -1,14 +1,11 @@
-"""What a table can still lose after it has forgotten a deletion. The test is expected to fail until its bug is fixed."""
+"""A table that is built from the log again, long after it has forgotten a deletion."""
 
 import time
-
-import pytest
 
 from harness import Cluster, eventually, patiently
 from test_checkpoints import objects
 
 
-@pytest.mark.xfail(reason="the control state keeps only the last 256 eras, and the log can be older", strict=False)
 def test_a_row_that_came_back_long_ago_survives_the_loss_of_all_checkpoints(tmp_path):
     with Cluster(tmp_path, "--checkpoint-interval-ms", 1000) as cluster:
         def run(statement):

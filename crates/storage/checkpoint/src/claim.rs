@@ -1,0 +1,50 @@
+//! What one cluster needs of a folder that it may share with a copy of itself. No I/O happens here.
+//!
+//! A claim is one object, sealed as a shard is. Unlike a shard, it is replaced from time to time.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{self, Shard};
+
+pub(crate) const PREFIX: &str = "claim-";
+
+/// A blob's version and id, which are all that its objects' names tell of it.
+pub type BlobName = (u64, u64);
+
+/// A leader's statement of what its cluster needs. One that is out of date still covers every blob
+/// that the cluster will ever need, by `needed` or by `horizon`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Claim {
+    /// The incarnation of the coordinator that wrote it.
+    pub author: u64,
+    /// The newest version in its log.
+    pub head: u64,
+    /// The blobs that its checkpoints and archives refer to.
+    pub needed: BTreeSet<BlobName>,
+    /// It may come to need any blob that its nodes write for this version, or for a later one.
+    pub horizon: u64,
+    /// The incarnations of its nodes.
+    pub writers: BTreeSet<u64>,
+}
+
+impl Claim {
+    /// The name of the claim for the log at `place`.
+    pub fn name(place: u64) -> String {
+        format!("{PREFIX}{place:016x}")
+    }
+
+    pub(crate) fn seal(&self, name: &str) -> Bytes {
+        let bytes = postcard::to_extend(self, Vec::new()).expect("a Vec takes any write");
+        format::seal(name, &bytes)
+    }
+
+    pub(crate) fn unseal(name: &str, object: &Bytes) -> Option<Self> {
+        match format::unseal(name, object) {
+            Shard::Intact(bytes) => postcard::from_bytes(&bytes).ok(),
+            Shard::Damaged | Shard::OtherFormat(_) => None,
+        }
+    }
+}

@@ -1,0 +1,54 @@
+"""A store that holds the only copy of the input, and that for a while shows old or wrong contents."""
+
+import re
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Cluster, eventually
+from test_checkpoints import QUICK, Counts, coordinator_output, objects
+
+
+@pytest.mark.parametrize("fault", ["an old snapshot", "one answer for every object"])
+def test_nothing_is_given_up_while_the_store_misleads_a_recovery(tmp_path, fault):
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        counts, wrong, right = Counts(cluster), tmp_path / "wrong", tmp_path / "right"
+        counts.await_trimming()
+        cluster.crash()
+        [own] = (tmp_path / "checkpoints").iterdir()
+        shutil.copytree(own, wrong)
+        if fault == "an old snapshot":
+            cluster.start()
+            counts.await_checkpoints(6)
+            cluster.crash()
+        else:
+            for path in wrong.iterdir():
+                path.write_text("<html>Down for maintenance</html>")
+        own.rename(right)
+        wrong.rename(own)
+        said_before = len(coordinator_output(cluster))
+        with ThreadPoolExecutor() as pool:
+            starting = pool.submit(cluster.start)
+            verdict = eventually(lambda: re.search("is this |beyond repair", coordinator_output(cluster)[said_before:]))
+            own.rename(wrong)
+            right.rename(own)
+            starting.result()
+        assert verdict[0] == "is this "
+        counts.check()
+        counts.await_checkpoints()
+
+
+def test_a_store_that_has_lost_only_its_last_writes_serves_the_checkpoint_before(tmp_path):
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        counts, folder = Counts(cluster), tmp_path / "checkpoints"
+        counts.await_trimming()
+        cluster.crash()
+        newest = max(int(path.name.split("-")[0]) for path in objects(folder))
+        for path in folder.glob(f"*/{newest}-*"):
+            path.unlink()
+        [marker] = folder.glob("*/cluster")
+        marker.write_text(re.sub(r"\d+", str(newest - 1), marker.read_text()))
+        cluster.start()
+        counts.check()
+        counts.await_checkpoints()

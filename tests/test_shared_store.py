@@ -1,0 +1,69 @@
+"""Two clusters on copies of one log, which have been given the same checkpoint store."""
+
+import shutil
+from copy import copy as shallow_copy
+
+from harness import eventually
+from test_checkpoints import QUICK, Counts, objects
+from test_identity import await_checkpoints, back_up, checkpointed, define, small
+
+
+def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        original.kill("coordinator-0")
+        back_up(original, tmp_path / "copy")
+    originals = set(tmp_path.glob("store/*/*-*.*.?"))
+    with small(tmp_path / "copy", *flags) as copy:
+        await_checkpoints(copy, 5)
+    assert originals & set(tmp_path.glob("store/*/*")) == originals
+
+
+def test_a_copy_that_restarts_keeps_the_checkpoints_of_an_original_whose_versions_are_behind(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        back_up(original, tmp_path / "copy")
+        await_checkpoints(original, 3)
+        newest = checkpointed(original)
+    originals = set(tmp_path.glob("store/*/*-*.*.?"))
+    with small(tmp_path / "copy", *flags) as copy:
+        while checkpointed(copy) <= newest:
+            await_checkpoints(copy, 1)
+        await_checkpoints(copy, 5)
+    with small(tmp_path / "copy", *flags) as copy:
+        await_checkpoints(copy, 5)
+    assert originals <= set(tmp_path.glob("store/*/*"))
+
+
+def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_again(tmp_path):
+    store = tmp_path / "store"
+    flags = [*QUICK, "--checkpoints", store]
+    with small(tmp_path / "original", *flags) as original:
+        originals = Counts(original)
+        originals.await_trimming()
+    shutil.copytree(tmp_path / "original/log", tmp_path / "copy/log")
+    [originals_claim] = store.glob("*/claim-*")
+    copys = shallow_copy(originals)
+    copys.counts = originals.counts.copy()
+
+    for counts, name in [(copys, "copy"), (originals, "original"), (copys, "copy")]:
+        with small(tmp_path / name, *flags) as counts.cluster:
+            counts.check()
+            counts.await_checkpoints(6)
+
+    # A restart has left no claim behind. Each checkpoint writes at least 14 objects.
+    assert len(list(store.glob("*/claim-" + "?" * 16))) == 2
+    with small(tmp_path / "original", *flags) as originals.cluster:
+        originals.check()
+        before = set(objects(store))
+        originals.await_checkpoints(10)
+        eventually(lambda: len(set(objects(store)) - before) < 100)
+    with small(tmp_path / "copy", *flags) as copys.cluster:
+        copys.check()
+        before = set(objects(store))
+        originals_claim.unlink()
+        copys.await_checkpoints(6)
+        eventually(lambda: not before & set(objects(store)))
