@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import Cluster, eventually
-from test_checkpoints import QUICK, Counts, coordinator_output, objects
+from harness import Cluster, eventually, patiently
+from test_checkpoints import QUICK, Counts, checkpoints, coordinator_output, objects
 
 
 @pytest.mark.parametrize("fault", ["an old snapshot", "one answer for every object"])
@@ -52,3 +52,22 @@ def test_a_store_that_has_lost_only_its_last_writes_serves_the_checkpoint_before
         cluster.start()
         counts.check()
         counts.await_checkpoints()
+
+
+def test_a_table_that_was_saved_while_empty_is_built_from_the_whole_log(tmp_path):
+    """The log's origin moves to that first checkpoint, although nothing lies before it."""
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        def await_checkpoint():
+            before = checkpoints(cluster).get("t", (0,))[0]
+            patiently(lambda: cluster.sql("INSERT INTO t VALUES (1)"))
+            eventually(lambda: checkpoints(cluster).get("t", (0,))[0] > before)
+
+        cluster.sql("CREATE TABLE t (a INT)")
+        eventually(lambda: checkpoints(cluster).get("t", (0,))[0])
+        for _ in range(8):
+            await_checkpoint()
+        cluster.crash()
+        for path in objects(tmp_path / "checkpoints"):
+            path.unlink()
+        cluster.start()
+        cluster.await_rows("SELECT count(*) FROM t", [(8,)])

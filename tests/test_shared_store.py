@@ -4,7 +4,7 @@ import shutil
 from copy import copy as shallow_copy
 
 from harness import eventually
-from test_checkpoints import QUICK, Counts, objects
+from test_checkpoints import QUICK, Counts, checkpoints, objects
 from test_identity import await_checkpoints, back_up, checkpointed, define, small
 
 
@@ -61,9 +61,17 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
         before = set(objects(store))
         originals.await_checkpoints(10)
         eventually(lambda: len(set(objects(store)) - before) < 100)
+    newest = max(int(path.name.split("-")[0]) for path in objects(store))
+
+    # Unclaimed objects for versions that the copy has yet to reach would stay for ten minutes.
     with small(tmp_path / "copy", *flags) as copys.cluster:
         copys.check()
-        before = set(objects(store))
-        originals_claim.unlink()
+        while checkpoints(copys.cluster)[None][0] <= newest:
+            copys.await_checkpoints(1)
+    originals_claim.unlink()
+    before = set(objects(store))
+    with small(tmp_path / "copy", *flags) as copys.cluster:
+        copys.check()
         copys.await_checkpoints(6)
-        eventually(lambda: not before & set(objects(store)))
+        # Only the pages of the view that never changes may still be those from before.
+        eventually(lambda: len(before & set(objects(store))) < 14)

@@ -205,7 +205,7 @@ impl ControlState {
     pub(crate) fn starts_after(&self, view: &View, origin: Option<Origin<'_>>) -> bool {
         origin.is_none_or(|origin| {
             (0..self.layout.assignment.len() as u32).all(|partition| {
-                self.before_streams(view, partition).offset > origin.point.first_needed(partition)
+                !(origin.point).is_after(partition, self.before_streams(view, partition))
             })
         })
     }

@@ -113,6 +113,11 @@ impl TrimPoint {
         position.map_or(0, |position| position.offset.saturating_sub(1))
     }
 
+    /// Whether some entry of an input partition that follows the prefix `birth` lies before it.
+    pub fn is_after(&self, partition: u32, birth: Position) -> bool {
+        (self.positions.get(partition as usize)).is_some_and(|it| it.offset > birth.offset)
+    }
+
     fn age(&self, time_micros: i64) -> i64 {
         time_micros.saturating_sub(self.time_micros)
     }

@@ -405,7 +405,7 @@ fn from_checkpoint_and_log(
                 partition_state: saved.partitions[index],
                 offset: saved.positions[index].offset,
             },
-            (None, Some(origin)) if birth.offset <= origin.point.first_needed(partition) => {
+            (None, Some(origin)) if origin.point.is_after(partition, birth) => {
                 let archive = origin.archives.get(index).copied();
                 ReplayStart::Origin(origin.point.partitions[index], archive)
             }

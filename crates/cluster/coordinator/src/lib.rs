@@ -327,6 +327,11 @@ impl Coordinator {
             "a layout"
         );
         for (id, member) in &new.workers {
+            // A copy of the log lists its original's workers, which know their coordinators only by
+            // address. A member of this cluster is sent the layout once it is heard.
+            if self.decider.liveness.heard(&member.node).is_none() {
+                continue;
+            }
             let news = if old.workers.contains_key(id) {
                 patch
             } else {

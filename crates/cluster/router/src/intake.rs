@@ -165,9 +165,9 @@ pub async fn starting_point(
             continue;
         };
         let reading = blobs.read(*blob);
-        let read = match state.retention.origin {
-            Some(_) => Ok(reading.await),
-            None => timeout(timing::STORE_TIMEOUT, reading).await,
+        let read = match state.retention.first_kept(partition) {
+            0 => timeout(timing::STORE_TIMEOUT, reading).await,
+            _ => Ok(reading.await),
         };
         let Ok(read) = read else {
             tracing::warn!("reading input partition {partition} from its start");
