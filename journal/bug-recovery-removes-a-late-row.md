@@ -15,16 +15,22 @@ The rows that a cell gains in a migration are treated in the same way.
 
 **The cost.**
 
-- The stored format is now 24, and that of messages 15. The control state holds up to 256 lists of offsets for each table that has a version column.
+- The stored format is now 24, and that of messages 15. The control state holds a list of offsets for each era of each table that has a version column.
 - A deletion is remembered up to a quarter longer, and for at least 0.4 s. An era's deletions are all forgotten in one version.
 - A table forgets nothing while its checkpoints are more than 256 eras behind.
 - A build holds one more row for each existing key and each era in which it changed, and applies them in its first readable version. With 3 million keys, a million changes a second and a busy machine, the slowest write of a run with a dozen migrations took 1.1 to 1.6 s to show, against 0.2 to 0.3 s before.
   At first it held every change, about 110 bytes each, so that a replay's memory grew with the log. `test_a_replay_takes_memory_for_the_keys_that_changed_and_not_for_every_change` guards against that.
 
-## What remains
+## Old eras
 
-Eras that the checkpoints have passed are dropped once there are 256, although the log may still be whole. If all the table's checkpoints are then lost, it is built from the log,
-and the dropped eras count as one. A row that came back in them is removed, as before. With the default of an hour, that row must be over 64 hours old.
+**How it showed.** The same row was removed when all the table's checkpoints were lost more than 256 eras later, and the table was built from the log.
 
-Keeping every era would let the control state grow for ever, and beginning none would do the same to the cells. The fix is to move old eras to the log's own store, or to
-mark them in the input partitions. `tests/test_known_issues_deletions.py` shows the bug.
+**The cause.** Eras that the checkpoints had passed were dropped once there were 256, although the log was still whole. The dropped eras counted as one.
+
+**The fix.** No era is dropped while the log holds all the table's records. To keep the control state small, eras double in length once 1,024 are kept, and again after every 512 more.
+Keeping old eras in the checkpoint store would not do, since they are needed just when that is lost.
+
+**The tests.** `tests/test_old_eras.py`, and the unit test in `eras.rs` for the bound.
+
+**The cost.** No format has changed. A table that is written to for a year, in a log that is never trimmed, keeps about 3,500 eras with the default of an hour, and under 11,000 with any setting.
+Such a table remembers a deletion for up to 1% of its age if that is longer than `remember_deletions`, and so uses more memory. With the default, that begins after ten days. It ends when the log is trimmed.

@@ -2,24 +2,33 @@
 
 ## How it showed
 A cluster on a copy of the log was given the original's checkpoint store. Within seconds the original found its objects missing. With trimmed
-input, that loses views and tables.
+input, that loses views and tables. The original did the same to the copy.
 
 ## The cause
-Both have one id, and so one folder, where each one's objects are garbage to the other.
+Both have one id, and so one folder, where each one's objects are garbage to the other. A copy whose original is down has the very entries of a
+cluster that has been restarted, and that must delete its old checkpoints.
 
 ## The fix
-A blob's id shows which node wrote it. A leader that finds blobs for new versions from nodes that it has never heard deletes none of such nodes' blobs,
-until ten minutes have passed without another (`coordinator/src/writers.rs`).
+The entries cannot tell the two apart, but the log's *place* can. For the embedded log, that is when its label's file was created, which no copy of a file keeps.
+For Kafka, it is the addresses and the prefix.
+
+- Each leader keeps a [reservation](../crates/cluster/coordinator/src/reservations.rs) in the store, named after its log's place. It lists the blobs that the cluster needs, and the nodes that write for it.
+  A janitor spares what any other reservation covers. Reservations never expire, so it does not matter who is down, or for how long. A restart replaces its own, and the store shrinks as before.
+- A leader may find a reservation under its own name that its history cannot explain: it is for a later version, or it replaces the leader's own. It then keeps that under another name.
+- An earlier build reserves nothing. So a leader that finds blobs for new versions from nodes that it has never heard also keeps all such nodes' blobs,
+  until ten minutes have passed without another (`coordinator/src/writers.rs`).
 
 ## What remains
-A copy whose original is down, and has written nothing since, looks just like a cluster that has been restarted or moved, and that must delete its old
-checkpoints. The same holds ten minutes after the original has stopped, or once the copy's leader restarts with later versions than the original's.
-Keeping all unknown nodes' blobs for a while after every start was written, and dropped. It only delays the loss, and keeps a store from shrinking after a restart.
-The original, for its part, deletes the checkpoints from before the copy was made, which the copy may need. A full cure needs a copy to be declared as one.
+A clone of a whole disk keeps the place too, as does a clone of Kafka that is reached by the same addresses in another network. If the original has stopped, and has
+made no checkpoint since it was cloned, then the log, the place and the store are exactly what the original would find at a restart. No rule can keep the
+checkpoints in one case and delete them in the other. The same holds for an original that comes back and finds such a clone stopped, at an earlier version than its own.
+`tests/test_known_issues_identity.py` shows the first case.
+
+Nor can an original know of a copy that has never run. It deletes the checkpoints from before that copy was made, so a backup must include them.
 
 ## The test
-`test_a_copy_that_shares_the_store_keeps_the_checkpoints_that_its_original_has_made_since` in `tests/test_identity.py`, and the unit test in `writers.rs`.
-`tests/test_known_issues_identity.py` shows what remains.
+`tests/test_shared_store.py`. For the last rule, the unit test in `writers.rs`.
 
 ## The cost
-After a return to a backup of the log alone, the abandoned checkpoints stay for ten minutes. A coordinator remembers eight bytes for each process that it has heard.
+One more object is written after each checkpoint, and read in each pass. The embedded log has a new request. A log that is moved to another disk or restored from a backup, or a new
+value of `--kafka`, leaves one set of checkpoints in the store until an operator deletes the reservation that the coordinator's warning names.

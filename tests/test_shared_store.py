@@ -1,11 +1,23 @@
 """Two clusters on copies of one log, which have been given the same checkpoint store."""
 
+import os
 import shutil
 from copy import copy as shallow_copy
 
 from harness import eventually
-from test_checkpoints import QUICK, Counts, checkpoints, objects
+from test_checkpoints import QUICK, Counts, checkpoints, content, objects
 from test_identity import await_checkpoints, back_up, checkpointed, define, small
+
+
+def reservations(store):
+    return list(store.glob("*/reservation-" + "?" * 16))
+
+
+def clone(cluster, target):
+    """Copies the log as a clone of its disk would, which keeps the inode and the time of birth of its label."""
+    back_up(cluster, target)
+    (target / "log/label").unlink()
+    os.link(cluster.directory / "log/label", target / "log/label")
 
 
 def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
@@ -45,7 +57,7 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
         originals = Counts(original)
         originals.await_trimming()
     shutil.copytree(tmp_path / "original/log", tmp_path / "copy/log")
-    [originals_claim] = store.glob("*/claim-*")
+    [originals_reservation] = reservations(store)
     copys = shallow_copy(originals)
     copys.counts = originals.counts.copy()
 
@@ -54,8 +66,8 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
             counts.check()
             counts.await_checkpoints(6)
 
-    # A restart has left no claim behind. Each checkpoint writes at least 14 objects.
-    assert len(list(store.glob("*/claim-" + "?" * 16))) == 2
+    # A restart has left no reservation behind. Each checkpoint writes at least 14 objects.
+    assert len(reservations(store)) == 2
     with small(tmp_path / "original", *flags) as originals.cluster:
         originals.check()
         before = set(objects(store))
@@ -63,15 +75,36 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
         eventually(lambda: len(set(objects(store)) - before) < 100)
     newest = max(int(path.name.split("-")[0]) for path in objects(store))
 
-    # Unclaimed objects for versions that the copy has yet to reach would stay for ten minutes.
+    # Unreserved objects for versions that the copy has yet to reach would stay for ten minutes.
     with small(tmp_path / "copy", *flags) as copys.cluster:
         copys.check()
         while checkpoints(copys.cluster)[None][0] <= newest:
             copys.await_checkpoints(1)
-    originals_claim.unlink()
+    originals_reservation.unlink()
     before = set(objects(store))
     with small(tmp_path / "copy", *flags) as copys.cluster:
         copys.check()
         copys.await_checkpoints(6)
         # Only the pages of the view that never changes may still be those from before.
         eventually(lambda: len(before & set(objects(store))) < 14)
+
+
+def test_a_clone_of_the_logs_disk_keeps_the_checkpoints_of_an_original_that_has_moved_on(tmp_path):
+    store = tmp_path / "store"
+    flags = ["--checkpoints", store, "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        clone(original, tmp_path / "copy")
+        [reservation] = eventually(lambda: reservations(store))
+        for _ in range(4):
+            before = content(reservation)
+            await_checkpoints(original, 2)
+            eventually(lambda: content(reservation) != before)
+        newest = checkpointed(original)
+    originals = set(objects(store))
+    for _ in range(2):
+        with small(tmp_path / "copy", *flags) as copy:
+            while checkpointed(copy) <= newest:
+                await_checkpoints(copy, 1)
+            await_checkpoints(copy, 5)
+    assert originals <= set(objects(store))

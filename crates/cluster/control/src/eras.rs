@@ -157,7 +157,7 @@ mod tests {
                 time_micros,
                 offsets: vec![count],
             });
-            assert!(step == SHORTEST_MICROS || step < time_micros / 256);
+            assert!(step == SHORTEST_MICROS || step < time_micros / 500);
         }
         assert!(eras.0.len() < 11_000);
         assert_eq!(eras.at(0, 7), (Table::FIRST_ERA + 7, 8));

@@ -22,7 +22,7 @@
 //!
 //! A slow writer can only add garbage, which a later pass finds because every pass lists the store
 //! again. If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
-//! nothing. What a cluster on another copy of the log needs is spared too (see `claims.rs`).
+//! nothing. What a cluster on another copy of the log needs is spared too (see `reservations.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -34,8 +34,8 @@ use skewproof_follower::Archive;
 use skewproof_transfer::{Blobs, Manifest};
 use tokio::time::Instant;
 
-use crate::claims::Claims;
 use crate::marker;
+use crate::reservations::Reservations;
 use crate::writers::Strangers;
 
 /// How much one pass reads in order to find damage in blobs that nothing else is reading.
@@ -56,7 +56,7 @@ pub struct Janitor {
     /// Whether checkpoints in this store may be the only copy of input.
     is_durable: bool,
     strangers: Strangers,
-    claims: Claims,
+    reservations: Reservations,
     /// The blobs that each kept manifest refers to.
     manifests: BTreeMap<Blob, BTreeSet<Blob>>,
     /// The segments of each archive that is in use, or is about to be.
@@ -70,12 +70,17 @@ pub struct Janitor {
 type Uses = BTreeMap<Blob, Vec<(Subject, Version)>>;
 
 impl Janitor {
-    pub fn new(blobs: Blobs, is_durable: bool, strangers: Strangers, claims: Claims) -> Self {
+    pub fn new(
+        blobs: Blobs,
+        is_durable: bool,
+        strangers: Strangers,
+        reservations: Reservations,
+    ) -> Self {
         Self {
             blobs,
             is_durable,
             strangers,
-            claims,
+            reservations,
             manifests: BTreeMap::new(),
             archives: BTreeMap::new(),
             to_scrub: VecDeque::new(),
@@ -86,6 +91,7 @@ impl Janitor {
     pub async fn pass(mut self, state: Arc<ControlState>) -> (Self, Findings) {
         let mut findings = Findings::default();
         self.strangers.begin_pass(state.head());
+        self.reservations.begin_pass(state.head());
         if let Err(error) = self.tend(&state, &mut findings).await {
             findings.trouble = Some(error.to_string());
         }
@@ -132,7 +138,7 @@ impl Janitor {
             let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
             let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
             let (mut listing, needed) = (listing, uses.keys().map(Blob::name).collect());
-            (self.claims)
+            (self.reservations)
                 .exchange(&store, &mut listing, needed, (state.head(), horizon))
                 .await?;
             let listing = self.strangers.spare(listing);

@@ -16,7 +16,6 @@
 mod announcements;
 mod builds;
 mod checkpoints;
-mod claims;
 mod clock;
 mod controller;
 mod cuts;
@@ -31,6 +30,7 @@ mod marker;
 mod membership;
 mod overview;
 mod placement;
+mod reservations;
 mod reshape_delay;
 mod starvation;
 mod suspects;
@@ -56,10 +56,10 @@ use skewproof_transfer::{Blobs, Jobs};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::claims::Claims;
 use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
+use crate::reservations::Reservations;
 use crate::writers::{Strangers, Writers};
 
 /// What an operator can choose about a cluster's decisions.
@@ -120,7 +120,7 @@ pub async fn run(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
         Strangers::new(writers.clone(), policy.checkpoint_interval),
-        Claims::new(log.clone(), endpoint.node().incarnation, writers.clone()),
+        Reservations::new(log.clone(), endpoint.node().incarnation, writers.clone()),
     );
     let coordinator = Coordinator {
         decider: Decider::new(

@@ -1,5 +1,5 @@
 //! Keeps the janitor from deleting the blobs of a cluster that runs on another copy of this log, and
-//! that has not said what it needs (see `claims.rs`), for example because it runs an earlier build.
+//! that has not said what it needs (see `reservations.rs`), for example because it runs an earlier build.
 //!
 //! Two such clusters have one id, so in a shared store they use one folder, and each one's blobs
 //! are garbage to the other. A blob's id shows who wrote it, because a node counts its ids up from

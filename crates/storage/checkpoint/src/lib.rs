@@ -20,18 +20,18 @@
 //! crate decides what to save, and the coordinator decides what to delete.
 
 mod backend;
-mod claim;
 mod format;
 mod listing;
 mod marker;
 mod objects;
+mod reservation;
 mod s3;
 mod spread;
 mod store;
 
 pub use backend::{Location, open};
-pub use claim::{BlobName, Claim};
 pub use format::Blob;
 pub use listing::Listing;
 pub use objects::{MemoryObjects, Objects, Unavailable};
+pub use reservation::{BlobName, Reservation};
 pub use store::{Error, Store};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::format::blob_of;
 use crate::marker::MARKER;
-use crate::{Blob, BlobName, claim};
+use crate::{Blob, BlobName, reservation};
 
 /// The names of one cluster's objects.
 #[derive(Clone)]
@@ -26,9 +26,9 @@ impl Listing {
         self.0.iter().filter_map(|name| blob_of(name)).collect()
     }
 
-    /// The names of the [claims](crate::Claim).
-    pub fn claims(&self) -> impl Iterator<Item = &String> {
-        (self.0.iter()).filter(|name| name.starts_with(claim::PREFIX))
+    /// The names of the [reservations](crate::Reservation).
+    pub fn reservations(&self) -> impl Iterator<Item = &String> {
+        (self.0.iter()).filter(|name| name.starts_with(reservation::PREFIX))
     }
 
     /// Leaves out the blobs that are `chosen`, so that they are no garbage, and returns them.

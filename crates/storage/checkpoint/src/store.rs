@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 
 use crate::format::{self, Blob, FORMAT, Shard};
 use crate::marker::{self, MARKER};
-use crate::{Claim, Listing, Objects, Unavailable};
+use crate::{Listing, Objects, Reservation, Unavailable};
 
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
@@ -163,15 +163,19 @@ impl Store {
         Ok(bytes.and_then(|bytes| marker::version(&bytes)))
     }
 
-    /// Writes or replaces the claim with this name.
-    pub async fn put_claim(&self, name: &str, claim: &Claim) -> Result<(), Unavailable> {
-        self.write_verified(name, claim.seal(name)).await
+    /// Writes or replaces the reservation with this name.
+    pub async fn put_reservation(
+        &self,
+        name: &str,
+        reservation: &Reservation,
+    ) -> Result<(), Unavailable> {
+        self.write_verified(name, reservation.seal(name)).await
     }
 
-    /// The claim with this name, if there is one.
-    pub async fn claim(&self, name: &str) -> Result<Option<Claim>, Error> {
+    /// The reservation with this name, if there is one.
+    pub async fn reservation(&self, name: &str) -> Result<Option<Reservation>, Error> {
         let damaged = || Error::Damaged(format!("{} is damaged", self.key(name)));
-        let unseal = |object| Claim::unseal(name, &object).ok_or_else(damaged);
+        let unseal = |object| Reservation::unseal(name, &object).ok_or_else(damaged);
         self.read(name).await?.map(unseal).transpose()
     }
 

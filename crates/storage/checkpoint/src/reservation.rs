@@ -1,6 +1,6 @@
 //! What one cluster needs of a folder that it may share with a copy of itself. No I/O happens here.
 //!
-//! A claim is one object, sealed as a shard is. Unlike a shard, it is replaced from time to time.
+//! A reservation is one object, sealed as a shard is. Unlike a shard, it is replaced from time to time.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Shard};
 
-pub(crate) const PREFIX: &str = "claim-";
+pub(crate) const PREFIX: &str = "reservation-";
 
 /// A blob's version and id, which are all that its objects' names tell of it.
 pub type BlobName = (u64, u64);
@@ -17,7 +17,7 @@ pub type BlobName = (u64, u64);
 /// A leader's statement of what its cluster needs. One that is out of date still covers every blob
 /// that the cluster will ever need, by `needed` or by `horizon`.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Reservation {
     /// The incarnation of the coordinator that wrote it.
     pub author: u64,
     /// The newest version in its log.
@@ -30,8 +30,8 @@ pub struct Claim {
     pub writers: BTreeSet<u64>,
 }
 
-impl Claim {
-    /// The name of the claim for the log at `place`.
+impl Reservation {
+    /// The name of the reservation for the log at `place`.
     pub fn name(place: u64) -> String {
         format!("{PREFIX}{place:016x}")
     }
