@@ -1,7 +1,7 @@
 # A copy of the log that advertised its original's addresses stalled the original
 
 ## How it showed
-A cluster was started on a copy of the log, beside the original, and its coordinator was given the original's `--advertise`. The original's view stopped following its input.
+A cluster was started on a copy of the log, beside the original, and its coordinator was given the original's `--advertise`. The original's next view was never built.
 
 ## The cause
 Workers know their coordinators by address. The copy's log lists the original's workers, so its leader sent them its layouts, and they took them.

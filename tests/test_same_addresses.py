@@ -1,8 +1,10 @@
 """A cluster on a copy of the log, whose nodes advertise the addresses of the original's."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from harness import Cluster, eventually
+from harness import PATIENCE, Cluster, eventually
 from test_identity import NO_CHECKPOINTS, VIEW, assert_holds, back_up, define, empty, feed, followers, restore, said, small, stopped
 
 
@@ -34,7 +36,12 @@ def test_a_copy_that_advertises_the_addresses_of_its_original_leaves_it_alone(tm
             feed(original, 1)
             assert_holds(original, 2)
         assert "evicted" not in said(original, "coordinator-0")
-        original.sql(VIEW.format("later"))
+        with ThreadPoolExecutor(1) as pool:
+            try:
+                pool.submit(original.sql, VIEW.format("later")).result(PATIENCE)
+            except BaseException:
+                original.crash()
+                raise
         feed(original, 2)
         assert_holds(original, 3)
         assert_holds(original, 3, "later")

@@ -234,12 +234,11 @@ impl Janitor {
 
 /// Brings the store's marker up to date if it may be, and returns the version that it then has.
 async fn renew_marker(store: &Store, state: &ControlState, listing: &Listing) -> Option<Version> {
-    let (marked, newest) = (store.marked().await.ok()??, marker::newest_version(state));
-    let is_due = marked != newest && marker::is_recent_enough(state, listing, marked);
+    let marked = store.marked().await.ok()??;
     // A store that is full must still be cleared, so a failure does not end the pass.
-    match is_due && store.mark(newest).await.is_ok() {
-        true => Some(newest),
-        false => Some(marked),
+    match marker::next_version(state, listing, marked) {
+        Some(next) if store.mark(next).await.is_ok() => Some(next),
+        _ => Some(marked),
     }
 }
 

@@ -11,21 +11,33 @@ use skewproof_control::{Checkpoint, ControlState, Subject, Version};
 /// The version of the newest blob that `state` refers to.
 pub fn newest_version(state: &ControlState) -> Version {
     let archives = state.retention.archives.iter().map(|index| index.version);
+    let trim_points = state.retention.all().map(|point| point.version);
     let checkpoint = state.checkpoints.newest_version(Subject::Partitions);
-    archives.chain(checkpoint).max().unwrap_or(0)
+    (archives.chain(trim_points).chain(checkpoint).max()).unwrap_or(0)
 }
 
-/// Whether a store whose marker has the version `marked` was given the archives, and some checkpoint
-/// of every subject. The partition states stand for their whole checkpoint.
-pub fn is_recent_enough(state: &ControlState, listing: &Listing, marked: Version) -> bool {
+/// The version to give a marker that has `marked`, if that should change.
+pub fn next_version(state: &ControlState, listing: &Listing, marked: Version) -> Option<Version> {
+    // A node may still be reading a checkpoint that has been discarded, so a marker goes back only
+    // from a version that this log has never had.
+    if marked > state.head() {
+        return Some(state.head());
+    }
+    let newest = newest_version(state);
+    (marked < newest && is_recent_enough(state, listing, marked)).then_some(newest)
+}
+
+/// Whether a store was given the archives, and some checkpoint of each view whose input may have
+/// been trimmed for a verified one. The partition states stand for their whole checkpoint.
+fn is_recent_enough(state: &ControlState, listing: &Listing, marked: Version) -> bool {
     let was_given = |checkpoint: &Checkpoint| {
         checkpoint.version <= marked || checkpoint.partitions.iter().all(|it| listing.has(*it))
     };
     let kept = state.checkpoints.all();
     let given = Vec::from_iter(kept.iter().filter(|it| was_given(it)));
-    let mut views = kept.iter().flat_map(|it| it.views.keys());
+    let verified = (kept.iter()).filter(|it| it.version <= state.checkpoints.verified);
+    let mut views = verified.flat_map(|it| it.views.keys());
     let mut archives = state.retention.archives.iter();
-    (kept.is_empty() || !given.is_empty())
-        && views.all(|view| given.iter().any(|it| it.has(Subject::View(*view))))
+    views.all(|view| given.iter().any(|it| it.has(Subject::View(*view))))
         && archives.all(|index| index.version <= marked || listing.has(*index))
 }
