@@ -115,6 +115,11 @@ impl TrimPoint {
         position.map_or(0, |position| position.offset.saturating_sub(1))
     }
 
+    /// Whether some entry of an input partition that follows the prefix `birth` lies before it.
+    pub fn is_after(&self, partition: u32, birth: Position) -> bool {
+        (self.positions.get(partition as usize)).is_some_and(|it| it.offset > birth.offset)
+    }
+
     fn age(&self, time_micros: i64) -> i64 {
         time_micros.saturating_sub(self.time_micros)
     }
@@ -141,6 +146,11 @@ impl Retention {
     /// Whether some records of the stream with this id lie before a new view's origin.
     pub(crate) fn has_passed(&self, stream: u64) -> bool {
         (self.origin_for(None)).is_some_and(|origin| origin.point.records.get(&stream) > Some(&0))
+    }
+
+    /// Whether some records of the stream with this id lie before the origin.
+    pub(crate) fn has_trimmed(&self, stream: u64) -> bool {
+        (self.origin.as_ref()).is_some_and(|origin| origin.records.get(&stream) > Some(&0))
     }
 
     /// The first entry of an input partition that must still be in the log.

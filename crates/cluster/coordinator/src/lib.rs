@@ -26,9 +26,11 @@ mod janitor;
 mod lag;
 mod laggards;
 mod liveness;
+mod marker;
 mod membership;
 mod overview;
 mod placement;
+mod reservations;
 mod reshape_delay;
 mod starvation;
 mod suspects;
@@ -59,6 +61,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
+use crate::reservations::Reservations;
 use crate::writers::{Strangers, Writers};
 
 /// What an operator can choose about a cluster's decisions.
@@ -119,6 +122,7 @@ pub async fn run(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
         Strangers::new(writers.clone(), policy.checkpoint_interval),
+        Reservations::new(log.clone(), endpoint.node().incarnation, writers.clone()),
     );
     let coordinator = Coordinator {
         decider: Decider::new(
@@ -325,6 +329,11 @@ impl Coordinator {
             "a layout"
         );
         for (id, member) in &new.workers {
+            // A copy of the log lists its original's workers, which know their coordinators only by
+            // address. A member of this cluster is sent the layout once it is heard.
+            if self.decider.liveness.heard(&member.node).is_none() {
+                continue;
+            }
             let news = if old.workers.contains_key(id) {
                 patch
             } else {
