@@ -214,4 +214,4 @@ def test_records_written_at_the_offsets_of_a_lost_tail_count_once(tmp_path):
         topic.write([811])
         cluster.await_rows(PROGRESS, [(501, "")])
         cluster.await_rows(COUNTS, once_each(range(812)))
-        cluster.await_rows("SELECT COUNT(*) > 0 FROM s_rejected WHERE error LIKE '%has come back%'", [(True,)])
+        assert cluster.sql(REJECTED) == [(0, 110, "expected a JSON object", "bad")]

@@ -1,6 +1,8 @@
 //! Saving records, refusing them when the cluster cannot keep up, and waiting until reads see them.
 
-use futures::future::try_join;
+use std::collections::BTreeSet;
+
+use futures::future::{try_join, try_join_all};
 use skewproof_control::{ControlState, timing};
 use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack, partition_of};
 use skewproof_log::{Log, Partition};
@@ -125,6 +127,25 @@ impl Client {
             |state: &ControlState| state.newest_position(receipt.partition).offset > offset;
         let has_ended = |state: &ControlState| is_cut(state) || halted(state).is_err();
         halted(&*self.0.control.until(has_ended).await)
+    }
+
+    /// Returns once a read on any gateway will see all that these producers have saved in a stream
+    /// so far, through whichever gateway. It has no time limit.
+    pub async fn until_all_visible(
+        &self,
+        stream: &Stream,
+        producers: impl Iterator<Item = Producer>,
+    ) -> Result<(), SqlError> {
+        let count = self.input_partitions().await.map_err(SqlError::internal)?;
+        let seed = self.catalog().seed();
+        let partition = |it| partition_of(&seed, stream.id, placed_as(stream, &it), count);
+        let ends = BTreeSet::from_iter(producers.map(partition)).into_iter();
+        let ends = ends.map(|partition| Receipt {
+            partition,
+            offset: None,
+        });
+        let waits = ends.map(|end| self.until_visible(end));
+        try_join_all(waits).await.map(drop)
     }
 
     /// An offset after every entry that has been saved in an input partition. Asking for the

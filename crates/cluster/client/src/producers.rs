@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use skewproof_control::Version;
 use skewproof_hash::Map;
-use skewproof_input::{Producer, Progress};
+use skewproof_input::{Producer, Progress, TopicSummaries};
 use skewproof_query::{Catalog, Row, Value};
 use skewproof_serve::{Publisher, Unavailable};
 
@@ -21,6 +21,7 @@ pub struct Producers {
     published: Option<(Version, Arc<Catalog>)>,
     /// Its rows, by stream and producer.
     rows: Map<(u64, Producer), Row>,
+    topics: TopicSummaries,
 }
 
 impl Producers {
@@ -33,8 +34,9 @@ impl Producers {
         let mut changes = Vec::with_capacity(2 * moved.len());
         if since.is_none() {
             changes.extend(self.rows.drain().map(|(_, row)| (row, -1)));
+            self.topics = TopicSummaries::default();
         }
-        for (key, row) in rows(catalog, moved) {
+        for (key, row) in rows(catalog, self.topics.update(moved)) {
             changes.extend(self.rows.insert(key, row.clone()).map(|old| (old, -1)));
             changes.push((row, 1));
         }

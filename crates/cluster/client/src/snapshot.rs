@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::TryFutureExt;
 use skewproof_control::{Version, timing};
-use skewproof_input::{Progress, Tally};
+use skewproof_input::{Progress, Tally, TopicSummaries};
 use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
 use skewproof_serve::{ReadError, Unavailable};
 use tokio::time::{Instant, sleep};
@@ -102,7 +102,8 @@ impl Snapshot {
 
     /// The rows of `skewproof.producers` at this version.
     pub async fn producers(&self) -> Result<Vec<Row>, SqlError> {
-        let rows = producers::rows(&self.pin.state.catalog, self.progress().await?);
+        let shown = TopicSummaries::default().update(self.progress().await?);
+        let rows = producers::rows(&self.pin.state.catalog, shown);
         Ok(rows.map(|(_, row)| row).collect())
     }
 

@@ -19,7 +19,7 @@ use skewproof_input::{Progress, Tally};
 use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(15);
+pub(crate) const MESSAGES: Format = Format(16);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 //! It keeps no state across a failure, and resumes from the offsets that the cluster already holds.
 //! Two rules make that correct. First, bad records are saved to the rejects stream before their
 //! offsets are marked as skipped, so a crash cannot lose them. Second, after each fetch the copier
-//! checks that the topic's id has not changed before it saves anything, so it cannot confuse a
-//! recreated topic with the old one.
+//! checks that the topic's id has not changed, and that it has kept in [`Contact`] with the brokers,
+//! before it saves anything. So it cannot confuse a recreated or restored topic with the old one.
 //!
 //! A table also needs each partition's records in order. The records of one fetch are saved in one
 //! entry, and only after all earlier offsets have been. So whichever gateway copies them, each
@@ -13,25 +13,27 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{Message as _, Offset, TopicPartitionList};
+use rdkafka::Message as _;
+use rdkafka::consumer::Consumer;
 use skewproof_client::Client;
-use skewproof_input::{Producer, Records, TopicPlace};
-use skewproof_log::offsets_held;
+use skewproof_input::{Producer, Progress, Records};
 use skewproof_net::{CopyProgress, Copying};
 use skewproof_query::{Catalog, Stream, Topic};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::changes::Changes;
-use crate::describe::{Description, describe, leader_epoch, present_epoch};
+use crate::contact::{CONTACT_INTERVAL, Contact};
+use crate::describe::{Description, describe};
+use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::overlap::{self, Overlap};
+use crate::readers::{Lookups, Readers, Reading};
 use crate::stretch::{Message, Stretch, most_messages};
 use crate::topics::BROKER_TIMEOUT;
 use crate::{Share, Topics};
@@ -41,6 +43,8 @@ const GATHERING: Duration = Duration::from_millis(50);
 const FULL_BYTES: usize = 4 << 20;
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the cluster may take to show what it has saved.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -84,6 +88,23 @@ enum Ended {
 }
 
 struct Stop(mpsc::Receiver<()>);
+
+/// Does `work` after every `interval`, on a thread of its own, until the result is dropped.
+fn repeat<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    interval: Duration,
+    mut work: impl FnMut() + Send + 'scope,
+) -> Result<mpsc::Sender<()>> {
+    let (sender, receiver) = mpsc::channel();
+    let stop = Stop(receiver);
+    (std::thread::Builder::new().name(name.into())).spawn_scoped(scope, move || {
+        while !stop.comes_within(interval) {
+            work();
+        }
+    })?;
+    Ok(sender)
+}
 
 impl Stop {
     fn comes_within(&self, wait: Duration) -> bool {
@@ -147,39 +168,48 @@ impl Copier {
     /// Copies, and measures its lag, until it is stopped, the topic changes, or something fails.
     /// It starts `distance` offsets before those that the cluster lacks.
     fn attempt(&self, distance: u64, stop: &Stop) -> Result<Ended> {
-        let consumer =
-            (self.topics.connect(&self.topic)).map_err(|error| anyhow!(error.message))?;
-        let description = describe(consumer.client(), &self.topic.name, BROKER_TIMEOUT)?;
-        let partitions = self.resume(&consumer, description, distance)?;
-        let saved = &watch::Sender::new(starts(&partitions));
-        let mut lag = Lag::new(&consumer, &self.topic.name, description.partitions);
+        let readers = &Readers::connect(&self.topics, &self.topic, &[])?;
+        let describe = &|| describe(readers.any().client(), &self.topic.name, BROKER_TIMEOUT);
+        let description = describe()?;
+        let progress = self.progress(description)?;
+        let (contact, saved) = (&Contact::starting_now(), &watch::Sender::default());
+        let mut lag = Lag::new(readers.any(), &self.topic.name, description.partitions);
         std::thread::scope(|scope| {
-            let (_sender, receiver) = mpsc::channel();
-            let copying_ends = Stop(receiver);
-            let thread = std::thread::Builder::new().name("lag".into());
-            thread.spawn_scoped(scope, move || {
-                // Wait before the first measurement, so that a copier that fails at once is never
-                // reported as healthy.
-                while !copying_ends.comes_within(MEASURING_INTERVAL) {
-                    self.report(lag.measure(|| saved.borrow().clone()));
-                }
+            let _renewing = repeat(scope, "contact", CONTACT_INTERVAL, || {
+                contact.renew(|| describe().is_ok());
             })?;
-            self.copy(&consumer, description, partitions, saved, stop)
+            let (partitions, reading) = self.resume(readers, description, &progress, distance)?;
+            saved.send_replace(starts(&partitions));
+            // The first measurement comes after a wait, so that a copier that fails at once is never
+            // reported as healthy.
+            let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
+                self.report(lag.measure(|| saved.borrow().clone()));
+            })?;
+            let is_unchanged = || Ok(describe()? == description && contact.is_unbroken());
+            self.copy(reading, partitions, is_unchanged, saved, stop)
         })
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
     fn copy(
         &self,
-        consumer: &BaseConsumer,
-        description: Description,
+        mut reading: Reading,
         mut partitions: Partitions,
+        is_unchanged: impl Fn() -> Result<bool>,
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
         let (mut checked, mut changes) = (Instant::now(), Changes::new(&self.stream));
+        let mut lookups = Lookups::new(&self.topics, &self.topic);
         while !stop.comes_within(Duration::ZERO) {
-            self.gather(consumer, &mut partitions, changes.as_mut())?;
+            if !self.gather(
+                &mut reading,
+                &mut lookups,
+                &mut partitions,
+                changes.as_mut(),
+            )? {
+                break;
+            }
             if partitions
                 .values()
                 .any(|it| it.overlap == Overlap::TooShort)
@@ -190,7 +220,7 @@ impl Copier {
             if is_idle && checked.elapsed() < IDLE_CHECK_INTERVAL {
                 continue;
             }
-            if describe(consumer.client(), &self.topic.name, BROKER_TIMEOUT)? != description {
+            if !is_unchanged()? {
                 break;
             }
             checked = Instant::now();
@@ -208,96 +238,84 @@ impl Copier {
         Ok(Ended::StoppedOrChanged)
     }
 
-    /// Points the consumer before the first offset that the cluster lacks, in each of our partitions.
-    fn resume(
-        &self,
-        consumer: &BaseConsumer,
-        topic: Description,
-        distance: u64,
-    ) -> Result<Partitions> {
-        let snapshot = self.runtime.block_on(self.client.snapshot())?;
-        let held = self.runtime.block_on(snapshot.progress())?;
-        let (mut partitions, mut starts) = (BTreeMap::new(), TopicPartitionList::new());
-        for partition in (0..topic.partitions).filter(|&p| self.share.holds(self.stream.id, p)) {
-            let producer = Producer::Topic {
-                id: topic.id,
-                partition,
-            };
-            let ours =
-                (held.iter()).find(|it| it.stream == self.stream.id && it.producer == producer);
-            let next = TopicPlace::from_number(ours.map_or(0, |ours| ours.next_sequence));
-            let offsets = offsets_held(
-                consumer.client(),
-                &self.topic.name,
-                partition,
-                BROKER_TIMEOUT,
-            )?;
-            let (start, overlap) = Overlap::start(next, &offsets, distance);
-            let start = Offset::Offset(start.try_into()?);
-            starts.add_partition_offset(&self.topic.name, partition, start)?;
-            let stretch = Stretch::resume(producer, partition, next, offsets.start)?;
-            partitions.insert(partition, Partition { stretch, overlap });
-        }
-        consumer.assign(&starts)?;
-        Ok(partitions)
+    fn partitions(&self, topic: Description) -> impl Iterator<Item = i32> {
+        (0..topic.partitions).filter(|&partition| self.share.holds(self.stream.id, partition))
     }
 
+    /// The stream's progress, with all that has been saved from our partitions so far. A span that
+    /// was saved but not yet shown could be confused with another of the same epoch.
+    fn progress(&self, topic: Description) -> Result<Vec<Progress>> {
+        let id = topic.id;
+        let producers = (self.partitions(topic)).map(|partition| Producer::Topic { id, partition });
+        self.runtime.block_on(async {
+            let shown = self.client.until_all_visible(&self.stream, producers);
+            let shown = tokio::time::timeout(PROGRESS_TIMEOUT, shown).await;
+            shown.context("the cluster does not say what it has copied")??;
+            let mut progress = self.client.snapshot().await?.progress().await?;
+            progress.retain(|it| it.stream == self.stream.id);
+            Ok(progress)
+        })
+    }
+
+    /// Starts to read before the first offset that the cluster lacks, in each of our partitions.
+    fn resume<'a>(
+        &self,
+        readers: &'a Readers,
+        topic: Description,
+        progress: &[Progress],
+        distance: u64,
+    ) -> Result<(Partitions, Reading<'a>)> {
+        let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
+        for partition in self.partitions(topic) {
+            let offsets = readers.held(partition)?;
+            let stretch = Stretch::resume(topic.id, partition, progress, offsets.start)?;
+            let (start, overlap) = Overlap::start(stretch.start(), &offsets, distance);
+            starts.insert(partition, start);
+            partitions.insert(partition, Partition { stretch, overlap });
+        }
+        Ok((partitions, readers.start(&starts)?))
+    }
+
+    /// Returns false if a partition's history has been rewritten meanwhile.
     fn gather(
         &self,
-        consumer: &BaseConsumer,
+        reading: &mut Reading,
+        lookups: &mut Lookups,
         partitions: &mut Partitions,
         mut changes: Option<&mut Changes>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let deadline = Instant::now() + GATHERING;
         let (mut room, mut bytes) = (most_messages(&self.stream), 0);
         while room > 0
             && bytes < FULL_BYTES
-            && let Some(wait) = deadline.checked_duration_since(Instant::now())
+            && let Some((fingerprint, message)) = reading.next(deadline)?
         {
-            let message = match consumer.poll(wait) {
-                Some(Ok(message)) => message,
-                Some(Err(error)) if !is_transient(&error) => return Err(error.into()),
-                _ => continue,
-            };
             let it = partitions.get_mut(&message.partition());
             let Partition { stretch, overlap } =
                 it.context("a message came from another partition")?;
-            let (epoch, offset) = (leader_epoch(&message), message.offset().try_into()?);
-            let place = stretch.place_of(epoch, offset, || {
-                present_epoch(
-                    consumer,
-                    &self.topic.name,
-                    message.partition(),
-                    BROKER_TIMEOUT,
-                )
-            })?;
-            let millis = message.timestamp().to_millis();
-            overlap.meet(place);
-            let read = match &mut changes {
-                None => Some(Message::new(place, millis, message.payload())),
-                Some(changes) => {
-                    Message::of_change(place, millis, (message.key(), message.payload()), changes)
-                }
+            let (millis, value) = (message.timestamp().to_millis(), message.payload());
+            let read = |place| {
+                let read = match &mut changes {
+                    None => Message::new(place, millis, value),
+                    Some(changes) => {
+                        Message::of_change(place, millis, (message.key(), value), changes)?
+                    }
+                };
+                (room, bytes) = (room - 1, bytes + read.bytes().len());
+                Some(read)
             };
-            (room, bytes) = (
-                room - 1,
-                bytes + read.as_ref().map_or(0, |it| it.bytes().len()),
-            );
-            match read {
-                Some(read) => stretch.push(read),
-                None => stretch.pass(place),
+            match stretch.push(fingerprint, &mut (&mut *lookups, message.partition()), read)? {
+                Verdict::Rewritten => return Ok(false),
+                verdict => overlap.meet(verdict == Verdict::Repeat),
             }
         }
-        // The position also passes the markers that end transactions, which are never delivered.
-        for position in consumer.position()?.elements() {
-            if let Offset::Offset(next) = position.offset()
-                && let Some(it) = partitions.get_mut(&position.partition())
-            {
-                it.overlap.reach(next.try_into()?);
-                it.stretch.reach(next.try_into()?)?;
+        for (partition, next) in reading.positions()? {
+            if let Some(it) = partitions.get_mut(&partition) {
+                it.overlap.reach(next);
+                it.stretch.reach(next)?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Retries until each partition's requests are saved. Returns false if the copier was stopped
@@ -320,16 +338,4 @@ impl Copier {
 
 fn starts(partitions: &Partitions) -> Saved {
     Saved::from_iter((partitions.iter()).map(|(partition, it)| (*partition, it.stretch.start())))
-}
-
-/// Whether an error can be ignored. The client reconnects by itself and needs no consumer group,
-/// and a lasting outage makes [`describe`] fail.
-fn is_transient(error: &KafkaError) -> bool {
-    use RDKafkaErrorCode::{
-        AllBrokersDown, BrokerTransportFailure, GroupAuthorizationFailed, Resolve,
-    };
-    matches!(
-        error.rdkafka_error_code(),
-        Some(AllBrokersDown | BrokerTransportFailure | GroupAuthorizationFailed | Resolve)
-    )
 }

@@ -8,11 +8,15 @@
 //! The crate depends on `client` to save records, and on `http` to decode JSON. Start with [`run`],
 //! and then read `copier.rs`.
 
+mod agreement;
 mod changes;
+mod contact;
 mod copier;
 mod describe;
+mod history;
 mod lag;
 mod overlap;
+mod readers;
 mod stretch;
 mod topics;
 

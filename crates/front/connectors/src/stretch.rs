@@ -1,21 +1,24 @@
 //! From a run of one partition's offsets to numbered records, good and bad. No I/O.
 //!
-//! Every offset is accounted for. One that holds no good record (a bad one, a transaction's marker,
-//! a hole left by compaction or retention) is *skipped*, so that a producer's `next_sequence` is
-//! always the place to resume from, and the duplicate filter keeps one number for it.
+//! Every offset of a span is accounted for. One that holds no good record (a bad one, a transaction's
+//! marker, a hole left by compaction or retention) is *skipped*, so that the duplicate filter keeps
+//! one range of numbers for the span.
 //!
 //! A message's number is its [`TopicPlace`], so one that is written at an offset whose first message
-//! the partition has lost is not taken for a repeat.
+//! the partition has lost is not taken for a repeat. [`History`] says which messages are new.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use arrow::array::RecordBatch;
 use skewproof_http::decode_objects;
-use skewproof_input::{Producer, Records, TopicPlace};
+use skewproof_input::{Producer, Progress, Records, Span, TopicNote, TopicPlace};
 use skewproof_query::{Row, Stream, Value, to_array};
 
+use crate::agreement::Fingerprint;
 use crate::changes::Changes;
+use crate::history::{History, Source, Verdict, place};
 
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -28,10 +31,6 @@ const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
 
 pub fn most_messages(stream: &Stream) -> usize {
     MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
-}
-
-pub fn place(epoch: i32, offset: u64) -> Result<TopicPlace> {
-    TopicPlace::new(epoch, offset).with_context(|| format!("offset {offset} is too large"))
 }
 
 pub struct Message {
@@ -91,13 +90,24 @@ impl Message {
 
 /// What has been fetched from one partition and not yet saved.
 pub struct Stretch {
-    producer: Producer,
+    topic: u128,
     partition: i32,
+    history: History,
+    /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
+    /// been fetched.
+    taken: TopicPlace,
+    position: TopicPlace,
+    pieces: Vec<Piece>,
+    /// Rows for the rejects that stand for no message.
+    notices: Vec<Message>,
+}
+
+/// The part of a stretch that is in one span.
+struct Piece {
+    span: Span,
     numbers: Range<u64>,
     /// Ascending, and within `numbers`.
     messages: Vec<Message>,
-    /// An epoch that had been reached, and whether the partition's leader then had a later one.
-    is_superseded: Option<(i32, bool)>,
 }
 
 /// The requests that save a stretch, separated into good and bad records. The bad ones must be
@@ -109,32 +119,38 @@ pub struct Sorted {
 }
 
 impl Stretch {
-    /// Starts at `next`, in a partition that now starts at `first`.
-    pub fn resume(
-        producer: Producer,
-        partition: i32,
-        next: TopicPlace,
-        first: u64,
-    ) -> Result<Self> {
+    /// Goes on from the progress that a stream has `saved`, in a partition that now starts at `first`.
+    pub fn resume(topic: u128, partition: i32, saved: &[Progress], first: u64) -> Result<Self> {
+        let is_ours = |it: &&Progress| match it.producer {
+            Producer::Topic {
+                id,
+                partition: index,
+            }
+            | Producer::TopicNote(id, index, _) => (id, index) == (topic, partition),
+            _ => false,
+        };
+        let history = History::new(saved.iter().filter(is_ours));
+        let note = Producer::TopicNote(topic, partition, Arc::new(TopicNote::Position));
+        let position = match saved.iter().find(|it| it.producer == note) {
+            Some(it) => TopicPlace::from_number(it.next_sequence),
+            None if history.inherited() == TopicPlace::UNSEEN => TopicPlace::UNSEEN,
+            None => place(0, history.inherited().offset())?,
+        };
         let mut stretch = Self {
-            producer,
+            topic,
             partition,
-            numbers: next.number()..next.number(),
-            messages: Vec::new(),
-            is_superseded: None,
+            history,
+            taken: position,
+            position,
+            pieces: Vec::new(),
+            notices: Vec::new(),
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
-        if next != TopicPlace::UNSEEN && next.offset() < first {
-            let (epoch, next, last) = (next.epoch(), next.offset(), first - 1);
-            stretch.push(Message {
-                place: place(epoch, last)?,
-                millis: None,
-                value: Err(format!(
-                    "offsets {next} to {last} were deleted before they were copied"
-                )),
-                original: None,
-            });
+        if position != TopicPlace::UNSEEN && position.offset() < first {
+            let (next, last) = (position.offset(), first - 1);
+            let notice = format!("offsets {next} to {last} were deleted before they were copied");
+            stretch.give_notice(last, notice)?;
         }
         stretch.reach(first)?;
         Ok(stretch)
@@ -142,96 +158,99 @@ impl Stretch {
 
     /// The first offset that has not been taken.
     pub fn start(&self) -> u64 {
-        TopicPlace::from_number(self.numbers.start).offset()
+        self.taken.offset()
     }
 
-    /// The place after all that has been fetched.
-    pub fn end(&self) -> TopicPlace {
-        TopicPlace::from_number(self.numbers.end)
+    pub fn is_empty(&self) -> bool {
+        self.taken == self.position && self.notices.is_empty()
     }
 
-    /// The place of the message that was written at `offset` in a leader's `epoch`.
-    ///
-    /// One from an earlier epoch than has been reached, but at a later offset, has two explanations.
-    /// If the leader's `present_epoch` is later than both, a lost tail has come back, and the
-    /// message keeps the number that it was copied under. Otherwise epochs have gone back, as when
-    /// the brokers are restored from a backup, and it is new.
-    pub fn place_of(
+    /// Takes in the partition's next message. If it is new, `read` makes its record, if it has one.
+    pub fn push(
         &mut self,
-        epoch: i32,
-        offset: u64,
-        present_epoch: impl FnOnce() -> Result<i32>,
-    ) -> Result<TopicPlace> {
-        let (own, end) = (place(epoch, offset)?, self.end());
-        if own >= end || offset < end.offset() {
-            return Ok(own);
-        }
-        let is_superseded = match self.is_superseded {
-            Some((reached, answer)) if reached == end.epoch() => answer,
-            _ if present_epoch()? > end.epoch() => {
-                self.report_return(offset)?;
-                true
+        message: Fingerprint,
+        source: &mut impl Source,
+        read: impl FnOnce(TopicPlace) -> Option<Message>,
+    ) -> Result<Verdict> {
+        let verdict = self.history.judge(message, source)?;
+        if let Verdict::New { span, ref numbers } = verdict {
+            if message.offset < self.position.offset() {
+                self.position = place(self.position.epoch() + 1, message.offset)?;
             }
-            _ => false,
-        };
-        self.is_superseded = Some((end.epoch(), is_superseded));
-        match is_superseded {
-            true => Ok(own),
-            false => place(end.epoch(), offset),
+            let piece = self.pieces.pop_if(|piece| piece.span == span);
+            let mut piece = piece.unwrap_or_else(|| Piece {
+                span,
+                numbers: numbers.clone(),
+                messages: Vec::new(),
+            });
+            piece.numbers.end = numbers.end;
+            (piece.messages).extend(read(TopicPlace::from_number(numbers.end - 1)));
+            self.pieces.push(piece);
         }
+        if let Some(doubt) = self.history.take_doubt() {
+            self.give_notice(message.offset, doubt.into())?;
+        }
+        self.reach(message.offset + 1)?;
+        Ok(verdict)
     }
 
-    /// Nothing records how much of a tail had been copied before it was lost, so its return is
-    /// reported as a possible loss.
-    fn report_return(&mut self, offset: u64) -> Result<()> {
-        self.push(Message {
-            place: place(self.end().epoch(), offset)?,
+    fn give_notice(&mut self, offset: u64, notice: String) -> Result<()> {
+        self.notices.push(Message {
+            place: place(self.position.epoch(), offset)?,
             millis: None,
-            value: Err(
-                "a lost tail has come back: any of it that had not been copied is missed".into(),
-            ),
+            value: Err(notice),
             original: None,
         });
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.numbers.is_empty()
-    }
-
-    /// A message from before the end is a repeat, and is ignored.
-    pub fn push(&mut self, message: Message) {
-        if message.place >= self.end() {
-            self.pass(message.place);
-            self.messages.push(message);
-        }
-    }
-
-    /// Passes over a message that makes no record.
-    pub fn pass(&mut self, place: TopicPlace) {
-        self.numbers.end = self.numbers.end.max(place.number() + 1);
-    }
-
     /// Notes that no further message will come from below `offset`.
     pub fn reach(&mut self, offset: u64) -> Result<()> {
-        let reached = place(self.end().epoch(), offset)?;
-        self.numbers.end = self.numbers.end.max(reached.number());
+        self.position = self.position.max(place(self.position.epoch(), offset)?);
         Ok(())
     }
 
     /// Empties the stretch, which then starts where it ended.
     pub fn take(&mut self, stream: &Stream, rejects: &Stream) -> Result<Sorted> {
+        let mut sorted = Sorted::default();
         if self.is_empty() {
-            return Ok(Sorted::default());
+            return Ok(sorted);
         }
-        let messages = std::mem::take(&mut self.messages);
-        let covered = self.numbers.clone();
-        self.numbers.start = covered.end;
+        for notice in std::mem::take(&mut self.notices) {
+            let batch = batch_of(rejects, &[self.reject(&notice, "")])?;
+            let (producer, at) = (self.producer(TopicNote::Notices), notice.place.number());
+            (sorted.bad).extend(number(rejects, &producer, &batch, &[at], at..at + 1));
+        }
+        for piece in std::mem::take(&mut self.pieces) {
+            self.sort(piece, stream, rejects, &mut sorted)?;
+        }
+        self.taken = self.position;
+        let mut notes = self.history.take_notes();
+        notes.insert(TopicNote::Position, self.position.number());
+        let no_rows = batch_of(stream, &[])?;
+        for (note, value) in notes {
+            (sorted.good).extend(number(
+                stream,
+                &self.producer(note),
+                &no_rows,
+                &[],
+                0..value,
+            ));
+        }
+        Ok(sorted)
+    }
 
-        let values: Vec<_> = messages.iter().map(Message::bytes).collect();
+    fn sort(
+        &self,
+        piece: Piece,
+        stream: &Stream,
+        rejects: &Stream,
+        sorted: &mut Sorted,
+    ) -> Result<()> {
+        let values: Vec<_> = piece.messages.iter().map(Message::bytes).collect();
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, message) in messages.iter().enumerate() {
+        for (index, message) in piece.messages.iter().enumerate() {
             match faults.remove(&index) {
                 None => good.push(message.place.number()),
                 Some(fault) => {
@@ -240,12 +259,24 @@ impl Stretch {
                 }
             }
         }
-        // Earlier bad records were saved before this stretch began, so all below can be skipped.
-        let through_last_bad = 0..bad.last().map_or(0, |last| last + 1);
-        Ok(Sorted {
-            bad: self.number(rejects, &batch_of(rejects, &rows)?, &bad, through_last_bad),
-            good: self.number(stream, &batch, &good, covered),
-        })
+        let producer = self.producer(TopicNote::Generation(piece.span.generation));
+        if let Some(last) = bad.last() {
+            // The span's earlier bad records were saved before this stretch began, so all below can
+            // be skipped.
+            let covered = place(piece.span.epoch, 0)?.number()..last + 1;
+            let rows = batch_of(rejects, &rows)?;
+            (sorted.bad).extend(number(rejects, &producer, &rows, &bad, covered));
+        }
+        (sorted.good).extend(number(stream, &producer, &batch, &good, piece.numbers));
+        Ok(())
+    }
+
+    fn producer(&self, note: TopicNote) -> Producer {
+        let (id, partition) = (self.topic, self.partition);
+        match note {
+            TopicNote::Generation(0) => Producer::Topic { id, partition },
+            note => Producer::TopicNote(id, partition, Arc::new(note)),
+        }
     }
 
     /// A row in the columns of [`skewproof_query::Topic::rejects`].
@@ -266,32 +297,32 @@ impl Stretch {
             record,
         ]
     }
+}
 
-    /// Numbers `batch`'s rows with `numbers`, and skips the rest of `covered`.
-    fn number(
-        &self,
-        stream: &Stream,
-        batch: &RecordBatch,
-        numbers: &[u64],
-        covered: Range<u64>,
-    ) -> Vec<Records> {
-        let runs = numbers.chunk_by(|a, b| a + 1 == *b);
-        let runs = runs.map(|run| (run[0], run.len()));
-        let (mut requests, mut next, mut row) = (Vec::new(), covered.start, 0);
-        for (sequence, rows) in runs.chain([(covered.end, 0)]) {
-            if rows > 0 || next < sequence {
-                requests.push(Records {
-                    stream: stream.id,
-                    producer: self.producer.clone(),
-                    sequence,
-                    skipped: sequence - next,
-                    batch: batch.slice(row, rows),
-                });
-            }
-            (next, row) = (sequence + rows as u64, row + rows);
+/// Numbers `batch`'s rows with `numbers`, and skips the rest of `covered`.
+fn number(
+    stream: &Stream,
+    producer: &Producer,
+    batch: &RecordBatch,
+    numbers: &[u64],
+    covered: Range<u64>,
+) -> Vec<Records> {
+    let runs = numbers.chunk_by(|a, b| a + 1 == *b);
+    let runs = runs.map(|run| (run[0], run.len()));
+    let (mut requests, mut next, mut row) = (Vec::new(), covered.start, 0);
+    for (sequence, rows) in runs.chain([(covered.end, 0)]) {
+        if rows > 0 || next < sequence {
+            requests.push(Records {
+                stream: stream.id,
+                producer: producer.clone(),
+                sequence,
+                skipped: sequence - next,
+                batch: batch.slice(row, rows),
+            });
         }
-        requests
+        (next, row) = (sequence + rows as u64, row + rows);
     }
+    requests
 }
 
 fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
@@ -303,76 +334,4 @@ fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
 }
 
 #[cfg(test)]
-mod tests {
-    use arrow::array::AsArray;
-    use arrow::datatypes::Int64Type;
-    use skewproof_input::{Seen, pack};
-    use skewproof_query::Catalog;
-
-    use super::*;
-
-    /// Each good record holds its own offset. Offsets 3 to 5 and 13 hold nothing.
-    const TOPIC: [(u64, Option<&str>); 9] = [
-        (1, Some(r#"{"pad": "x", "n": 1}"#)),
-        (2, Some("{\n\"n\": 2, \"other\": [{}]\n}")),
-        (6, Some(r#"{"pad": "half a row", "n": "six"}"#)),
-        (7, Some(r#"{"n": 7}"#)),
-        (8, None),
-        (9, Some("{}")),
-        (10, Some("{\"n\": 10}\n{\"n\": 10}")),
-        (11, Some(r#"{"n": 11}"#)),
-        (12, Some("\0")),
-    ];
-
-    #[test]
-    fn an_old_epoch_at_a_new_offset_is_a_repeat_unless_epochs_have_gone_back() -> Result<()> {
-        for (present, numbered_as) in [(6, 2), (5, 5), (3, 5), (-1, 5)] {
-            let mut stretch = Stretch::resume("p".into(), 0, place(5, 100)?, 0)?;
-            let found = stretch.place_of(2, 100, || Ok(present))?;
-            assert_eq!(found, place(numbered_as, 100)?);
-        }
-        Ok(())
-    }
-
-    #[test]
-    fn two_copiers_that_batch_differently_save_each_offset_once() -> Result<()> {
-        let mut catalog = Catalog::default();
-        catalog.apply("CREATE STREAM s (pad TEXT, n BIGINT NOT NULL) WITH (kafka_topic = 't')")?;
-        let [stream, rejects] = ["s", "s_rejects"].map(|name| catalog.stream(name).expect("made"));
-        for sizes in (1..=9).flat_map(|first| (1..=9).map(move |second| [first, second])) {
-            let (mut seen, mut saved) = (Seen::default(), [Vec::new(), Vec::new()]);
-            let resume = || Stretch::resume("p".into(), 0, TopicPlace::UNSEEN, 1);
-            let mut copiers = [resume()?, resume()?];
-            for turn in 0..20 {
-                let stretch = &mut copiers[turn % 2];
-                match TOPIC.chunks(sizes[turn % 2]).nth(turn / 2) {
-                    Some(chunk) => chunk.iter().for_each(|(offset, value)| {
-                        // The leader changes twice on the way.
-                        let place = stretch
-                            .place_of(*offset as i32 / 5, *offset, || Ok(2))
-                            .expect("small");
-                        stretch.push(Message::new(place, None, value.map(str::as_bytes)));
-                    }),
-                    None => stretch.reach(14)?,
-                }
-                let Sorted { bad, good } = stretch.take(stream, rejects)?;
-                for request in bad.into_iter().chain(good.into_iter().rev()) {
-                    seen.admit(pack(&[request])?)?.decode(
-                        |_, _| true,
-                        |id, batch| {
-                            let offsets = batch.column(1).as_primitive::<Int64Type>();
-                            saved[usize::from(id == rejects.id)].extend(offsets.iter().flatten());
-                        },
-                    )?;
-                }
-            }
-            saved.iter_mut().for_each(|offsets| offsets.sort_unstable());
-            assert_eq!(saved, [vec![1, 2, 7, 11], vec![6, 8, 9, 10, 12]]);
-            let progress = seen.producers().into_iter();
-            let offset = |number| TopicPlace::from_number(number).offset();
-            let progress = Vec::from_iter(progress.map(|p| (offset(p.next_sequence), p.beyond)));
-            assert_eq!(progress, [(14, vec![]), (13, vec![])]);
-        }
-        Ok(())
-    }
-}
+mod tests;

@@ -27,8 +27,12 @@ pub struct Topics {
 }
 
 impl Topics {
-    /// A consumer of the topic's brokers. It has not talked to them yet.
-    pub(crate) fn connect(&self, topic: &Topic) -> Result<BaseConsumer, SqlError> {
+    /// A consumer of the topic's brokers, with some more settings. It has not talked to them yet.
+    pub(crate) fn connect(
+        &self,
+        topic: &Topic,
+        settings: &[(&str, &str)],
+    ) -> Result<BaseConsumer, SqlError> {
         let is_own =
             log_prefix_of(&topic.name).is_some_and(|it| Some(it) == self.log_prefix.as_deref());
         if is_own || topic.name.starts_with("__") {
@@ -44,13 +48,16 @@ impl Topics {
             let message = "a topic needs kafka_brokers, unless the gateways have --source-kafka";
             SqlError::new("22023", message)
         })?;
-        let consumer = consumer_settings(brokers).create();
-        consumer.map_err(|error| unreadable(topic, error))
+        let mut config = consumer_settings(brokers);
+        for (name, value) in settings {
+            config.set(*name, *value);
+        }
+        config.create().map_err(|error| unreadable(topic, error))
     }
 
     /// Fails unless a new stream can read the topic now. This blocks for up to a few seconds.
     pub(crate) fn check(&self, topic: &Topic) -> Result<(), SqlError> {
-        let consumer = self.connect(topic)?;
+        let consumer = self.connect(topic, &[])?;
         let describe = |name: &str| describe(consumer.client(), name, BROKER_TIMEOUT);
         describe(&topic.name).map_err(|error| match error.downcast_ref() {
             Some(TopicError(RDKafkaErrorCode::UnknownTopicOrPartition)) => SqlError::new(

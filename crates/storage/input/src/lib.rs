@@ -17,6 +17,7 @@ mod meter;
 mod packed;
 mod producer;
 mod seen;
+mod topic_note;
 mod topic_place;
 mod vectors;
 mod words;
@@ -29,6 +30,7 @@ pub use fresh::Fresh;
 pub use meter::{Meter, Tally};
 pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
 pub use seen::{Progress, Seen};
+pub use topic_note::{FirstMessage, Span, TopicNote, TopicSummaries};
 pub use topic_place::TopicPlace;
 
 /// The largest [`Records::bytes`] that is sure to fit in one entry of the log.

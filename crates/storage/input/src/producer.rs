@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-use crate::TopicPlace;
+use crate::{TopicNote, TopicPlace};
 
 /// The user that every client is where security is off.
 pub const DEFAULT_USER: &str = "skewproof";
@@ -40,6 +40,8 @@ pub enum Producer {
         /// Spreads different gateways' records over the input partitions.
         slot: u8,
     },
+    /// A note about the [`Self::Topic`] of this id and partition. Users do not see it.
+    TopicNote(u128, i32, Arc<TopicNote>),
 }
 
 impl Producer {
@@ -62,7 +64,7 @@ impl Producer {
     pub fn user(&self) -> Option<&Arc<str>> {
         match self {
             Self::Client { user, .. } => Some(user),
-            Self::Topic { .. } | Self::Unnumbered { .. } => None,
+            Self::Topic { .. } | Self::Unnumbered { .. } | Self::TopicNote(..) => None,
         }
     }
 
@@ -72,6 +74,9 @@ impl Producer {
             Self::Client { name, .. } => name.clone(),
             Self::Topic { id, partition } => format!("kafka-{id:032x}-{partition}").into(),
             Self::Unnumbered { slot } => format!("unnumbered-{slot}").into(),
+            Self::TopicNote(id, partition, note) => {
+                format!("kafka-{id:032x}-{partition}-{note:?}").into()
+            }
         }
     }
 
@@ -79,7 +84,7 @@ impl Producer {
     pub fn shown(&self, number: u64) -> u64 {
         match self {
             Self::Topic { .. } => TopicPlace::from_number(number).offset(),
-            Self::Client { .. } | Self::Unnumbered { .. } => number,
+            Self::Client { .. } | Self::Unnumbered { .. } | Self::TopicNote(..) => number,
         }
     }
 
@@ -88,13 +93,14 @@ impl Producer {
         match self {
             Self::Client { user, name } => user.len() + name.len(),
             Self::Topic { .. } | Self::Unnumbered { .. } => size_of::<Self>(),
+            Self::TopicNote(..) => size_of::<Self>() + size_of::<TopicNote>(),
         }
     }
 
     fn hash(&self, seed: &Seed, stream: u64) -> u64 {
         let identity = match self {
             Self::Client { user, name } => [b"c", user.as_bytes(), b"\0", name.as_bytes()].concat(),
-            Self::Topic { id, partition } => {
+            Self::Topic { id, partition } | Self::TopicNote(id, partition, _) => {
                 [&b"t"[..], &id.to_le_bytes(), &partition.to_le_bytes()].concat()
             }
             Self::Unnumbered { slot } => vec![b'u', *slot],

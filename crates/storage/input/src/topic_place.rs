@@ -3,7 +3,7 @@
 //! An offset would not do: a partition that loses its tail gives the same offsets to new messages.
 //! But it does so under a new leader, and Kafka stamps each message with the epoch of the leader
 //! that took it. So a number has that epoch in its high bits, and the offset in its low ones.
-//! Numbers ascend within a partition, and a message written after a loss is above all the lost ones.
+//! Each epoch thus has a range of numbers, and its progress is kept apart from that of the others.
 
 const OFFSET_BITS: u32 = 46;
 const OFFSET_MASK: u64 = (1 << OFFSET_BITS) - 1;

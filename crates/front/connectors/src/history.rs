@@ -1,0 +1,341 @@
+//! Decides whether a message has been copied before, although its partition's history may have
+//! been rewritten since. It does no I/O of its own.
+//!
+//! A partition is a series of [`Span`]s, one for each leader epoch, and the log keeps how far each
+//! has been copied. That is enough for a tail that is lost, or that comes back. But brokers that are
+//! restored from a backup use epochs again. So the log also keeps a fingerprint of each span's first
+//! and last message. If the partition proves not to hold that span, its messages of the same epoch
+//! are a new *generation*, with numbers of their own.
+//!
+//! Only proof starts a generation: another message where the fingerprinted one was, or a partition
+//! that ends before it. A message that compaction or retention has removed proves nothing. Every
+//! copier takes the lowest generation that is unused, so two that find the same proof agree.
+//!
+//! History can also be rewritten within an epoch, if the brokers have no epochs, or resume from an
+//! image of their memory. A generation then *forks* at the first message that is provably new.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use skewproof_input::{FirstMessage, Producer, Progress, Span, TopicNote, TopicPlace};
+
+use crate::agreement::Fingerprint;
+
+/// As much of a checksum as fits in a sequence number beside an offset.
+const LAST_CHECKSUM_BITS: u32 = 17;
+const LAST_CHECKSUM_MASK: u32 = (1 << LAST_CHECKSUM_BITS) - 1;
+
+pub fn place(epoch: i32, offset: u64) -> Result<TopicPlace> {
+    TopicPlace::new(epoch, offset).with_context(|| format!("offset {offset} is too large"))
+}
+
+/// What a partition holds at an offset, or next after it.
+#[derive(Clone, Copy)]
+pub enum Found {
+    Message(Fingerprint),
+    /// Only offsets that hold no message follow.
+    Nothing,
+    /// The partition starts after the offset.
+    Deleted,
+    /// The partition does not reach the offset.
+    End,
+}
+
+/// The partition as it is now.
+pub trait Source {
+    fn at(&mut self, offset: u64) -> Result<Found>;
+    /// The epoch of its present leader.
+    fn present_epoch(&mut self) -> Result<i32>;
+}
+
+/// What to do with a message.
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Repeat,
+    New {
+        span: Span,
+        /// The message's number is the last of these, and the others hold no message.
+        numbers: Range<u64>,
+    },
+    /// The partition no longer holds the message before it, so the copier must start again.
+    Rewritten,
+}
+
+/// What the log holds of one span.
+#[derive(Default)]
+struct Copied {
+    /// The number after that of its last message. Zero until it has been looked up.
+    next: u64,
+    first: Option<FirstMessage>,
+    last: Option<u64>,
+    latest_millis: u64,
+}
+
+/// What has been copied from one partition, with what is about to be.
+#[derive(Default)]
+pub struct History {
+    /// The numbers that each generation held when the copier started.
+    held: BTreeMap<u32, Vec<Range<u64>>>,
+    spans: BTreeMap<Span, Copied>,
+    /// The message that was judged last.
+    previous: Option<Fingerprint>,
+    /// The spans of its epoch that the partition holds, by the offset where each starts.
+    present: BTreeMap<u64, Span>,
+    /// The leader's epoch, once it has been needed.
+    present_epoch: Option<i32>,
+    unsaved: BTreeMap<TopicNote, u64>,
+    /// Why messages before the last one may have been missed.
+    doubt: Option<&'static str>,
+}
+
+impl History {
+    /// From the progress of one partition's producer and notes.
+    pub fn new<'a>(saved: impl IntoIterator<Item = &'a Progress>) -> Self {
+        let mut history = Self::default();
+        for progress in saved {
+            let (value, spans) = (progress.next_sequence, &mut history.spans);
+            let note = match &progress.producer {
+                Producer::TopicNote(_, _, note) => **note,
+                _ => TopicNote::Generation(0),
+            };
+            match note {
+                TopicNote::Generation(generation) => {
+                    let ranges = std::iter::once(0..value).chain(progress.beyond.iter().cloned());
+                    history.held.insert(generation, ranges.collect());
+                }
+                TopicNote::First(span, first) => {
+                    // Two copiers can start a span differently, if it is being compacted.
+                    let known = &mut spans.entry(span).or_default().first;
+                    *known = Some(known.map_or(first, |other| other.min(first)));
+                }
+                TopicNote::Last(span) => spans.entry(span).or_default().last = Some(value),
+                TopicNote::Latest(span) => spans.entry(span).or_default().latest_millis = value,
+                TopicNote::Position | TopicNote::Notices => {}
+            }
+        }
+        history
+    }
+
+    /// How far a build that kept no notes had copied. It marked all earlier epochs as held.
+    pub fn inherited(&self) -> TopicPlace {
+        let ranges = self.held.get(&0).and_then(|ranges| ranges.first());
+        TopicPlace::from_number(ranges.map_or(0, |range| range.end))
+    }
+
+    /// The notes to save with the messages that have been found new since the last call.
+    pub fn take_notes(&mut self) -> BTreeMap<TopicNote, u64> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    /// Why messages before the one just judged may have been missed, if they may.
+    pub fn take_doubt(&mut self) -> Option<&'static str> {
+        self.doubt.take()
+    }
+
+    /// Judges the next message that the partition has given.
+    pub fn judge(&mut self, message: Fingerprint, source: &mut impl Source) -> Result<Verdict> {
+        let previous = self.previous.replace(message);
+        if previous.is_none_or(|it| it.epoch != message.epoch) {
+            if let Some(it) = previous {
+                let found = source.at(it.offset)?;
+                if holds(found, it.epoch, it.offset, |sum| sum == it.checksum) == Some(false) {
+                    return Ok(Verdict::Rewritten);
+                }
+            }
+            self.enter_epoch(message, previous.map_or(0, |it| it.offset + 1), source)?;
+        }
+        let found = self.present.range(..=message.offset).next_back();
+        let mut span = *found.context("a message is in no span")?.1;
+        let number = place(message.epoch, message.offset)?.number();
+        if number < self.next(span)? {
+            if !self.forks_at(message, span, source)? {
+                return Ok(Verdict::Repeat);
+            }
+            span = self.begin(message, message.offset, true);
+        }
+        let numbers = self.next(span)?..number + 1;
+        let copied = self.spans.entry(span).or_default();
+        let last = message.offset << LAST_CHECKSUM_BITS;
+        let last = last | u64::from(message.checksum & LAST_CHECKSUM_MASK);
+        (copied.next, copied.last) = (numbers.end, Some(last));
+        copied.latest_millis = copied.latest_millis.max(message.millis);
+        self.unsaved.insert(TopicNote::Last(span), last);
+        (self.unsaved).insert(TopicNote::Latest(span), copied.latest_millis);
+        Ok(Verdict::New { span, numbers })
+    }
+
+    /// The first number of a span that has not been copied.
+    fn next(&mut self, span: Span) -> Result<u64> {
+        let copied = self.spans.entry(span).or_default();
+        if copied.next == 0 {
+            let start = place(span.epoch, 0)?.number();
+            let mut held = self.held.get(&span.generation).into_iter().flatten();
+            copied.next = (held.find(|it| it.contains(&start))).map_or(start, |it| it.end);
+        }
+        Ok(copied.next)
+    }
+
+    /// Finds which of the spans that were copied under this message's epoch the partition holds.
+    fn enter_epoch(
+        &mut self,
+        message: Fingerprint,
+        floor: u64,
+        source: &mut impl Source,
+    ) -> Result<()> {
+        let epoch = message.epoch;
+        let original = Span {
+            epoch,
+            generation: 0,
+        };
+        if self.next(original)? == place(epoch, 0)?.number() {
+            self.spans.remove(&original);
+        }
+        self.present.clear();
+        let mut is_proved = false;
+        for (span, copied) in self.spans.iter().filter(|(span, _)| span.epoch == epoch) {
+            let is_held = is_held(copied, message, source)?;
+            match copied.first {
+                _ if is_held == Some(false) => {}
+                Some(first) if first.is_fork => drop(self.present.insert(first.floor, *span)),
+                _ if is_proved => {}
+                _ => {
+                    self.present.insert(0, *span);
+                    is_proved = is_held.is_some();
+                }
+            }
+        }
+        if !self.present.contains_key(&0) {
+            self.begin(message, floor, false);
+        }
+        Ok(())
+    }
+
+    /// Starts a span with this message.
+    fn begin(&mut self, message: Fingerprint, floor: u64, is_fork: bool) -> Span {
+        let epoch = message.epoch;
+        let used = self.spans.keys().rfind(|span| span.epoch == epoch);
+        let span = Span {
+            epoch,
+            generation: used.map_or(0, |span| span.generation + 1),
+        };
+        let first = FirstMessage {
+            offset: message.offset,
+            checksum: message.checksum,
+            floor,
+            is_fork,
+        };
+        self.spans.entry(span).or_default().first = Some(first);
+        self.unsaved.insert(TopicNote::First(span, first), 1);
+        let start = if is_fork { floor } else { 0 };
+        self.present.retain(|other, _| *other < start);
+        self.present.insert(start, span);
+        span
+    }
+
+    /// Whether a message is new, although its span has been copied beyond its offset.
+    fn forks_at(
+        &mut self,
+        message: Fingerprint,
+        span: Span,
+        source: &mut impl Source,
+    ) -> Result<bool> {
+        let inherited = self.inherited();
+        if span.generation == 0 && span.epoch < inherited.epoch() {
+            return self.is_new_beyond(inherited, message, source);
+        }
+        let copied = self.spans.entry(span).or_default();
+        let Some((offset, matches)) = copied.last.map(unpack_last) else {
+            return Ok(false);
+        };
+        let is_replaced = message.offset == offset && !matches(message.checksum);
+        let mut is_new = is_replaced;
+        // The latest timestamp is known only for a span that has had notes from its start.
+        if !is_replaced && message.millis > copied.latest_millis && copied.first.is_some() {
+            is_new = holds(source.at(offset)?, span.epoch, offset, matches) == Some(false);
+        }
+        if is_new {
+            self.doubt = Some(
+                "the partition was rewritten within a leader epoch: new messages before this \
+                 offset were missed if their timestamps were no later than those already copied",
+            );
+        }
+        Ok(is_new)
+    }
+
+    /// Nothing says how far the epochs before the `inherited` place were copied. A message of theirs
+    /// at a later offset is new if epochs have gone back, and otherwise from a tail that has come back.
+    fn is_new_beyond(
+        &mut self,
+        inherited: TopicPlace,
+        message: Fingerprint,
+        source: &mut impl Source,
+    ) -> Result<bool> {
+        if message.offset < inherited.offset() {
+            return Ok(false);
+        }
+        if self.present_epoch.is_none() {
+            self.present_epoch = Some(source.present_epoch()?);
+            if self.present_epoch > Some(inherited.epoch()) {
+                self.doubt = Some(
+                    "a lost tail has come back: any of it that an earlier build had not copied is missed",
+                );
+            }
+        }
+        Ok(self.present_epoch <= Some(inherited.epoch()))
+    }
+}
+
+/// The offset in a [`TopicNote::Last`], and a test for its checksum.
+fn unpack_last(last: u64) -> (u64, impl Fn(u32) -> bool) {
+    let matches = move |checksum: u32| (checksum ^ last as u32) & LAST_CHECKSUM_MASK == 0;
+    (last >> LAST_CHECKSUM_BITS, matches)
+}
+
+/// Whether the partition that has given `message` holds a span of the same epoch. `None` if
+/// nothing shows that.
+fn is_held(
+    copied: &Copied,
+    message: Fingerprint,
+    source: &mut impl Source,
+) -> Result<Option<bool>> {
+    let Some(first) = copied.first else {
+        return Ok(None);
+    };
+    if !first.is_fork && message.offset < first.floor {
+        return Ok(Some(false));
+    }
+    let found = match message.offset == first.offset {
+        true => Found::Message(message),
+        false => source.at(first.offset)?,
+    };
+    let matches = |checksum| checksum == first.checksum;
+    if let Some(is_held) = holds(found, message.epoch, first.offset, matches) {
+        return Ok(Some(is_held));
+    }
+    let Some((offset, matches)) = copied.last.map(unpack_last) else {
+        return Ok(None);
+    };
+    // Without its last message it may still be the same span, which has lost its tail. But that
+    // would not put another message of the same epoch there.
+    Ok(match source.at(offset)? {
+        Found::Message(last) if (last.epoch, last.offset) == (message.epoch, offset) => {
+            let is_same = matches(last.checksum);
+            (is_same || !matches!(found, Found::Deleted)).then_some(is_same)
+        }
+        _ => None,
+    })
+}
+
+/// Whether what was `found` at `offset` is a certain message of `epoch`. `None` if that message may
+/// have been removed by compaction or retention.
+fn holds(found: Found, epoch: i32, offset: u64, matches: impl Fn(u32) -> bool) -> Option<bool> {
+    match found {
+        Found::Message(it) if it.offset == offset => {
+            Some(it.epoch == epoch && matches(it.checksum))
+        }
+        Found::Message(later) => (later.epoch < epoch).then_some(false),
+        Found::End => Some(false),
+        Found::Nothing | Found::Deleted => None,
+    }
+}

@@ -1,0 +1,106 @@
+//! What the log remembers about a partition of a Kafka topic, besides which of its messages it holds.
+//!
+//! Each note is a producer of its own, in the same input partition as the messages. So a note is
+//! saved in one entry with the messages that it describes, and outlives that entry as progress does.
+//! A note that holds a value *skips* all the numbers below that value. Its `next_sequence` is then
+//! the largest value that was ever saved, in whatever order the copiers' entries land.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Producer, Progress};
+
+/// Messages that one leader of a partition wrote one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span {
+    /// The leader's epoch.
+    pub epoch: i32,
+    /// Zero, unless other messages had been copied under the same epoch, as they may have been
+    /// before the brokers were restored from a backup.
+    pub generation: u32,
+}
+
+/// The first message that was copied from a [`Span`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FirstMessage {
+    /// Its offset.
+    pub offset: u64,
+    /// The checksum of its timestamp, key and value.
+    pub checksum: u32,
+    /// The span has no message below this offset.
+    pub floor: u64,
+    /// Whether the messages below `floor` have the same epoch, and belong to an earlier generation.
+    pub is_fork: bool,
+}
+
+/// The kinds of note.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum TopicNote {
+    /// The next offset to copy. Its value is a [`crate::TopicPlace`] that has, in place of an
+    /// epoch, the number of times that this offset has gone back.
+    Position,
+    /// Numbers the rows of the rejects that stand for no message, as `Position` is numbered.
+    Notices,
+    /// Numbers the messages of one generation after the first, as [`Producer::Topic`] does the first's.
+    Generation(u32),
+    /// Its value means nothing.
+    First(Span, FirstMessage),
+    /// The offset of the span's last copied message, above some bits of its checksum.
+    Last(Span),
+    /// The latest timestamp among the span's copied messages.
+    Latest(Span),
+}
+
+/// Presents all the notes and generations of a partition as the one producer that users know.
+#[derive(Default)]
+pub struct TopicSummaries(BTreeMap<(u64, Producer), Summary>);
+
+#[derive(Default)]
+struct Summary {
+    position: Option<u64>,
+    /// Stands in for the position in a stream of rejects, which has none.
+    highest: u64,
+    /// By generation.
+    duplicates: BTreeMap<u32, u64>,
+}
+
+impl TopicSummaries {
+    /// Takes in the producers that have changed, and returns them as users see them.
+    pub fn update(&mut self, changed: Vec<Progress>) -> Vec<Progress> {
+        let (mut shown, mut partitions) = (Vec::new(), BTreeMap::new());
+        for progress in changed {
+            let (id, partition, note) = match progress.producer {
+                Producer::Topic { id, partition } => (id, partition, TopicNote::Generation(0)),
+                Producer::TopicNote(id, partition, ref note) => (id, partition, **note),
+                Producer::Client { .. } | Producer::Unnumbered { .. } => {
+                    shown.push(progress);
+                    continue;
+                }
+            };
+            let key = (progress.stream, Producer::Topic { id, partition });
+            let summary = self.0.entry(key.clone()).or_default();
+            match note {
+                TopicNote::Position => summary.position = Some(progress.next_sequence),
+                TopicNote::Generation(generation) => {
+                    let end = progress.beyond.last().map(|range| range.end);
+                    summary.highest = summary.highest.max(end.unwrap_or(progress.next_sequence));
+                    summary.duplicates.insert(generation, progress.duplicates);
+                }
+                _ => continue,
+            }
+            let next_sequence = summary.position.unwrap_or(summary.highest);
+            partitions.insert(key, (next_sequence, summary.duplicates.values().sum()));
+        }
+        for ((stream, producer), (next_sequence, duplicates)) in partitions {
+            shown.push(Progress {
+                stream,
+                producer,
+                next_sequence,
+                beyond: Vec::new(),
+                duplicates,
+            });
+        }
+        shown
+    }
+}

@@ -1,0 +1,132 @@
+"""Streams whose topic's history is rewritten, or is damaged on its way."""
+
+import shutil
+import signal
+import socket
+import struct
+import threading
+from contextlib import ExitStack, suppress
+
+import pytest
+from confluent_kafka import Producer
+
+from harness import Cluster, Kafka
+from test_kafka_changes import OneCopy
+from test_kafka_topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
+
+
+@pytest.mark.timeout(900)
+def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path):
+    def copy_disks(source, target):
+        kafka.script("kill")
+        for broker in kafka.directory.glob("broker-*"):
+            shutil.rmtree(broker / target, ignore_errors=True)
+            shutil.copytree(broker / source, broker / target)
+        kafka.script("start")
+        topic.producer = Producer({**topic.connection, "enable.idempotence": True})
+
+    with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
+        topic = Topic(kafka, partitions=1)
+        topic.write(range(10))
+        copy_disks("data", "backup")
+        topic.write(range(10, 20))
+        topic.read_into(cluster)
+        cluster.await_rows(COUNTS, once_each(range(20)))
+        cluster.stop()
+        copy_disks("backup", "data")
+        topic.write(range(20, 40))
+        cluster.start()
+        cluster.await_rows(PROGRESS, [(30, "")])
+        assert cluster.sql(COUNTS) == once_each(range(40))
+
+        # This time the copier sleeps through it, and its consumers wake to a longer partition.
+        cluster.kill("gateway-0", signal.SIGSTOP)
+        copy_disks("backup", "data")
+        topic.write(range(40, 100))
+        cluster.kill("gateway-0", signal.SIGCONT)
+        cluster.await_rows(PROGRESS, [(70, "")])
+        assert cluster.sql(COUNTS) == once_each(range(100))
+
+        cluster.crash()
+        cluster.start()
+        topic.write([100])
+        cluster.await_rows(PROGRESS, [(71, "")])
+        assert cluster.sql(COUNTS) == once_each(range(101))
+        assert cluster.sql(REJECTED) == []
+
+
+@pytest.mark.timeout(900)
+def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp_path):
+    with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
+        topic = OneCopy(kafka)
+        topic.write(range(10))
+        size = topic.segment().stat().st_size
+        topic.write(range(10, 30))
+        longer = topic.history()
+        topic.cut_to(size)
+        topic.write(range(30, 35))
+        topic.read_into(cluster)
+        cluster.await_rows(PROGRESS, [(15, "")])
+        topic.return_to(longer)
+        cluster.await_rows(PROGRESS, [(30, "")])
+        assert cluster.sql(COUNTS) == once_each(range(35))
+
+
+class Relays(ExitStack):
+    """Other addresses for the brokers. In one of their answers, `intact` is changed to `damaged`."""
+
+    def __init__(self, kafka, intact, damaged):
+        super().__init__()
+        self.intact, self.damaged, self.has_struck = intact, damaged, False
+        self.ports = {}
+        for address in kafka.bootstrap.split(","):
+            listener, port = self.enter_context(socket.create_server(("127.0.0.1", 0))), int(address.split(":")[1])
+            self.callback(listener.shutdown, socket.SHUT_RDWR)
+            self.ports[port] = listener.getsockname()[1]
+            threading.Thread(target=self.accept, args=(listener, port), daemon=True).start()
+        self.bootstrap = ",".join(f"127.0.0.1:{port}" for port in self.ports.values())
+
+    def accept(self, listener, port):
+        with suppress(OSError):
+            while True:
+                client, broker = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+                for ends in [(client, broker), (broker, client)]:
+                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, target):
+        with suppress(OSError), target, source.makefile("rb") as incoming:
+            while length := incoming.read(4):
+                message = incoming.read(int.from_bytes(length, "big"))
+                for ports in self.ports.items():
+                    message = message.replace(*(b"127.0.0.1" + struct.pack("!i", port) for port in ports))
+                if not self.has_struck and self.intact in message:
+                    message, self.has_struck = message.replace(self.intact, self.damaged), True
+                target.sendall(length + message)
+
+
+def batch_headers(kafka, topic):
+    """The start of each batch in a topic's first partition: its offset, length, leader epoch and checksum."""
+    segments = kafka.directory.glob(f"broker-*/data/{topic}-0/{0:020}.log")
+    rest, headers = max((segment.read_bytes() for segment in segments), key=len), []
+    while len(rest) >= 21:
+        headers.append(rest[:21])
+        rest = rest[12 + int.from_bytes(rest[8:12], "big") :]
+    return headers
+
+
+def flipped(header, byte, bit):
+    return header[:byte] + bytes([header[byte] ^ bit]) + header[byte + 1 :]
+
+
+@pytest.mark.parametrize("batch, byte, bit", [(0, 7, 16), (1, 7, 1), (0, 15, 16)], ids=["later", "earlier", "epoch"])
+def test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing(tmp_path, kafka, batch, byte, bit):
+    topic = Topic(kafka, partitions=1)
+    topic.write([0])
+    topic.write(range(1, 40))
+    header = batch_headers(kafka, topic.name)[batch]
+    with Relays(kafka, header, flipped(header, byte, bit)) as relays, Cluster(tmp_path, workers=2) as cluster:
+        topic.connection = {"bootstrap.servers": relays.bootstrap}
+        topic.read_into(cluster)
+        cluster.await_rows(PROGRESS, [(40, "")])
+        assert relays.has_struck
+        assert cluster.sql(COUNTS) == once_each(range(40))
