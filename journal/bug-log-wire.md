@@ -15,9 +15,7 @@ Every message ends with a CRC-32, and an append carries its entry's, computed by
 one. A reader tries a failing record three more times, over new connections, before it reports damage.
 
 On Kafka an entry already has its checksum as its key, and a reader that meets a bad one asks every broker again, the leader included.
-Offsets in Kafka's own protocol have no checksum: see "What remains" in `docs/kafka.md`. One flipped bit in a batch's offset made a stream
-miss 16 of a topic's 40 messages, which `tests/test_known_issues_kafka.py` shows. No fix was tried: a jump in offsets is what compaction and
-aborted transactions leave too, so a copier would have to read each one twice.
+Offsets in Kafka's own protocol have no checksum, which was [a bug of its own](bug-shifted-batch.md).
 
 ## The test
 

@@ -11,12 +11,10 @@ A message's sequence number was its offset, so the new ones were taken for repea
 ## The fix
 
 The number now holds the message's leader epoch above its offset (`TopicPlace`), so it is higher than that of every lost message, whichever
-gateway copies it. A copier resumes 16 offsets early, and goes further back until it meets a message of an epoch that it had already reached
+gateway copies it. A copier resumes 16 offsets early, and goes further back until it meets a message that it had already copied
 (`overlap.rs`). `skewproof.producers` still shows the offset.
 
-What remains: if the brokers give no epochs, or all of them are restored from a backup, the epoch does not rise. Nothing in Kafka then
-tells a new message from an old one, short of keeping a checksum of every message that was copied. That was not tried.
-`tests/test_known_issues_kafka.py` shows it.
+That was not enough for [brokers that are restored from a backup](bug-restored-topic.md), or for [a tail that comes back](bug-returned-tail.md).
 
 ## The test
 

@@ -1,21 +1,22 @@
 """Streams whose topic's history is rewritten, or is damaged on its way."""
 
+import json
 import shutil
 import signal
 import socket
 import struct
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
 from confluent_kafka import Producer
 
-from harness import Cluster, Kafka
+from harness import PATIENCE, Cluster, Kafka
 from test_kafka_changes import OneCopy
 from test_kafka_topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
 
-@pytest.mark.timeout(900)
 def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path):
     def copy_disks(source, target):
         kafka.script("kill")
@@ -55,7 +56,6 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
         assert cluster.sql(REJECTED) == []
 
 
-@pytest.mark.timeout(900)
 def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp_path):
     with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
         topic = OneCopy(kafka)
@@ -70,6 +70,31 @@ def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp
         topic.return_to(longer)
         cluster.await_rows(PROGRESS, [(30, "")])
         assert cluster.sql(COUNTS) == once_each(range(35))
+
+
+def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
+    def write(target, numbers, millis):
+        for n in numbers:
+            target.producer.produce(target.name, json.dumps({"n": n}), timestamp=millis)
+        assert target.producer.flush(PATIENCE) == 0
+
+    with Kafka(directory / "kafka") as kafka, Cluster(directory / "up", workers=2) as cluster:
+        topic, other, now = OneCopy(kafka), OneCopy(kafka), int(1000 * time.time())
+        write(topic, range(20), now)
+        write(other, range(10), now)
+        write(other, range(20, 40), now + millis_later)
+        topic.read_into(cluster)
+        cluster.await_rows(PROGRESS, [(20, "")])
+        cluster.stop()
+        topic.return_to(dict(zip(topic.history(), other.history().values())))
+        cluster.start()
+        cluster.await_rows(PROGRESS, [(30, "")])
+        assert cluster.sql(COUNTS) == once_each(range(40))
+        cluster.await_rows("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'", [(10,)])
+
+
+def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path):
+    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, millis_later=1)
 
 
 class Relays(ExitStack):

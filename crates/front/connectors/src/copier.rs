@@ -32,8 +32,9 @@ use crate::contact::{CONTACT_INTERVAL, Contact};
 use crate::describe::{Description, describe};
 use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
+use crate::lookups::Lookups;
 use crate::overlap::{self, Overlap};
-use crate::readers::{Lookups, Readers, Reading};
+use crate::readers::{Readers, Reading};
 use crate::stretch::{Message, Stretch, most_messages};
 use crate::topics::BROKER_TIMEOUT;
 use crate::{Share, Topics};
@@ -76,6 +77,8 @@ impl Running {
 struct Partition {
     stretch: Stretch,
     overlap: Overlap,
+    /// An offset that the partition holds, and that its first message is likely to need looked up.
+    first_lookup: Option<u64>,
 }
 
 type Partitions = BTreeMap<i32, Partition>;
@@ -201,15 +204,15 @@ impl Copier {
     ) -> Result<Ended> {
         let (mut checked, mut changes) = (Instant::now(), Changes::new(&self.stream));
         let mut lookups = Lookups::new(&self.topics, &self.topic);
+        let first = (partitions.iter()).filter_map(|(index, it)| Some((*index, it.first_lookup?)));
+        lookups.prepare(first.collect());
         while !stop.comes_within(Duration::ZERO) {
-            if !self.gather(
+            self.gather(
                 &mut reading,
                 &mut lookups,
                 &mut partitions,
                 changes.as_mut(),
-            )? {
-                break;
-            }
+            )?;
             if partitions
                 .values()
                 .any(|it| it.overlap == Overlap::TooShort)
@@ -220,7 +223,7 @@ impl Copier {
             if is_idle && checked.elapsed() < IDLE_CHECK_INTERVAL {
                 continue;
             }
-            if !is_unchanged()? {
+            if !(are_continuous(&mut partitions, &mut lookups)? && is_unchanged()?) {
                 break;
             }
             checked = Instant::now();
@@ -271,19 +274,26 @@ impl Copier {
             let stretch = Stretch::resume(topic.id, partition, progress, offsets.start)?;
             let (start, overlap) = Overlap::start(stretch.start(), &offsets, distance);
             starts.insert(partition, start);
-            partitions.insert(partition, Partition { stretch, overlap });
+            let first_lookup = (stretch.history.newest_start()).filter(|it| offsets.contains(it));
+            partitions.insert(
+                partition,
+                Partition {
+                    stretch,
+                    overlap,
+                    first_lookup,
+                },
+            );
         }
         Ok((partitions, readers.start(&starts)?))
     }
 
-    /// Returns false if a partition's history has been rewritten meanwhile.
     fn gather(
         &self,
         reading: &mut Reading,
         lookups: &mut Lookups,
         partitions: &mut Partitions,
         mut changes: Option<&mut Changes>,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let deadline = Instant::now() + GATHERING;
         let (mut room, mut bytes) = (most_messages(&self.stream), 0);
         while room > 0
@@ -291,8 +301,9 @@ impl Copier {
             && let Some((fingerprint, message)) = reading.next(deadline)?
         {
             let it = partitions.get_mut(&message.partition());
-            let Partition { stretch, overlap } =
-                it.context("a message came from another partition")?;
+            let Partition {
+                stretch, overlap, ..
+            } = it.context("a message came from another partition")?;
             let (millis, value) = (message.timestamp().to_millis(), message.payload());
             let read = |place| {
                 let read = match &mut changes {
@@ -304,10 +315,8 @@ impl Copier {
                 (room, bytes) = (room - 1, bytes + read.bytes().len());
                 Some(read)
             };
-            match stretch.push(fingerprint, &mut (&mut *lookups, message.partition()), read)? {
-                Verdict::Rewritten => return Ok(false),
-                verdict => overlap.meet(verdict == Verdict::Repeat),
-            }
+            let source = &mut (&mut *lookups, message.partition());
+            overlap.meet(stretch.push(fingerprint, source, read)? == Verdict::Repeat);
         }
         for (partition, next) in reading.positions()? {
             if let Some(it) = partitions.get_mut(&partition) {
@@ -315,7 +324,7 @@ impl Copier {
                 it.stretch.reach(next)?;
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Retries until each partition's requests are saved. Returns false if the copier was stopped
@@ -334,6 +343,19 @@ impl Copier {
         }
         true
     }
+}
+
+/// Whether no partition has been rewritten among the messages that have been gathered from it.
+fn are_continuous(partitions: &mut Partitions, lookups: &mut Lookups) -> Result<bool> {
+    let offsets = (partitions.iter())
+        .filter_map(|(index, it)| Some((*index, it.stretch.history.first_unchecked()?)));
+    lookups.prepare(offsets.collect());
+    for (index, it) in partitions {
+        if !(it.stretch.history).is_continuous(&mut (&mut *lookups, *index))? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn starts(partitions: &Partitions) -> Saved {

@@ -17,7 +17,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use skewproof_input::{FirstMessage, Producer, Progress, Span, TopicNote, TopicPlace};
 
 use crate::agreement::Fingerprint;
@@ -58,8 +58,6 @@ pub enum Verdict {
         /// The message's number is the last of these, and the others hold no message.
         numbers: Range<u64>,
     },
-    /// The partition no longer holds the message before it, so the copier must start again.
-    Rewritten,
 }
 
 /// What the log holds of one span.
@@ -80,6 +78,8 @@ pub struct History {
     spans: BTreeMap<Span, Copied>,
     /// The message that was judged last.
     previous: Option<Fingerprint>,
+    /// Messages after which the epoch changed. The partition may have been rewritten there.
+    unchecked: Vec<Fingerprint>,
     /// The spans of its epoch that the partition holds, by the offset where each starts.
     present: BTreeMap<u64, Span>,
     /// The leader's epoch, once it has been needed.
@@ -133,16 +133,33 @@ impl History {
         self.doubt.take()
     }
 
+    /// Where the newest span was first copied. A copier that resumes in it looks that up.
+    pub fn newest_start(&self) -> Option<u64> {
+        Some(self.spans.values().next_back()?.first?.offset)
+    }
+
+    /// The first offset that [`Self::is_continuous`] will look up, if it needs any.
+    pub fn first_unchecked(&self) -> Option<u64> {
+        Some(self.unchecked.first()?.offset)
+    }
+
+    /// Whether the messages that have been judged all come from one history. If not, the verdicts
+    /// must not be saved.
+    pub fn is_continuous(&mut self, source: &mut impl Source) -> Result<bool> {
+        for it in std::mem::take(&mut self.unchecked) {
+            let found = source.at(it.offset)?;
+            if holds(found, it.epoch, it.offset, |sum| sum == it.checksum) == Some(false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Judges the next message that the partition has given.
     pub fn judge(&mut self, message: Fingerprint, source: &mut impl Source) -> Result<Verdict> {
         let previous = self.previous.replace(message);
         if previous.is_none_or(|it| it.epoch != message.epoch) {
-            if let Some(it) = previous {
-                let found = source.at(it.offset)?;
-                if holds(found, it.epoch, it.offset, |sum| sum == it.checksum) == Some(false) {
-                    return Ok(Verdict::Rewritten);
-                }
-            }
+            self.unchecked.extend(previous);
             self.enter_epoch(message, previous.map_or(0, |it| it.offset + 1), source)?;
         }
         let found = self.present.range(..=message.offset).next_back();
@@ -309,6 +326,9 @@ fn is_held(
         true => Found::Message(message),
         false => source.at(first.offset)?,
     };
+    // A deposed leader may say that the partition ends before a message that it is known to hold.
+    let is_stale = matches!(found, Found::End) && first.offset < message.offset;
+    ensure!(!is_stale, "the brokers disagree on where a partition ends");
     let matches = |checksum| checksum == first.checksum;
     if let Some(is_held) = holds(found, message.epoch, first.offset, matches) {
         return Ok(Some(is_held));

@@ -15,6 +15,7 @@ mod copier;
 mod describe;
 mod history;
 mod lag;
+mod lookups;
 mod overlap;
 mod readers;
 mod stretch;

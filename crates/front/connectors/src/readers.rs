@@ -15,20 +15,14 @@ use skewproof_query::Topic;
 
 use crate::Topics;
 use crate::agreement::{Agreement, Fingerprint};
-use crate::describe::{leader_epoch, present_epoch};
-use crate::history::{Found, Source, place};
+use crate::describe::leader_epoch;
+use crate::history::place;
 use crate::topics::BROKER_TIMEOUT;
 
 /// How long one consumer is waited for before the other is looked at.
 const TURN: Duration = Duration::from_millis(10);
 /// A consumer that is this many messages ahead waits for the other.
 const MAX_LEAD: usize = 1 << 19;
-/// Consumers that look up single messages fetch little, and do not wait for more.
-const LOOKUP_SETTINGS: [(&str, &str); 3] = [
-    ("fetch.wait.max.ms", "1"),
-    ("max.partition.fetch.bytes", "4096"),
-    ("queued.min.messages", "1"),
-];
 
 /// Two consumers of one topic.
 pub struct Readers {
@@ -76,30 +70,9 @@ impl Readers {
         })
     }
 
-    fn at(&self, partition: i32, offset: u64) -> Result<Found> {
-        let held = self.held(partition)?;
-        if offset < held.start {
-            return Ok(Found::Deleted);
-        } else if offset >= held.end {
-            return Ok(Found::End);
-        }
-        let mut reading = self.start(&[(partition, offset)].into())?;
-        let deadline = Instant::now() + BROKER_TIMEOUT;
-        let found = loop {
-            if let Some((fingerprint, _)) = reading.next(Instant::now() + TURN)? {
-                break Found::Message(fingerprint);
-            } else if reading.positions()?.get(&partition) >= Some(&held.end) {
-                break Found::Nothing;
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "partition {partition} does not give offset {offset}"
-            );
-        };
-        for consumer in &self.consumers {
-            consumer.unassign()?;
-        }
-        Ok(found)
+    /// Stops reading.
+    pub fn stop(&self) -> Result<()> {
+        Ok(self.consumers.iter().try_for_each(Consumer::unassign)?)
     }
 }
 
@@ -160,41 +133,6 @@ impl<'a> Reading<'a> {
         }
         let agreed = |(partition, both)| Ok((partition, self.agreement.position(partition, both)?));
         both.into_iter().map(agreed).collect()
-    }
-}
-
-/// Looks up single messages, over connections of its own that it makes when they are first needed.
-pub struct Lookups<'a> {
-    topics: &'a Topics,
-    topic: &'a Topic,
-    readers: Option<Readers>,
-}
-
-impl<'a> Lookups<'a> {
-    pub fn new(topics: &'a Topics, topic: &'a Topic) -> Self {
-        Self {
-            topics,
-            topic,
-            readers: None,
-        }
-    }
-
-    fn readers(&mut self) -> Result<&Readers> {
-        let connect = || Readers::connect(self.topics, self.topic, &LOOKUP_SETTINGS);
-        let readers = self.readers.take().map_or_else(connect, Ok)?;
-        Ok(self.readers.insert(readers))
-    }
-}
-
-/// The lookups in one partition.
-impl Source for (&mut Lookups<'_>, i32) {
-    fn at(&mut self, offset: u64) -> Result<Found> {
-        self.0.readers()?.at(self.1, offset)
-    }
-
-    fn present_epoch(&mut self) -> Result<i32> {
-        let readers = self.0.readers()?;
-        present_epoch(readers.any(), &readers.topic, self.1, BROKER_TIMEOUT)
     }
 }
 

@@ -92,7 +92,7 @@ impl Message {
 pub struct Stretch {
     topic: u128,
     partition: i32,
-    history: History,
+    pub history: History,
     /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
     /// been fetched.
     taken: TopicPlace,

@@ -108,9 +108,9 @@ impl Cluster {
                 let value = format!(r#"{{"n": {}}}"#, message.checksum);
                 let read = |place| Some(Message::new(place, None, Some(value.as_bytes())));
                 let verdict = stretch.push(*message, &mut partition, read)?;
-                assert_ne!(verdict, Verdict::Rewritten);
                 overlap.meet(verdict == Verdict::Repeat);
             }
+            assert!(stretch.history.is_continuous(&mut partition)?);
             overlap.reach(partition.held.end);
             if overlap == Overlap::Enough {
                 return Ok(stretch);
@@ -238,8 +238,21 @@ fn a_copier_that_reads_on_into_another_history_starts_again() -> Result<()> {
     let kept = Partition::default().with(0, 0..10);
     let mut stretch = Cluster::new()?.fetch(&kept.with(1, 10..15), usize::MAX)?;
     let returned = kept.with(0, 20..40);
-    let verdict = stretch.push(returned.messages[15], &mut &returned, |_| None)?;
-    assert_eq!(verdict, Verdict::Rewritten);
+    stretch.push(returned.messages[15], &mut &returned, |_| None)?;
+    assert!(!stretch.history.is_continuous(&mut &returned)?);
+    Ok(())
+}
+
+#[test]
+fn a_deposed_leaders_answer_starts_no_generation() -> Result<()> {
+    let deposed = Partition::default().with(0, 0..10);
+    let partition = deposed.with(1, 10..50);
+    let mut stretch = copy_all(std::slice::from_ref(&partition))?.resume(0)?;
+    assert!(
+        stretch
+            .push(partition.messages[40], &mut &deposed, |_| None)
+            .is_err()
+    );
     Ok(())
 }
 

@@ -5,7 +5,7 @@
 //! reader cheap to open.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,7 +21,12 @@ use rdkafka::{
 };
 use tokio::sync::Notify;
 
-use super::{checksum, settings, unavailable};
+use super::{
+    checksum,
+    fetched::last_known_end,
+    serials::{Fetch, Serial},
+    settings, unavailable,
+};
 use crate::{Brokers, LogError, Topic, lock};
 
 /// How often an idle reader empties its consumer's own queue.
@@ -84,6 +89,7 @@ impl Consumers {
             .incremental_assign(&claim.assignment)
             .map_err(unavailable)?;
         Ok(BrokerStream {
+            topic: self.name.clone(),
             offset: from,
             queue,
             arrived,
@@ -140,6 +146,7 @@ impl Drop for Claim {
 
 /// One broker's entries of one partition, in order.
 pub struct BrokerStream {
+    topic: String,
     /// The offset of the next message.
     offset: u64,
     /// This must be dropped before `claim`. Otherwise dropping it would remove the callback of the
@@ -169,14 +176,17 @@ pub enum FetchError {
 
 impl BrokerStream {
     /// The next entries, and at least one. Cancel-safe.
-    pub async fn fetch(&mut self) -> Result<VecDeque<Bytes>, FetchError> {
+    pub async fn fetch(&mut self) -> Result<Fetch, FetchError> {
         loop {
             if let Some(failure) = &self.failure {
                 return Err(failure.clone());
             }
-            let entries = self.take_queued();
-            if !entries.is_empty() {
-                return Ok(entries);
+            let mut fetch = self.take_queued();
+            if !fetch.entries.is_empty() {
+                let Claim { shared, index, .. } = &self.claim;
+                let end = last_known_end(&shared.consumer, &self.topic, *index);
+                fetch.reaches_end = end == Some(self.offset);
+                return Ok(fetch);
             } else if self.failure.is_none() {
                 self.discard_events();
                 let _ = tokio::time::timeout(HOUSEKEEPING, self.arrived.notified()).await;
@@ -186,11 +196,11 @@ impl BrokerStream {
 
     /// Takes all the queued entries at once, because a batch with a wrong offset may be revealed
     /// only by the batch after it.
-    fn take_queued(&mut self) -> VecDeque<Bytes> {
+    fn take_queued(&mut self) -> Fetch {
         use RDKafkaErrorCode::*;
-        let (mut entries, mut bytes) = (VecDeque::new(), 0);
+        let (mut fetch, mut bytes) = (Fetch::default(), 0);
         while self.failure.is_none()
-            && (bytes < MAX_TAKEN_BYTES || entries.len() < 2)
+            && (bytes < MAX_TAKEN_BYTES || fetch.entries.len() < 2)
             && let Some(polled) = self.queue.poll(Duration::ZERO)
         {
             match polled {
@@ -202,10 +212,11 @@ impl BrokerStream {
                     }
                     (self.offset, bytes) = (self.offset + 1, bytes + entry.len());
                     self.may_inherit_error = false;
-                    entries.push_back(Bytes::copy_from_slice(entry));
+                    fetch.entries.push_back(Bytes::copy_from_slice(entry));
+                    fetch.serials.push(Serial::of(&message));
                 }
                 Ok(_) => {
-                    entries.clear();
+                    fetch = Fetch::default();
                     self.failure = Some(FetchError::Misnumbered);
                 }
                 Err(KafkaError::MessageConsumption(
@@ -228,7 +239,7 @@ impl BrokerStream {
         {
             self.retire();
         }
-        entries
+        fetch
     }
 
     /// Prevents later streams from using this stream's consumer.

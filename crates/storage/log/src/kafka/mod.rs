@@ -6,10 +6,12 @@
 
 mod admin;
 mod consumers;
+mod fetched;
 mod offsets;
 mod producers;
 mod reader;
 mod security_errors;
+mod serials;
 mod settings;
 mod topics;
 

@@ -3,7 +3,7 @@
 //! After every broker has been down, a producer may never connect again (see `admin`). So one that has
 //! delivered nothing for a long time is replaced.
 
-use std::{sync::Mutex, time::Duration};
+use std::{collections::HashMap, sync::Mutex, time::Duration};
 
 use futures::future::{BoxFuture, FutureExt, Shared};
 use rdkafka::{
@@ -12,7 +12,7 @@ use rdkafka::{
 };
 use tokio::time::Instant;
 
-use super::{checksum, settings, unavailable};
+use super::{checksum, serials::Serial, settings, unavailable};
 use crate::{Brokers, LogError, REQUEST_TIMEOUT, Topic, lock};
 
 const INPUT_PRODUCERS: usize = 4;
@@ -29,6 +29,10 @@ pub struct Producers {
 
 struct PooledProducer {
     producer: FutureProducer,
+    /// Tells its entries from those of every other producer.
+    id: u64,
+    /// How many entries it has queued for each partition.
+    counts: HashMap<u32, u64>,
     /// One recent append, by which the producer's health is judged. It is kept here because its
     /// caller may stop waiting.
     sample: Option<Delivery>,
@@ -79,10 +83,20 @@ impl Producers {
             .key(&key)
             .partition(index as i32)
             .payload(entry);
-        let queued = self
-            .with_producer(index, |pooled| pooled.producer.clone())?
-            .send_result(record);
-        let report = queued.map_err(|(error, _)| unavailable(error))?;
+        // Entries are queued under the lock, so that they are in the order of their serials.
+        let queued = self.with_producer(index, |pooled| {
+            let count = pooled.counts.entry(index).or_default();
+            let serial = Serial {
+                producer: pooled.id,
+                count: *count,
+            };
+            let queued = pooled
+                .producer
+                .send_result(record.headers(serial.headers()));
+            *count += u64::from(queued.is_ok());
+            queued.map_err(|(error, _)| unavailable(error))
+        })?;
+        let report = queued?;
         let delivery = report.map(|report| match report {
             // After a retry, a successful report may have no offset.
             Ok(Ok(delivery)) => Ok(u64::try_from(delivery.offset).ok()),
@@ -123,6 +137,8 @@ impl Producers {
         }
         Ok(act(slot.insert(PooledProducer {
             producer: self.config.create().map_err(unavailable)?,
+            id: rand::random(),
+            counts: HashMap::new(),
             sample: None,
             failing_since: None,
         })))

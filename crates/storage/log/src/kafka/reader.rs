@@ -8,6 +8,7 @@
 //!
 //! A batch whose offset is wrong by less than its size can look right from here, until the next one arrives. So
 //! the guard's broker refuses to serve such a batch (see docs/kafka.md), which gives an error too.
+//! The same damage on the way from a broker is caught by [`Continuity`].
 //!
 //! In each case, every broker is asked for the entry. The reader takes one fetch from an intact
 //! copy and then returns to the leader, since only the leader is sure to have the newest entries. A
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     consumers::{BrokerStream, Consumers, FetchError},
+    serials::Continuity,
     topics::Topics,
 };
 use crate::{
@@ -59,6 +61,7 @@ impl Copies {
             offset: from,
             fetched: VecDeque::new(),
             last: None,
+            continuity: Continuity::default(),
         };
         let entries = futures::stream::unfold(reader, async |mut reader| {
             Some((reader.next().await, reader))
@@ -88,7 +91,7 @@ impl Copies {
             // The fault may be the consumer's: see `admin`.
             feed.retire();
         }
-        fetched
+        Some(fetched?.map(|fetch| fetch.entries))
     }
 
     /// The entries from `offset` onwards, from the broker that returns the most. An empty result
@@ -165,6 +168,7 @@ struct KafkaReader {
     last: Option<Bytes>,
     /// The leader's entries after `fetched`.
     feed: Option<BrokerStream>,
+    continuity: Continuity,
 }
 
 impl KafkaReader {
@@ -202,8 +206,9 @@ impl KafkaReader {
             }
         };
         match (fetched, &self.last) {
-            (Ok(entries), _) => {
-                self.feed = Some(feed);
+            (Ok(fetch), _) => {
+                let (entries, is_in_doubt) = self.continuity.believe(offset, fetch);
+                self.feed = (!is_in_doubt).then_some(feed);
                 Ok(entries)
             }
             (Err(FetchError::Missing(reason)), _) => Err(missing(partition, offset, reason)),

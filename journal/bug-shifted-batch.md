@@ -1,0 +1,34 @@
+# One bit in an offset on the way from Kafka lost messages
+
+## How it showed
+
+A relay flipped one bit of a batch's offset, and a stream missed 16 of a topic's 40 messages. With a bit that lowered the offset by one, it
+missed one message and counted another twice. A reader of the log's own topics skipped one entry and repeated another in the same way.
+
+## The cause
+
+Kafka's checksum does not cover a batch's offset or leader epoch. Checking jumps in offsets is not enough. The client silently drops
+whatever seems to come before the offset that it asked for, so a lowered batch arrives with exactly the offsets that were expected.
+
+## The fix
+
+A copier reads its topic with two consumers, and believes a message once both have given it at the same offset and epoch (`agreement.rs`).
+If they differ, it starts again. It also asks both where a partition starts and ends.
+
+The log's own entries need not be read twice, because we write them. Each has a header that names its producer and counts that producer's
+entries. A reader fetches again only where those counts do not carry on, or where it has no earlier count and the entries do not end at
+the partition's end (`serials.rs`).
+
+The offset in an acknowledgement is still unchecked. From reading the code, a wrong one loses nothing: a low one lets a write return
+before it is visible, and a high one makes that gateway refuse input until it is restarted.
+
+## The test
+
+`test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing` in `tests/test_kafka_rewritten_topics.py`, and
+`crates/storage/log/tests/kafka_wire.rs`.
+
+## The cost
+
+A source topic is fetched and decompressed twice, and a copier has four consumers in place of one. An entry of the log is 24 bytes longer.
+A reader that starts far behind, or meets a failed append, fetches once more, which takes about 0.2 s. Entries from earlier builds have
+no header, and are not checked.
