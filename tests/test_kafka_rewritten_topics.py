@@ -12,7 +12,7 @@ from contextlib import ExitStack, suppress
 import pytest
 from confluent_kafka import Producer
 
-from harness import PATIENCE, Cluster, Kafka
+from harness import PATIENCE, Cluster, Kafka, eventually
 from test_kafka_changes import OneCopy
 from test_kafka_topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
@@ -78,11 +78,17 @@ def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
             target.producer.produce(target.name, json.dumps({"n": n}), timestamp=millis)
         assert target.producer.flush(PATIENCE) == 0
 
-    with Kafka(directory / "kafka") as kafka, Cluster(directory / "up", workers=2) as cluster:
+    def two_histories():
+        """Nothing, if a busy broker lost the lead while they were written."""
         topic, other, now = OneCopy(kafka), OneCopy(kafka), int(1000 * time.time())
         write(topic, range(20), now)
         write(other, range(10), now)
         write(other, range(20, 40), now + millis_later)
+        epochs = {header[12:16] for it in (topic, other) for header in batch_headers(kafka, it.name)}
+        return len(epochs) == 1 and (topic, other)
+
+    with Kafka(directory / "kafka") as kafka, Cluster(directory / "up", workers=2) as cluster:
+        topic, other = eventually(two_histories)
         topic.read_into(cluster)
         cluster.await_rows(PROGRESS, [(20, "")])
         cluster.stop()

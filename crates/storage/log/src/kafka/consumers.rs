@@ -206,14 +206,15 @@ impl BrokerStream {
             match polled {
                 Ok(message) if message.offset() as u64 == self.offset => {
                     let entry = message.payload().unwrap_or_default();
-                    if message.key() != Some(&checksum(entry)) {
+                    let is_intact = message.key() == Some(&checksum(entry));
+                    let Some(Ok(serial)) = is_intact.then(|| Serial::of(&message)) else {
                         self.failure = Some(FetchError::Unreadable);
                         break;
-                    }
+                    };
                     (self.offset, bytes) = (self.offset + 1, bytes + entry.len());
                     self.may_inherit_error = false;
                     fetch.entries.push_back(Bytes::copy_from_slice(entry));
-                    fetch.serials.push(Serial::of(&message));
+                    fetch.serials.push(serial);
                 }
                 Ok(_) => {
                     fetch = Fetch::default();

@@ -11,7 +11,7 @@ use std::{
 use rdkafka::{
     bindings as c,
     consumer::{BaseConsumer, Consumer},
-    error::IsError,
+    error::{IsError, RDKafkaErrorCode},
     message::BorrowedMessage,
 };
 
@@ -32,14 +32,22 @@ pub fn last_known_end(consumer: &BaseConsumer, topic: &str, partition: u32) -> O
     end.try_into().ok().filter(|_| !code.is_error())
 }
 
-/// The value of a message's header, unless it has none that can be parsed.
-pub fn header<'a>(message: &'a BorrowedMessage, name: &CStr) -> Option<&'a [u8]> {
+/// The value of a message's header, if it has that one. Fails if its headers cannot be parsed.
+pub fn header<'a>(
+    message: &'a BorrowedMessage,
+    name: &CStr,
+) -> Result<Option<&'a [u8]>, RDKafkaErrorCode> {
     let (mut headers, mut value, mut bytes) = (ptr::null_mut(), ptr::null(), 0);
     // SAFETY: the headers and their values belong to the message, and are used only if they were found.
     unsafe {
-        let is_found = !c::rd_kafka_message_headers(message.ptr(), &raw mut headers).is_error()
-            && !c::rd_kafka_header_get_last(headers, name.as_ptr(), &raw mut value, &raw mut bytes)
-                .is_error();
-        (is_found && !value.is_null()).then(|| std::slice::from_raw_parts(value.cast(), bytes))
+        match c::rd_kafka_message_headers(message.ptr(), &raw mut headers).into() {
+            RDKafkaErrorCode::NoError => {}
+            RDKafkaErrorCode::NoEnt => return Ok(None),
+            error => return Err(error),
+        }
+        let code =
+            c::rd_kafka_header_get_last(headers, name.as_ptr(), &raw mut value, &raw mut bytes);
+        let is_found = !code.is_error() && !value.is_null();
+        Ok(is_found.then(|| std::slice::from_raw_parts(value.cast(), bytes)))
     }
 }

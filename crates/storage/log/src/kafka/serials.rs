@@ -13,7 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use rdkafka::message::{BorrowedMessage, Header, OwnedHeaders};
+use rdkafka::{
+    error::RDKafkaErrorCode,
+    message::{BorrowedMessage, Header, OwnedHeaders},
+};
 
 use super::fetched::header;
 
@@ -37,14 +40,13 @@ impl Serial {
         })
     }
 
-    /// `None` for an entry from a build that gave none.
-    pub fn of(message: &BorrowedMessage) -> Option<Self> {
-        let value = header(message, HEADER)?;
-        let value = u128::from_le_bytes(value.try_into().ok()?);
-        Some(Self {
+    /// `None` for an entry from a build that gave none. Fails if the message is damaged.
+    pub fn of(message: &BorrowedMessage) -> Result<Option<Self>, RDKafkaErrorCode> {
+        let value = header(message, HEADER)?.and_then(|value| value.try_into().ok());
+        Ok(value.map(u128::from_le_bytes).map(|value| Self {
             producer: (value >> 64) as u64,
             count: value as u64,
-        })
+        }))
     }
 }
 
