@@ -1,20 +1,22 @@
-"""Faults with Kafka that are not cured yet. Each test states what should hold."""
+"""Streams whose topic's history is rewritten, or is damaged on its way."""
 
+import json
 import shutil
+import signal
 import socket
 import struct
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 import pytest
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Producer
 
-from harness import PATIENCE, Cluster, Kafka, eventually, ndjson
-from test_kafka_changes import VIEW, OneCopy, OwnTopics
-from test_kafka_topics import COUNTS, PROGRESS, Topic, once_each
+from harness import PATIENCE, Cluster, Kafka, eventually
+from test_kafka_changes import OneCopy
+from test_kafka_topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
 
-@pytest.mark.xfail(reason="restored brokers use the same offsets and leader epochs again", strict=False)
 def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path):
     def copy_disks(source, target):
         kafka.script("kill")
@@ -38,8 +40,22 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
         cluster.await_rows(PROGRESS, [(30, "")])
         assert cluster.sql(COUNTS) == once_each(range(40))
 
+        # This time the copier sleeps through it, and its consumers wake to a longer partition.
+        cluster.kill("gateway-0", signal.SIGSTOP)
+        copy_disks("backup", "data")
+        topic.write(range(40, 100))
+        cluster.kill("gateway-0", signal.SIGCONT)
+        cluster.await_rows(PROGRESS, [(70, "")])
+        assert cluster.sql(COUNTS) == once_each(range(100))
 
-@pytest.mark.xfail(reason="nothing records how much of a lost tail had been copied", strict=False)
+        cluster.crash()
+        cluster.start()
+        topic.write([100])
+        cluster.await_rows(PROGRESS, [(71, "")])
+        assert cluster.sql(COUNTS) == once_each(range(101))
+        assert cluster.sql(REJECTED) == []
+
+
 def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp_path):
     with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
         topic = OneCopy(kafka)
@@ -54,6 +70,37 @@ def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp
         topic.return_to(longer)
         cluster.await_rows(PROGRESS, [(30, "")])
         assert cluster.sql(COUNTS) == once_each(range(35))
+
+
+def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
+    def write(target, numbers, millis):
+        for n in numbers:
+            target.producer.produce(target.name, json.dumps({"n": n}), timestamp=millis)
+        assert target.producer.flush(PATIENCE) == 0
+
+    def two_histories():
+        """Nothing, if a busy broker lost the lead while they were written."""
+        topic, other, now = OneCopy(kafka), OneCopy(kafka), int(1000 * time.time())
+        write(topic, range(20), now)
+        write(other, range(10), now)
+        write(other, range(20, 40), now + millis_later)
+        epochs = {header[12:16] for it in (topic, other) for header in batch_headers(kafka, it.name)}
+        return len(epochs) == 1 and (topic, other)
+
+    with Kafka(directory / "kafka") as kafka, Cluster(directory / "up", workers=2) as cluster:
+        topic, other = eventually(two_histories)
+        topic.read_into(cluster)
+        cluster.await_rows(PROGRESS, [(20, "")])
+        cluster.stop()
+        topic.return_to(dict(zip(topic.history(), other.history().values())))
+        cluster.start()
+        cluster.await_rows(PROGRESS, [(30, "")])
+        assert cluster.sql(COUNTS) == once_each(range(40))
+        cluster.await_rows("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'", [(10,)])
+
+
+def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path):
+    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, millis_later=1)
 
 
 class Relays(ExitStack):
@@ -88,16 +135,27 @@ class Relays(ExitStack):
                 target.sendall(length + message)
 
 
-@pytest.mark.xfail(reason="Kafka's checksums do not cover offsets", strict=False)
-def test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing(tmp_path, kafka):
+def batch_headers(kafka, topic):
+    """The start of each batch in a topic's first partition: its offset, length, leader epoch and checksum."""
+    segments = kafka.directory.glob(f"broker-*/data/{topic}-0/{0:020}.log")
+    rest, headers = max((segment.read_bytes() for segment in segments), key=len), []
+    while len(rest) >= 21:
+        headers.append(rest[:21])
+        rest = rest[12 + int.from_bytes(rest[8:12], "big") :]
+    return headers
+
+
+def flipped(header, byte, bit):
+    return header[:byte] + bytes([header[byte] ^ bit]) + header[byte + 1 :]
+
+
+@pytest.mark.parametrize("batch, byte, bit", [(0, 7, 16), (1, 7, 1), (0, 15, 16)], ids=["later", "earlier", "epoch"])
+def test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing(tmp_path, kafka, batch, byte, bit):
     topic = Topic(kafka, partitions=1)
     topic.write([0])
     topic.write(range(1, 40))
-    # A batch starts with its offset in eight bytes. The rest of its header tells it from other bytes.
-    segments = kafka.directory.glob(f"broker-*/data/{topic.name}-0/{0:020}.log")
-    header = max(segment.read_bytes()[:21] for segment in segments)
-    flipped = struct.pack("!q", 16) + header[8:]
-    with Relays(kafka, header, flipped) as relays, Cluster(tmp_path, workers=2) as cluster:
+    header = batch_headers(kafka, topic.name)[batch]
+    with Relays(kafka, header, flipped(header, byte, bit)) as relays, Cluster(tmp_path, workers=2) as cluster:
         topic.connection = {"bootstrap.servers": relays.bootstrap}
         topic.read_into(cluster)
         cluster.await_rows(PROGRESS, [(40, "")])
