@@ -6,6 +6,7 @@ It exits with 0 if the cluster goes on, with STALLED if it does not, and with 1 
 import os
 import sys
 import threading
+import time
 from pathlib import Path
 
 import psycopg
@@ -108,7 +109,10 @@ def goes_on(case, directory):
     client.await_rows("SELECT count(*) FROM skewproof.workers WHERE cells > 0", [(4,)])
     cut, action = case(rig, client)
     with cut:
-        return ends_within(SECONDS_TO_GO_ON, action)
+        began = time.monotonic()
+        has_ended = ends_within(SECONDS_TO_GO_ON, action)
+        print(f"waited for {time.monotonic() - began:.1f} s")
+        return has_ended
 
 
 if __name__ == "__main__":

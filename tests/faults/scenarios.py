@@ -66,6 +66,19 @@ def broken_links(directory):
     trial.finish()
 
 
+def drawn_links(directory):
+    """One node at a time loses a drawn subset of its links, in a drawn direction."""
+    trial, draw = Trial(directory, kafka=False, tuning=SHUFFLE), random.Random(1)
+    roles = ("router", "worker", "gateway", "worker", "router")
+    for role, how in zip(roles, draw.sample(list(CUTS), len(CUTS))):
+        host = trial.victim(role)
+        peers = [other for other in trial.rig.nodes if other.role in roles and other is not host]
+        peers = draw.sample(peers, draw.randint(2, len(peers) - 2))
+        what = f"{host.name} {describe(how)}, for {', '.join(peer.name for peer in peers)}"
+        trial.suffer(what, host.cut_off(how, only=peers), survivable=True)
+    trial.finish()
+
+
 def useless_broker(directory):
     """Kafka takes the broker for healthy. Each of the three fails in both ways."""
     trial = Trial(directory)
@@ -194,6 +207,7 @@ SCENARIOS = {
     "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
     "useless-broker": useless_broker,
     "broken-links": broken_links,
+    "drawn-links": drawn_links,
     "migration-killed": _with(during_migration, name="killed"),
     "migration-paused": _with(during_migration, name="paused"),
     "migration-cut-off": _with(during_migration, name="both ways"),

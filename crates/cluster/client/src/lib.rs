@@ -491,6 +491,8 @@ impl Client {
             Err(LOG_UNCONFIRMED.into())
         } else if layout.assignment.iter().any(Option::is_none) {
             Err("no router is reading the input".into())
+        } else if let Some(peer) = self.0.endpoint.unreachable_peer() {
+            Err(format!("this gateway's link to {peer} is broken"))
         } else if let Some(deployment) = broken {
             Err(format!(
                 "view \"{}\" is recovering lost cells",

@@ -42,6 +42,8 @@ pub const IN_TOUCH_WITHIN: Duration = Duration::from_secs(1);
 pub const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
 /// The quarantine doubles up to this.
 pub const MAX_QUARANTINE: Duration = Duration::from_secs(40);
+/// How often a node pings the peers that it is waiting to hear. Links are judged in such rounds.
+pub const LINK_ROUND: Duration = Duration::from_millis(250);
 /// A node that has been silent for this long is no longer listed.
 pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// A worker that another cluster invites gives up its own after this long without a message.

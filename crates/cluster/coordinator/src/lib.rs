@@ -18,6 +18,7 @@ mod builds;
 mod checkpoints;
 mod clock;
 mod controller;
+mod cover;
 mod cuts;
 mod decider;
 mod gauges;
@@ -25,6 +26,7 @@ mod histories;
 mod janitor;
 mod lag;
 mod laggards;
+mod links;
 mod liveness;
 mod membership;
 mod overview;
@@ -129,6 +131,7 @@ pub async fn run(
         janitor: Some(janitor),
         writers,
         last_pass: None,
+        next_link_tests: Duration::ZERO,
         endpoint,
         log,
         control,
@@ -159,6 +162,7 @@ struct Coordinator {
     writers: Writers,
     /// When the janitor's last pass began, and the newest checkpoint at that time.
     last_pass: Option<(Duration, Option<Version>)>,
+    next_link_tests: Duration,
     /// Until when to wait for the last entry to be read back.
     awaiting: Option<Duration>,
     /// The newest layout, encoded.
@@ -214,6 +218,7 @@ impl Coordinator {
             if incoming.is_none_or(|incoming| self.handle(incoming)) {
                 self.decide();
                 self.tend_store();
+                self.request_link_tests();
                 wake.as_mut().reset(now + self.decider.time_limit());
             }
         }
@@ -376,6 +381,18 @@ impl Coordinator {
             }
             None
         });
+    }
+
+    /// Has the ends of doubtful and broken links test them.
+    fn request_link_tests(&mut self) {
+        let liveness = &self.decider.liveness;
+        if self.decider.term().is_some() && liveness.now >= self.next_link_tests {
+            self.next_link_tests = liveness.now + timing::LINK_ROUND;
+            for (address, test) in liveness.links.tests(liveness) {
+                let request = self.endpoint.encode_notice(Notice::LinkTest(test));
+                self.endpoint.host().send(&address, request);
+            }
+        }
     }
 
     /// Has the janitor make a pass after each checkpoint, and at intervals.

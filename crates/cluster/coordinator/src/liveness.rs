@@ -15,6 +15,7 @@
 //!
 //! A node that sends heartbeats may still be cut off from its peers. It then falls behind them or,
 //! if it is a router, reports that no worker answers it. Such a node is *quarantined* for a while.
+//! So is one end of a broken link, until the link works again (`links.rs`).
 //!
 //! A node is *fit* to keep its duties if it is neither dead nor quarantined. It is *available* for
 //! new ones if it has also been heard very recently. *In touch* serves a different purpose: a
@@ -26,11 +27,13 @@ use std::time::Duration;
 use skewproof_control::{ControlState, Member, Node, Role, Version, ViewId, WorkerId, timing};
 use skewproof_net::{Heartbeat, NodeReport, Usage};
 
+use crate::links::Links;
 use crate::starvation::Starvation;
 
 #[derive(Default)]
 pub struct Liveness {
     pub now: Duration,
+    pub links: Links,
     heard: BTreeMap<Node, Heard>,
     most_are_silent: bool,
     /// A long silence from which a worker recently came back, plus a margin, and the time until
@@ -194,6 +197,9 @@ impl Liveness {
                 heard.quarantined_until = now + heard.last_quarantine;
             }
         }
+        let mut links = std::mem::take(&mut self.links);
+        links.review(&state.layout, self);
+        self.links = links;
     }
 
     /// How long `node` has been silent. One that was never heard has been silent since this
@@ -218,6 +224,11 @@ impl Liveness {
     }
 
     pub fn is_quarantined(&self, node: &Node) -> bool {
+        self.has_fallen_behind(node) || self.links.leave_out(node)
+    }
+
+    /// Whether `node` is quarantined for its lack of progress, whatever is known of its links.
+    pub fn has_fallen_behind(&self, node: &Node) -> bool {
         self.heard
             .get(node)
             .is_some_and(|heard| self.now < heard.quarantined_until)
@@ -266,6 +277,9 @@ impl Liveness {
             "it closed its connection, and opened no other".into()
         } else if self.is_dead(node) || !self.is_quarantined(node) {
             format!("no heartbeat for {} ms", self.silence(node).as_millis())
+        } else if self.links.leave_out(node) {
+            let peers = self.links.lost_peers(node).join(", ");
+            format!("its links to these nodes are broken: {peers}")
         } else if report.is_some_and(|report| report.isolated) {
             "it reaches no worker".into()
         } else {
@@ -280,6 +294,7 @@ impl Liveness {
             node.role == role
                 && self.now <= heard.at + timing::REPLACED_AFTER
                 && self.now >= heard.quarantined_until
+                && !self.links.leave_out(node)
         };
         self.heard.iter().filter(is_available).map(|(node, _)| node)
     }

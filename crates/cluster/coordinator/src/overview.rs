@@ -125,7 +125,7 @@ fn condition(
         .as_ref()
         .is_some_and(|(leader, _)| leader == node);
     match node.role {
-        _ if liveness.is_quarantined(node) => "cut off",
+        _ if liveness.is_quarantined(node) || liveness.links.blame(node) => "cut off",
         Role::Worker => match report.member.and_then(|id| state.layout.workers.get(&id)) {
             None => "joining",
             Some(member) if !member.draining => "up",

@@ -17,12 +17,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use skewproof_control::{Address, ClusterId, Node, Role, timing};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::jumps::JumpDetector;
 use crate::message::MESSAGES;
 use crate::message::{Body, Envelope};
+use crate::peers::Peers;
 use crate::{Call, Heartbeat, Host, NodeReport, Notice, Reply};
+
+/// Workers are many, so each names only this many silent peers. That is enough to show it at fault.
+const MAX_SILENT_PEERS_OF_A_WORKER: usize = 32;
 
 /// Sends for one node, and matches replies to its calls. Clones share everything.
 #[derive(Clone)]
@@ -40,6 +44,7 @@ struct Shared {
     calls: Mutex<Calls>,
     /// Other nodes' calls that the role has yet to answer, and how long each caller has been silent.
     open_calls: Mutex<BTreeMap<(Address, u64), Duration>>,
+    peers: Mutex<Peers>,
     report: Mutex<NodeReport>,
     news: Notify,
 }
@@ -105,6 +110,7 @@ impl Endpoint {
             inviters: Mutex::default(),
             host,
             open_calls: Mutex::default(),
+            peers: Mutex::default(),
             report: Mutex::default(),
             news: Notify::new(),
         }))
@@ -202,6 +208,49 @@ impl Endpoint {
         }
     }
 
+    /// Notes that this node is waiting to hear from `peer`. If it does not, its heartbeats will say
+    /// so. A call does this by itself.
+    pub fn watch(&self, peer: &Address) {
+        lock(&self.0.peers).watch(peer);
+    }
+
+    /// The name of a peer that this node needs, and to which the leader has found its link broken.
+    pub fn unreachable_peer(&self) -> Option<String> {
+        lock(&self.0.peers).unreachable()
+    }
+
+    /// Pings and reports silent peers if a round is due, and returns when the next one is. The role
+    /// must have read all its messages.
+    fn tend_peers(&self) -> Instant {
+        let (mut peers, now) = (lock(&self.0.peers), Instant::now());
+        if let Some(due) = peers.next_round_at(now) {
+            return due;
+        }
+        let most = match self.node().role {
+            Role::Worker => MAX_SILENT_PEERS_OF_A_WORKER,
+            _ => usize::MAX,
+        };
+        let pinged = peers.start_round(now);
+        let (round, silent) = (peers.round(), peers.silent().take(most).collect());
+        drop(peers);
+        for peer in pinged {
+            self.host().send(&peer, self.encode(Body::Ping));
+        }
+        let mut report = self.report();
+        (report.round, report.silent_peers) = (round, silent);
+        now + timing::LINK_ROUND
+    }
+
+    /// The next message, or `None` if none can come any more.
+    async fn next_message(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Option<Bytes> {
+        while inbox.is_empty() {
+            if let Ok(message) = timeout_at(self.tend_peers(), inbox.recv()).await {
+                return message;
+            }
+        }
+        inbox.recv().await
+    }
+
     /// Sends a call once and waits for its reply. A timeout or a lost message is returned as
     /// [`Reply::Refused`].
     pub async fn call(&self, to: &str, call: Call, time_limit: Duration) -> Reply {
@@ -222,13 +271,14 @@ impl Endpoint {
             id,
             receiver,
         };
+        self.watch(&waiting.callee);
         (self.encode(Body::Call(id, call)), waiting)
     }
 
     /// The next notice or call for the role. This also delivers replies to their callers, so a role
     /// must keep calling it. Cancel-safe.
     pub async fn receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Incoming {
-        while let Some(bytes) = inbox.recv().await {
+        while let Some(bytes) = self.next_message(inbox).await {
             if let Some(incoming) = self.open(&bytes) {
                 return incoming;
             }
@@ -238,7 +288,12 @@ impl Endpoint {
 
     /// Like [`Self::receive`], but only if a message is already here.
     pub fn try_receive(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Option<Incoming> {
-        std::iter::from_fn(|| inbox.try_recv().ok()).find_map(|bytes| self.open(&bytes))
+        let mut messages = std::iter::from_fn(|| inbox.try_recv().ok());
+        let incoming = messages.find_map(|bytes| self.open(&bytes));
+        if incoming.is_none() {
+            self.tend_peers();
+        }
+        incoming
     }
 
     fn open(&self, bytes: &[u8]) -> Option<Incoming> {
@@ -250,7 +305,19 @@ impl Endpoint {
             return self.handle_foreign(envelope);
         }
         let Envelope { from, body, .. } = envelope;
+        lock(&self.0.peers).hear(&from);
         match body {
+            Body::Ping => {
+                self.host().send(&from, self.encode(Body::Pong));
+                None
+            }
+            Body::Pong => None,
+            Body::Notice(Notice::LinkTest(test)) => {
+                if test.incarnation == self.node().incarnation {
+                    lock(&self.0.peers).test(test);
+                }
+                None
+            }
             Body::Notice(Notice::Invitation(invited)) => {
                 lock(&self.0.inviters).extend((invited == self.node().incarnation).then_some(from));
                 None
@@ -368,6 +435,7 @@ impl Waiting {
                 Err(_) if !left.is_zero() => {
                     let inquiry = self.endpoint.encode(Body::Inquiry(self.id));
                     self.endpoint.host().send(from, inquiry);
+                    self.endpoint.watch(from);
                 }
                 _ => return Reply::Refused(format!("{from} did not answer in {time_limit:?}")),
             }

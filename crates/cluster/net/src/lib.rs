@@ -17,6 +17,7 @@ mod machine;
 mod message;
 mod note;
 mod patch;
+mod peers;
 mod status;
 mod tcp;
 
@@ -31,6 +32,7 @@ pub use message::{
 };
 pub use note::{Note, keep_notes, read_note};
 pub use patch::{Patch, Patched};
+pub use peers::{LinkTest, SilentPeer};
 pub use status::{
     Admission, CheckpointStatus, CopyProgress, Copying, NodeStatus, PlanStatus, Status,
     StreamReport, ViewStatus, WorkerStatus,

@@ -16,10 +16,12 @@ use skewproof_control::{
 use skewproof_hypercube::Traffic;
 use skewproof_input::{Progress, Tally};
 
-use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
+use crate::{
+    Activity, Admission, LinkTest, Patch, Signal, SilentPeer, Status, StreamReport, Usage,
+};
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(15);
+pub(crate) const MESSAGES: Format = Format(16);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,9 @@ pub enum Body {
     Inquiry(u64),
     /// The caller has stopped waiting, so this call need not be answered.
     Cancel(u64),
+    /// The sender is waiting to hear from the receiver, whose endpoint answers with a pong.
+    Ping,
+    Pong,
 }
 
 /// A message that needs no answer.
@@ -105,6 +110,8 @@ pub enum Notice {
         /// The last version that the worker has received.
         after: Version,
     },
+    /// Coordinator to a node whose links are in doubt. Its endpoint deals with this.
+    LinkTest(LinkTest),
 }
 
 /// A message that is answered with a [`Reply`].
@@ -321,6 +328,10 @@ pub struct NodeReport {
     pub ticks: u64,
     /// Whether no worker has answered a router's probes for a while.
     pub isolated: bool,
+    /// Rises, a few times a second, while the role reads all its messages.
+    pub round: u64,
+    /// The peers from which the node has been waiting in vain to hear, as of that round.
+    pub silent_peers: Vec<SilentPeer>,
     /// The membership that a worker's `version` belongs to.
     pub member: Option<WorkerId>,
     /// The newest layout that a worker has.

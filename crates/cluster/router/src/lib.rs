@@ -93,6 +93,7 @@ pub async fn run(
         report_at: None,
         quiet_until: Instant::now(),
         quiet_ticks: 0,
+        frontier_at_last_tick: 0,
     };
     tokio::select! {
         biased;
@@ -123,6 +124,7 @@ struct Router {
     quiet_until: Instant,
     /// Ticks of the traffic timer since a worker answered a probe.
     quiet_ticks: u32,
+    frontier_at_last_tick: Version,
 }
 
 impl Router {
@@ -141,6 +143,7 @@ impl Router {
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
                     self.probe_workers();
+                    self.watch_workers_if_stalled();
                     self.report_traffic();
                     self.review_views();
                 }
@@ -285,6 +288,16 @@ impl Router {
             self.endpoint
                 .host()
                 .send(&member.node.address, probe.clone());
+        }
+    }
+
+    /// Frames get no answer. But if versions have stopped arriving, a broken link may be the cause.
+    fn watch_workers_if_stalled(&mut self) {
+        let frontier = self.state.frontier();
+        if std::mem::replace(&mut self.frontier_at_last_tick, frontier) == frontier {
+            for member in self.state.layout.workers.values() {
+                self.endpoint.watch(&member.node.address);
+            }
         }
     }
 

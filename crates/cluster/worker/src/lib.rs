@@ -479,6 +479,7 @@ impl Worker {
                 .filter_map(|partition| self.layout.assignment[*partition as usize].as_ref());
             for router in BTreeSet::from_iter(routers.map(|router| &router.address)) {
                 self.tell(router, Notice::AskSent { request_id });
+                self.endpoint.watch(router);
             }
         }
         let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());

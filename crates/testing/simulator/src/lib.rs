@@ -15,6 +15,7 @@
 //! seed. `world` has the simulated machines, `nemesis.rs` injects faults, `clients` generates the
 //! work, and `oracle` checks the answers.
 
+mod bad_links;
 mod clients;
 mod elastic;
 mod failover;

@@ -24,8 +24,8 @@ use crate::world::World;
 use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
-    elastic, failover, first_plan, isolation, lost_machine, overload, polling, redefinition,
-    sharing, shortened_log, succession, takeover, unheard,
+    bad_links, elastic, failover, first_plan, isolation, lost_machine, overload, polling,
+    redefinition, sharing, shortened_log, succession, takeover, unheard,
 };
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
@@ -69,6 +69,8 @@ pub enum Scenario {
     Polling,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
+    /// One node loses some of its links, in either direction. The cluster must go on meanwhile.
+    BadLinks,
     /// Several workers fail together. They must cost one quick build, and a slow worker no more.
     LostMachine,
     /// State is large and dashboards are subscribed. Workers are lost, readers leave their scans behind,
@@ -130,6 +132,8 @@ impl Run {
                     *count = overload::WORKERS
                 }
                 Scenario::Replicas if *role == Role::Worker => *count += 1,
+                Scenario::BadLinks if *role == Role::Worker => *count = bad_links::WORKERS,
+                Scenario::BadLinks => *count = 2.max(*count),
                 Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
                 _ => {}
             }
@@ -254,6 +258,7 @@ impl Run {
             }
             Scenario::LostStore => nemesis.lose_the_store().await,
             Scenario::Loss => nemesis.lose_a_node().await,
+            Scenario::BadLinks => return self.cut_links(work).await,
             Scenario::LostMachine => {
                 lost_machine::play(clients, self.setup.duration, random).await?
             }
@@ -274,6 +279,11 @@ impl Run {
             }
         }
         self.recover(work).await
+    }
+
+    async fn cut_links(&self, work: JoinHandle<()>) -> Outcome<Duration> {
+        sleep(self.setup.duration).await;
+        bad_links::play(&self.clients, &self.random, self.recover(work)).await
     }
 
     /// Waits, after the last fault, for the clients' work to end and for the cluster to be fresh.

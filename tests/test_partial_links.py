@@ -1,0 +1,17 @@
+"""The cluster goes on beside a node that reaches only some of its peers. See journal/bug-partial-links.md."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from faults.partial import STALLED
+
+
+@pytest.mark.parametrize("case", ["router", "gateway", "worker", "drain"])
+def test_the_cluster_goes_on_beside_a_bad_link(tmp_path, case):
+    command = [sys.executable, "-m", "faults.partial", case, tmp_path]
+    code = subprocess.run(command, cwd=Path(__file__).parent).returncode
+    assert code != STALLED, "it stalled for as long as the links were cut"
+    assert code == 0, "the case could not be set up"
