@@ -1,20 +1,45 @@
 # A node that reaches only some of its peers stalls the cluster
 
-**This is not fixed, and no fix has been tried.** No answer is wrong, and no record is lost.
+**This is fixed for routers, workers and gateways, but [not for a broker](#what-remains).** No answer was wrong, and no record was lost.
 
-**How it shows.** Each of these lasts as long as the links are cut, while `skewproof.nodes` shows every node as up and healthy ones are to spare.
+**How it showed.** Each of these lasted as long as the links were cut, while `skewproof.nodes` showed every node as up and healthy ones were to spare.
 
-| case | the cut | what stops |
-|---|---|---|
-| `router` | One of two routers reaches only one of four workers. | Every view. Input is refused after 3 s. |
-| `gateway` | A gateway cannot reach one worker. | That gateway's reads of the worker's cells. |
-| `worker` | A worker cannot reach the gateways. | Every gateway's reads of its cells. `/readyz` stays 200. |
-| `drain` | No other worker reaches one worker. | Draining a third, which needs a migration. Views stay fresh. |
-| `broker` | Only the other brokers reach one broker. | Every partition that it leads, and with the control partition everything. |
+| case | the cut | what stopped | now |
+|---|---|---|---|
+| `router` | One of two routers reaches only one of four workers. | Every view. Input was refused after 3 s. | The router loses its partitions. |
+| `gateway` | A gateway cannot reach one worker. | That gateway's reads of the worker's cells. | The worker is evicted. |
+| `worker` | A worker cannot reach the gateways. | Every gateway's reads of its cells. `/readyz` stayed 200. | The worker is evicted. |
+| `drain` | No other worker reaches one worker. | Draining a third, which needs a migration. | The unreachable worker is evicted. |
 
-**The cause.** The coordinator [replaces](../crates/cluster/coordinator/src/membership.rs) a node that is silent, that falls behind while others move on, or that reaches no worker at all.
-Nodes do not report which peers they fail to reach, so nothing says which end of a bad link to give up. Kafka keeps a leader that its followers can reach.
+**The cause.** The coordinator replaced only a node that was silent, that fell behind while others moved on, or that reached no worker at all.
+Nodes did not report which peers they failed to reach, so nothing said which end of a bad link to give up.
 
-**The test.** The five cases of [`test_known_issues_links.py`](../tests/test_known_issues_links.py), which are expected to fail.
+**The fix.** A node [watches](../crates/cluster/net/src/peers.rs) a peer while it waits for something from it, and names it in its heartbeats if it stays silent.
+The leader has both ends ping each other, and some other nodes. It calls the link [broken](../crates/cluster/coordinator/src/links.rs) once one end has heard nothing at all for eight more steps of 250 ms.
+A step passes only when *both* ends have read all their messages. So a peer that is paused, dead, restarting or starved breaks no link, and nor does a link that is merely slow.
 
-**Until then,** mend the link, or stop the node at one end of it.
+The leader then [chooses](../crates/cluster/coordinator/src/cover.rs) whom to do without: the node with most bad links, and among equals a router before a worker before a gateway. It keeps the last router,
+the last gateway and half of the workers, and chooses again if a spare dies. A gateway that is left with a broken link answers `/readyz` with 503. The ends go on pinging, and a node comes back when
+its links have worked for 2 s. That doubles with each failure, up to 64 s.
+
+An idle cluster also cuts versions quickly for a moment after a draining worker's cells have moved. Releasing them took over 3 s, which made the `drain` case take 11 s.
+
+**The test.** The four cases of [`test_partial_links.py`](../tests/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
+[`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs) for the nodes that must *not* be left out.
+
+**The cost.** Messages have format 16, so all nodes must be upgraded together. Nothing stored has changed. A broken link stalls what depends on it for 3 to 5 s. A worker that is evicted for a link is
+lost like a dead one: its cells are rebuilt on the others, which need the memory for them, and transactions that read them fail. That happens even if the link's other end was at fault.
+
+## What remains
+
+**A broker that only the other brokers can reach** stalls every partition that it leads, and with the control partition everything. Kafka keeps a leader that its followers can reach, and the
+[guard](../deploy/kafka/guard/Reach.java) asks only other brokers. [`test_known_issues_links.py`](../tests/test_known_issues_links.py) shows it, and is expected to fail. Until it is fixed, mend the link or stop that broker.
+
+No fix has been run. Two were considered and rejected:
+
+- A broker could stand aside when no client talks to it. But it cannot tell that from leading only idle partitions, nor find out when to come back.
+- Another broker could move the leaders by reordering replicas. But the guard's [elections](../deploy/kafka/guard/Elections.java) rely on that order, and a late reordering could elect a copy that is behind.
+
+What should work is for nodes to tell the brokers that they do reach which one they cannot connect to, and for that one's guard to stand aside for as long as they say so.
+
+**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. A link that loses most packets but lets a message through every few seconds counts as working.

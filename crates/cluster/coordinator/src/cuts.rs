@@ -95,11 +95,23 @@ pub fn interval(
         .values()
         .filter_map(|view| view.serving());
     let awaited = grids.any(|grid| grid.from > last.version);
-    if has_input || awaited || would_return_credit(state, liveness, last) {
+    let would_help = would_return_credit(state, liveness, last) || would_end_drain(state, last);
+    if has_input || awaited || would_help {
         busy
     } else {
         busy.max(timing::IDLE_CUT_INTERVAL)
     }
+}
+
+/// Whether a draining worker keeps cells only for the last few versions, which further cuts release.
+fn would_end_drain(state: &ControlState, last: &Cut) -> bool {
+    let layout = &state.layout;
+    let is_draining = |id| layout.workers.get(&id).is_some_and(|it| it.draining);
+    (layout.views.values().flat_map(|view| &view.grids))
+        .filter(|grid| {
+            (grid.until..grid.until.saturating_add(2 * HOLD_SLACK)).contains(&last.version)
+        })
+        .any(|grid| grid.copies().any(|(_, copy)| is_draining(copy.worker)))
 }
 
 /// Whether a cut would tell the routers that more input has been applied. A router that has used up
