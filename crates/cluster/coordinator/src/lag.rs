@@ -207,6 +207,8 @@ impl LagMonitor {
                 let since = *unclaimed.get(&(id, version)).unwrap_or(&liveness.now);
                 self.unclaimed.insert((id, version), since);
                 has_lost_rows = liveness.now > since + timing::DEFERRED_LOST_AFTER;
+                // It is not slow, but waiting for rows that were lost with a router.
+                is_overdue = false;
             }
             changes.extend(
                 judge(state, policy, view, &reported, (has_lost_rows, is_overdue))
