@@ -69,13 +69,19 @@ def broken_links(directory):
 def drawn_links(directory):
     """One node at a time loses a drawn subset of its links, in a drawn direction."""
     trial, draw = Trial(directory, kafka=False, tuning=SHUFFLE), random.Random(1)
-    roles = ("router", "worker", "gateway", "worker", "router")
-    for role, how in zip(roles, draw.sample(list(CUTS), len(CUTS))):
+    victims = [("worker", ["gateway"]), ("router", ["worker"]), ("gateway", ["worker", "router"])]
+    victims += [("worker", ["worker", "router", "gateway"]), ("router", ["worker", "gateway"])]
+    for (role, others), how in zip(victims, draw.sample(list(CUTS), len(CUTS))):
         host = trial.victim(role)
-        peers = [other for other in trial.rig.nodes if other.role in roles and other is not host]
-        peers = draw.sample(peers, draw.randint(2, len(peers) - 2))
+        peers = [other for other in trial.rig.nodes if other.role in others and other is not host]
+        peers = draw.sample(peers, draw.randint(1, len(peers) - 1))
         what = f"{host.name} {describe(how)}, for {', '.join(peer.name for peer in peers)}"
-        trial.suffer(what, host.cut_off(how, only=peers), survivable=True)
+        trial.clients.fault(what)
+        with host.cut_off(how, only=peers):
+            time.sleep(OUTAGE)
+            gateways = any if role == "gateway" else all
+            assert trial.clients.progresses(gateways), f"no progress during: {what}; nodes are {trial.states()}"
+        trial.recover(what)
     trial.finish()
 
 
