@@ -1,15 +1,28 @@
-# A change of plan can gather a large, quiet key on one worker
+# A change of plan could gather a large, quiet key on one worker
 
-**This is not fixed, and no fix has been tried.**
+**How it showed.** A job was hot, its rows were spread evenly, and it had ended. Adding workers a minute later turned 11, 11, 11 and 11 MB into 44 MB on one worker. If that was over the
+memory limit, input was refused for good, and still more workers did not help. Adding three workers to three that were full likewise left one of the six over its limit.
+A shift in traffic could do the same without new workers.
 
-**How it shows.** A job was hot, its rows are spread evenly, and it has ended. Adding workers a minute later turns 11, 11, 11 and 11 MB into 44 MB on one worker. If that is over the
-memory limit, input is refused for good, and still more workers do not help. Adding three workers to three that were full likewise left one of the six over its limit.
-A shift in traffic can do the same without new workers.
+**The cause.** The [planner](../crates/engine/hypercube/src/planner/mod.rs) saw recent traffic, and not the rows that are stored. It knew nothing of the size of a value that the present grid spread
+by another variable, and its [estimate](../crates/engine/hypercube/src/planner/split_history.rs) for a value that was split did not keep that split. Once input was refused, there was no traffic from which to plan again.
 
-**The cause.** The [planner](../crates/engine/hypercube/src/planner/mod.rs) sees recent traffic, and not the rows that are stored. It knows nothing of the size of a value that the present grid spreads
-by another variable, and its [estimate](../crates/engine/hypercube/src/planner/split_history.rs) for a value that was split did not keep that split. Once input is refused, there is no traffic from which to plan again.
-A fix needs workers to report a sample of their stored rows.
+**The fix.**
 
-**The test.** `test_more_workers_do_not_gather_a_large_quiet_key_on_one` in [`test_known_issues_stalls.py`](../tests/test_known_issues_stalls.py), which is expected to fail: 6 MiB on each of four workers become 25 MiB on one of six.
+- Workers [sample](../crates/cluster/worker/src/sampling.rs) each cell of 256 KiB or more, and send the sample to every coordinator, with the memory that the cell takes and may take.
+  They repeat it, so nothing depends on what one coordinator remembers. A coordinator [waits for the samples](../crates/cluster/coordinator/src/stored.rs) of a large view before it plans.
+- The planner [routes the samples through every candidate](../crates/engine/hypercube/src/planner/storage.rs), and adds splits for the values that would crowd a cell.
+  It does not propose a plan that is predicted to make the fullest cell half as large again, or to take it past 80% of its room. A cell that is past that already may not grow by over 5%.
+  Cells of under 50,000 rows, and reliefs of hot keys, are held only to the rule about room. A plan for fewer workers is always made, and is the emptiest that was found if the usual one is crowded.
+- While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/width.rs) is widened for it,
+  and no view is narrowed to fewer workers than have memory for it.
+- A worker at twice its limit took no history at all, so no migration could have relieved it. The cells that a migration replaces [no longer count](../crates/cluster/worker/src/limits.rs) for that rule.
 
-**Until then,** raise the workers' memory limit.
+**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, and has a full worker relieved with no traffic at all.
+The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit.
+
+**The cost.** The format of messages is now 16; nothing stored has changed. Each sampled cell sends every coordinator 128 to about 1,000 rows of fingerprints every 4 s, or twice a second while it grows fast.
+A coordinator that has just started makes no plan for a large view for up to 4 s, or 10 s if samples are lost. A shape that suits the traffic is now refused if it would copy too many stored rows,
+so such a view may copy more of its traffic than before.
+
+**What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is not planned again first.

@@ -107,6 +107,14 @@ pub const OVERLOADED_FOR: Duration = Duration::from_secs(10);
 pub const NARROWED_AFTER: Duration = Duration::from_secs(60);
 /// The period over which a cell's load is measured for the planner.
 pub const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A worker repeats the sample of a cell's stored rows this often.
+pub const STORED_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
+/// A cell whose size changes is sampled sooner, but not more often than this.
+pub const MIN_STORED_SAMPLE_SPACING: Duration = Duration::from_millis(500);
+/// New plans for a large view wait at most this long for the samples of its cells.
+pub const STORED_SAMPLES_AWAITED_FOR: Duration = Duration::from_secs(10);
+/// A coordinator keeps a sample that is not repeated for at least this long.
+pub const STORED_SAMPLE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// A message of history that a cell has not confirmed in this time is sent again. The time doubles
 /// with each attempt.
 pub const FIRST_LOAD_TIMEOUT: Duration = Duration::from_secs(1);

@@ -24,6 +24,7 @@ use crate::laggards::Laggards;
 use crate::liveness::Liveness;
 use crate::placement::CellCounts;
 use crate::reshape_delay::ReshapeDelay;
+use crate::stored::StoredSamples;
 use crate::suspects::Suspects;
 use crate::width::{Width, is_always_wide};
 use crate::{Policy, builds};
@@ -60,6 +61,7 @@ pub struct ViewController {
     /// When the view last had no build.
     idle_at: Duration,
     gauges: Gauges,
+    pub stored: StoredSamples,
     laggards: Laggards,
     reshape_delay: ReshapeDelay,
     width: Width,
@@ -78,6 +80,7 @@ impl ViewController {
             deferred: None,
             idle_at: Duration::ZERO,
             gauges: Gauges::default(),
+            stored: StoredSamples::default(),
             laggards: Laggards::default(),
             reshape_delay: ReshapeDelay::default(),
             width: Width::default(),
@@ -182,7 +185,7 @@ impl ViewController {
 
     /// A backfill under the view's first fitted plan, once there is one to replace `grid`'s guess.
     fn replace_guess(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
-        if !self.planner.can_replace_guess(&grid.plan) {
+        if !self.planner.can_replace_guess(&grid.plan) || !self.knows_stored_rows(review, grid) {
             return None;
         }
         let Review {
@@ -200,6 +203,12 @@ impl ViewController {
         let fitted = (self.planner).replace_guess(now.as_millis() as u64, &situation)?;
         let loads = &mut review.loads;
         builds::backfill(review.state, loads, self.view, Some(grid), fitted)
+    }
+
+    /// Tells the planner what `grid` stores. False if it is too early to know.
+    fn knows_stored_rows(&mut self, review: &Review<'_>, grid: &Grid) -> bool {
+        let (layout, liveness) = (&review.state.layout, review.liveness);
+        (self.stored).pass_on(&mut self.planner, self.view, layout, liveness, grid)
     }
 
     fn restart_backfill(&mut self, review: &mut Review<'_>, build: &Build) -> Option<Vec<Change>> {
@@ -317,6 +326,16 @@ impl ViewController {
         } = review;
         let (now, replanning) = (liveness.now, &review.policy.replanning);
         self.next_planning = now + replanning.interval();
+        if !self.knows_stored_rows(review, grid) {
+            return None;
+        }
+        // Memory keeps any view from being narrowed, but widens only one whose input is refused.
+        let is_refused = state.backpressure.contains_key(&self.view);
+        let most = match is_refused {
+            true => review.loads.workers(),
+            false => grid.cells.len(),
+        };
+        self.width.for_memory = self.planner.workers_for_memory().min(most);
         let cells = self.gauges.read(self.view, &state.layout, liveness, grid);
         let (present, stability) = (review.loads.workers(), review.stability.since_change);
         let workers = (self.reshape_delay).workers(state, grid, &cells, present, stability, now);
@@ -325,12 +344,11 @@ impl ViewController {
             workers: self.within_width(review, workers, |width| width.review(&cells, now)),
             cells: &cells,
         };
+        let now_ms = now.as_millis() as u64;
+        if is_refused && let Some(proposal) = self.planner.propose_for_memory(now_ms, &situation) {
+            return Some(proposal);
+        }
         let fingerprint = |n| Value::Int(n).fingerprint(&state.catalog.seed());
-        replanning.propose(
-            &mut self.planner,
-            now.as_millis() as u64,
-            &situation,
-            &fingerprint,
-        )
+        replanning.propose(&mut self.planner, now_ms, &situation, &fingerprint)
     }
 }

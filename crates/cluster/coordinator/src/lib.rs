@@ -31,6 +31,7 @@ mod overview;
 mod placement;
 mod reshape_delay;
 mod starvation;
+mod stored;
 mod suspects;
 mod twins;
 mod views;
@@ -229,6 +230,9 @@ impl Coordinator {
                 }
                 decider.note_positions(&positions);
                 return true;
+            }
+            Incoming::Notice(_, Notice::Stored(view, cell, sample)) => {
+                (decider.views).observe_stored(view, decider.liveness.now, cell, sample);
             }
             Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
             Incoming::Notice(address, Notice::Hangup) => decider.liveness.note_hangup(&address),

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skewproof_control::{Change, ControlState, Deployment, Layout, ViewId};
-use skewproof_hypercube::Traffic;
+use skewproof_control::{CellId, Change, ControlState, Deployment, Layout, ViewId};
+use skewproof_hypercube::{StoredCell, Traffic};
 use skewproof_net::PlanStatus;
 
 use crate::Policy;
@@ -29,6 +29,18 @@ impl Views {
     pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
         if let Some(controller) = self.0.get_mut(&view) {
             controller.observe(now, traffic);
+        }
+    }
+
+    pub fn observe_stored(
+        &mut self,
+        view: ViewId,
+        now: Duration,
+        cell: CellId,
+        sample: StoredCell,
+    ) {
+        if let Some(controller) = self.0.get_mut(&view) {
+            controller.stored.observe(now, cell, sample);
         }
     }
 

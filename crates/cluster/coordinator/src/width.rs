@@ -29,6 +29,8 @@ pub struct Width {
     /// `None` until the view has been seen with cells, or has been given some.
     workers: Option<usize>,
     excessive_since: Option<Duration>,
+    /// The workers that the view needs to stay within their memory limits.
+    pub for_memory: usize,
 }
 
 /// Whether `view` uses every worker, whatever its load.
@@ -52,7 +54,8 @@ impl Width {
 
     /// The most workers that the view should use, given the loads of its cells.
     pub fn review(&mut self, cells: &[CellLoad], now: Duration) -> usize {
-        let (needed, workers) = (needed(cells), self.workers.unwrap_or(cells.len()));
+        let needed = needed(cells).max(self.for_memory);
+        let workers = self.workers.unwrap_or(cells.len());
         let is_excessive = needed.saturating_mul(EXCESS) < workers;
         self.excessive_since = is_excessive.then(|| self.excessive_since.unwrap_or(now));
         let is_due = (self.excessive_since).is_some_and(|at| now > at + timing::NARROWED_AFTER);

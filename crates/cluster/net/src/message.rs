@@ -13,13 +13,13 @@ use skewproof_control::{
     Address, CellId, CheckpointAttempt, ClusterId, Format, GridId, Hold, Layout, Node, Position,
     Saved, Subject, Version, ViewId, WorkerId,
 };
-use skewproof_hypercube::Traffic;
+use skewproof_hypercube::{StoredCell, Traffic};
 use skewproof_input::{Progress, Tally};
 
 use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(15);
+pub(crate) const MESSAGES: Format = Format(16);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -105,6 +105,8 @@ pub enum Notice {
         /// The last version that the worker has received.
         after: Version,
     },
+    /// Worker to coordinators: a sample of the rows that a cell of this view stores.
+    Stored(ViewId, CellId, StoredCell),
 }
 
 /// A message that is answered with a [`Reply`].

@@ -17,6 +17,7 @@ use std::time::Duration;
 use skewproof_control::{
     CellId, Grid, Layout, Lifecycle, Version, ViewId, WorkerId, is_kept, timing,
 };
+use skewproof_hypercube::StoredCell;
 use skewproof_join::{Cell, Page, Program};
 use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, Load, Section, Setback, ViewWork, Work,
@@ -58,6 +59,7 @@ struct HostedView {
     may_set_pace: bool,
     /// Whether it is rebuilding lost cells.
     is_recovering: bool,
+    is_migrating: bool,
     may_suspend: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
@@ -121,6 +123,7 @@ impl Cells {
             view.cells = own.keys().copied().collect();
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
             view.is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
+            view.is_migrating = matches!(deployment.lifecycle, Lifecycle::Migrating(_));
             for (cell, grids) in own {
                 let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
                 let old = before.remove(&cell).filter(|old| old.view == id);
@@ -452,9 +455,15 @@ impl Cells {
         let (work, pace) = (self.work(now), self.applied(now));
         let footprint = |(view, work): (&HostedView, &ViewWork)| {
             let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
+            let new = self.cells_of(view).filter(|cell| cell.from == Version::MAX);
+            let staying_bytes = match view.is_migrating {
+                true => new.map(Hosted::live_bytes).sum(),
+                false => work.limited_bytes,
+            };
             Footprint {
                 view: work.view,
                 state_bytes: work.limited_bytes,
+                leaving_bytes: work.limited_bytes.saturating_sub(staying_bytes),
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
                 may_suspend: view.may_suspend,
             }
@@ -466,6 +475,28 @@ impl Cells {
         };
         self.drop_view(view, setback);
         self.work(now)
+    }
+
+    /// The samples of stored rows that are due, from cells that [`Self::review`] has just measured.
+    pub fn samples(
+        &mut self,
+        memory_limit: Option<u64>,
+        now: Instant,
+    ) -> Vec<(ViewId, CellId, StoredCell)> {
+        let is_serving = |it: &&Hosted| it.from < Version::MAX && it.until == Version::MAX;
+        let serving = self.cells.values().filter(is_serving);
+        let held: u64 = serving.map(Hosted::live_bytes).sum();
+        let sample = |(id, hosted): (&CellId, &mut Hosted)| {
+            let (rows, bytes) = (hosted.sample(now)?, hosted.live_bytes());
+            let others = held.saturating_sub(bytes);
+            let sample = StoredCell {
+                rows,
+                bytes,
+                room_bytes: memory_limit.map(|limit| limit.saturating_sub(others)),
+            };
+            Some((hosted.view, *id, sample))
+        };
+        self.cells.iter_mut().filter_map(sample).collect()
     }
 
     /// Drops all the cells of `view`. The coordinator hears of it, and detaches or suspends the view.

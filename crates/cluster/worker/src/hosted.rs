@@ -22,6 +22,7 @@ use anyhow::Context;
 use skewproof_control::{
     CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId,
 };
+use skewproof_hypercube::StoredRows;
 use skewproof_join::{Cell, Inputs, Program};
 use skewproof_net::{Caller, Load, Section};
 use skewproof_serve::Responder;
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 use crate::derived::DerivedInput;
 use crate::repartition::Repartition;
 use crate::resync::Resync;
+use crate::sampling::Sampling;
 use crate::task::TaskCost;
 
 /// No row is expected to be inserted faster than this.
@@ -132,6 +134,7 @@ pub struct Hosted {
     size: (usize, usize),
     /// The bytes of that which only each pinned version needs.
     pub pins: Vec<(Version, usize)>,
+    sampling: Sampling,
     pub task_cost: TaskCost,
     pub readers: Readers,
 }
@@ -164,6 +167,7 @@ impl Hosted {
             inserted: (0, Duration::ZERO),
             size: (0, 0),
             pins: Vec::new(),
+            sampling: Sampling::default(),
             task_cost: TaskCost::default(),
             readers: BTreeMap::new(),
         }
@@ -180,6 +184,7 @@ impl Hosted {
         let is_applying = self.running() == Some(Input::Version);
         self.queue.truncate(needed.max(usize::from(is_applying)));
         self.takes_history = grids[0].from == Version::MAX;
+        self.sampling.adopt(grids);
         let mut before = std::mem::take(&mut self.repartitions);
         for grid in grids.iter().filter(|grid| grid.plan_id > self.plan) {
             let repartition = (self.repartitions.entry(grid.plan_id)).or_insert_with(|| {
@@ -452,9 +457,25 @@ impl Hosted {
         if let Some(Contents { cell, .. }) = self.contents.as_deref() {
             self.size = (cell.state_bytes(), cell.stored_rows());
             self.pins = cell.pins().collect();
+            self.sampling.take_from(cell);
         }
         let netting = self.resync.as_ref().map_or(0, |resync| resync.bytes());
         (self.size.0 + netting + self.task_cost.bytes(), self.size.1)
+    }
+
+    /// The bytes that the cell held when it was last measured, without those that only pins need.
+    pub fn live_bytes(&self) -> u64 {
+        let pinned: usize = self.pins.iter().map(|(_, bytes)| bytes).sum();
+        self.size.0.saturating_sub(pinned) as u64
+    }
+
+    /// A sample of the stored rows, if one is due. If a task is running, a later call returns it.
+    pub fn sample(&mut self, now: Instant) -> Option<StoredRows> {
+        (self.sampling).review(self.applied, self.live_bytes(), self.size.1, now);
+        if let Some(contents) = &self.contents {
+            self.sampling.take_from(&contents.cell);
+        }
+        self.sampling.taken.take()
     }
 
     /// The size of the versions that are waiting.

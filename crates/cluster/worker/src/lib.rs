@@ -24,6 +24,7 @@ mod limits;
 mod reads;
 mod repartition;
 mod resync;
+mod sampling;
 mod schedule;
 mod senders;
 mod task;
@@ -482,6 +483,9 @@ impl Worker {
             }
         }
         let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
+        for (view, cell, sample) in self.cells.samples(self.memory_limit, now) {
+            (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
+        }
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();
         let held: u64 = views.iter().map(|view| view.state_bytes).sum();
         let limit = if is_short_of_memory {

@@ -26,6 +26,8 @@ const HELD_BASE_BYTES: u64 = 64 << 20;
 pub struct Footprint {
     pub view: ViewId,
     pub state_bytes: u64,
+    /// The part of that by which its old cells exceed those that a migration is building.
+    pub leaving_bytes: u64,
     /// The size of its waiting versions, if it has been left behind. Credit bounds those of others.
     pub backlog_bytes: u64,
     pub may_suspend: bool,
@@ -71,9 +73,14 @@ pub fn too_old(held: &BTreeMap<Version, u64>, all_bytes: u64, limit: Option<u64>
 }
 
 /// Whether the cells may take more history. Refusing input stops only live versions, so a build of
-/// a view that cannot be suspended has to wait here instead.
+/// a view that cannot be suspended has to wait here instead. The cells that a migration replaces
+/// do not count, or a worker that is far over its limit could never be relieved of them.
 pub fn has_room_for_history(views: &[Footprint], limit: Option<u64>) -> bool {
-    limit.is_none_or(|limit| state_bytes(views) / 2 < limit)
+    let staying: u64 = views
+        .iter()
+        .map(|it| it.state_bytes - it.leaving_bytes)
+        .sum();
+    limit.is_none_or(|limit| staying / 2 < limit)
 }
 
 fn state_bytes(views: &[Footprint]) -> u64 {
@@ -89,6 +96,7 @@ mod tests {
         let footprint = |(view, bytes): (ViewId, &u64)| Footprint {
             view,
             state_bytes: *bytes,
+            leaving_bytes: 0,
             backlog_bytes: 0,
             may_suspend: view > 0,
         };

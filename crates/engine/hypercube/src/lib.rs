@@ -7,7 +7,7 @@
 //! its records along that axis by hashing other variables instead.
 //!
 //! - [`Routes`] applies a plan to records, and [`Transfer`] moves stored rows between two plans.
-//! - [`Traffic`] is a router's sample of what it routes.
+//! - [`Traffic`] is a router's sample of what it routes, and [`StoredCell`] a worker's of what it stores.
 //! - [`Planner`] tries plans on those samples, and proposes one when the gain repays the move.
 //!
 //! Values are known only by their 64-bit fingerprints. Nothing here does I/O or reads a clock. A
@@ -25,6 +25,7 @@ mod replanning;
 mod routes;
 mod shares;
 mod spans;
+mod stored;
 mod tail;
 mod traffic;
 mod transfer;
@@ -37,5 +38,6 @@ pub use planner::{CellLoad, HeavyHitter, Planner, Proposal, Situation};
 pub use replanning::{ByTraffic, Replanning};
 pub use routes::Routes;
 pub use spans::Spans;
+pub use stored::{StoredCell, StoredRows};
 pub use traffic::Traffic;
 pub use transfer::Transfer;

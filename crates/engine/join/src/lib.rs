@@ -20,7 +20,7 @@
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `graph`, `project`, `evaluation`, `combiner`, `columns`, `inputs`, `wire` | the router's side |
-//! | `decode`, `cell`, `delta`, `page` | the worker's side |
+//! | `decode`, `cell`, `delta`, `page`, `sample` | the worker's side |
 //! | `signed` | the relations that can lose rows, and the freeing of what they no longer need |
 //! | `heavy` | the keys that fan out so far that their changes are applied on reading |
 //! | `expiry` | how records leave a recent range |
@@ -49,6 +49,7 @@ mod plan;
 mod product;
 mod project;
 mod read;
+mod sample;
 mod signed;
 mod storage;
 mod wire;

@@ -17,6 +17,9 @@
 //! A split is kept for a while after its value has cooled ([`split_history`]), so a key that keeps
 //! turning hot and cold costs only one move.
 //!
+//! Traffic does not show what the cells already hold. Every plan is therefore also tried on a sample
+//! of the stored rows ([`storage`]), so that none gathers a large, quiet value in one cell.
+//!
 //! The plan in force is always given to the planner, never assumed. So the caller may drop a
 //! proposal, and a new planner may take over any plan.
 
@@ -29,6 +32,7 @@ mod relief;
 mod shape;
 mod split_history;
 mod spread;
+mod storage;
 mod window;
 
 use serde::{Deserialize, Serialize};
@@ -39,6 +43,7 @@ use self::{
     move_cost::MoveCost,
     output_skew::OutputSkew,
     split_history::SplitHistory,
+    storage::{MemoryMoves, Storage},
     window::{REPORT_INTERVAL_MS, Sample, TrafficWindow},
 };
 use crate::{JoinGraph, Partitioning, Plan, Traffic, shares};
@@ -116,6 +121,11 @@ pub struct Planner {
     window: TrafficWindow,
     split_history: SplitHistory,
     output_skew: OutputSkew,
+    /// `None` if nothing is known of the stored rows.
+    storage: Option<Storage>,
+    memory_moves: MemoryMoves,
+    /// The time of the last call.
+    now_ms: u64,
     /// The plan in force at the last call.
     plan: Plan,
     workers: usize,
@@ -157,6 +167,9 @@ impl Planner {
             window: TrafficWindow::new(&graph),
             split_history: SplitHistory::default(),
             output_skew: OutputSkew::default(),
+            storage: None,
+            memory_moves: MemoryMoves::default(),
+            now_ms: 0,
             plan: Plan::default(),
             workers: 0,
             workers_since_ms: 0,
@@ -224,11 +237,11 @@ impl Planner {
         self.output_skew.record(situation.cells);
         let has_cooled_down = (self.proposed_at_ms).is_none_or(|at| now_ms >= at + COOLDOWN_MS);
         let proposal = if self.plan.cells() > self.workers.max(1) {
-            self.resize(now_ms)
+            self.resize(now_ms)?
         } else if !has_cooled_down {
             return None;
-        } else if self.can_grow(now_ms) {
-            self.resize(now_ms)
+        } else if let Some(grown) = self.grow(now_ms) {
+            grown
         } else if self.study_is_due(now_ms) {
             self.study(now_ms, situation.cells)?
         } else {
@@ -252,6 +265,7 @@ impl Planner {
     }
 
     fn refresh(&mut self, now_ms: u64, plan: &Plan, workers: usize) {
+        self.now_ms = now_ms;
         self.window.expire(now_ms);
         if *plan != self.plan {
             self.output_skew.change_plan(&self.plan, plan);
@@ -263,6 +277,7 @@ impl Planner {
         }
         if workers != self.workers {
             (self.workers, self.workers_since_ms) = (workers, now_ms);
+            self.memory_moves.next_ms = 0;
         }
     }
 
@@ -351,7 +366,8 @@ impl Planner {
         }
         let plan = relief::relieve(&self.graph, &self.plan, sample, present)?;
         let forecast = Forecast::new(&self.graph, &plan, sample);
-        clearly_beats(forecast.peak, present.peak).then(|| Move {
+        let is_better = clearly_beats(forecast.peak, present.peak);
+        (is_better && self.has_room_for_relief(&plan)).then(|| Move {
             cost: MoveCost::of_relief(cells, &self.plan.disturbed_by(&plan)),
             plan,
             forecast,
@@ -393,17 +409,21 @@ impl Planner {
         Proposal { plan, reason }
     }
 
-    /// `plan`, if it is new and its busiest cell would get clearly fewer rows a second than `rival`.
+    /// `plan`, if it is new, its busiest cell would get clearly fewer rows a second than `rival`, and
+    /// the stored rows allow it.
     fn beating(&self, rival: f64, plan: Plan, sample: &Sample) -> Option<(Plan, Forecast)> {
         let forecast = Forecast::new(&self.graph, &plan, sample);
-        (plan != self.plan && clearly_beats(forecast.peak, rival)).then_some((plan, forecast))
+        (plan != self.plan && clearly_beats(forecast.peak, rival) && self.has_room_for(&plan))
+            .then_some((plan, forecast))
     }
 
-    /// `grid` with the splits worth keeping from the plan in force, and those that `sample` needs.
+    /// `grid` with the splits worth keeping from the plan in force, and those that `sample` and the
+    /// stored rows need.
     fn fitted(&self, mut grid: Plan, sample: &Sample, scope: SplitScope) -> Plan {
         if self.partitioning == Partitioning::SkewAware {
             self.split_history.carry_over(&self.plan, &mut grid);
             hot_keys::split_hot_keys(&self.graph, &mut grid, sample, scope);
+            self.spread_stored(&mut grid);
         }
         debug_assert!(grid.suits(&self.graph) || !self.plan.suits(&self.graph));
         grid

@@ -54,22 +54,28 @@ impl Planner {
         }
     }
 
-    /// Whether enough new workers have come, and stayed, to be worth a larger grid.
-    pub(super) fn can_grow(&self, now_ms: u64) -> bool {
-        let much_more = |cells: usize| cells as f64 >= self.plan.cells() as f64 * MIN_RESHAPE_GAIN;
-        let best = || self.best_shape(&self.workload(&self.window.sample(now_ms)), self.workers);
+    pub(super) fn workers_have_settled(&self, now_ms: u64) -> bool {
         now_ms >= self.workers_since_ms + SETTLE_MS
-            && much_more(self.workers)
-            && much_more(best().cells())
     }
 
-    /// A plan for a changed number of workers.
-    pub(super) fn resize(&mut self, now_ms: u64) -> Proposal {
+    /// A larger grid, if enough new workers have come, and stayed, to be worth one.
+    pub(super) fn grow(&mut self, now_ms: u64) -> Option<Proposal> {
+        let much_more = |cells: usize| cells as f64 >= self.plan.cells() as f64 * MIN_RESHAPE_GAIN;
+        let best = || self.best_shape(&self.workload(&self.window.sample(now_ms)), self.workers);
+        let can_grow = self.workers_have_settled(now_ms)
+            && now_ms >= self.memory_moves.next_growth_ms
+            && much_more(self.workers)
+            && much_more(best().cells());
+        can_grow.then(|| self.resize(now_ms))?
+    }
+
+    /// A plan for a changed number of workers. There is always one for fewer.
+    pub(super) fn resize(&mut self, now_ms: u64) -> Option<Proposal> {
         let mut sample = self.window.sample(now_ms);
         self.split_history
             .track(now_ms, &self.graph, &self.plan, &sample);
         fan_out::reweigh(&self.graph, &mut sample);
-        let plan = self.best_plan(&sample);
+        let plan = self.resized(self.best_plan(&sample), &sample)?;
         self.split_history.adopt(&self.graph, &plan, &sample);
         self.split_history.label(&self.window);
         let reason = format!(
@@ -78,7 +84,7 @@ impl Planner {
             self.plan.shape(&self.graph),
             plan.shape(&self.graph)
         );
-        Proposal { plan, reason }
+        Some(Proposal { plan, reason })
     }
 
     /// A plan in another shape, once some shape has been clearly better for long enough. It is never
@@ -108,6 +114,6 @@ impl Planner {
         }
         let plan = self.fitted(grid, sample, SplitScope::All);
         let gain = present.peak / Forecast::new(&self.graph, &plan, sample).peak;
-        (gain > 1.0).then(|| self.recommend(plan, sample, gain))
+        (gain > 1.0 && self.has_room_for(&plan)).then(|| self.recommend(plan, sample, gain))
     }
 }

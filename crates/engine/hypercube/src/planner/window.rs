@@ -243,6 +243,12 @@ impl Sample {
     }
 }
 
+/// A mix in which the aliases' `stored` rows count for `weight`, and `mix` for the rest.
+pub(super) fn blend(mix: &[f64], stored: &[f64], weight: f64) -> Vec<f64> {
+    let part = |(mix, stored): (&f64, f64)| (mix * (1.0 - weight) + stored * weight).max(MIX_FLOOR);
+    parts(&Vec::from_iter(mix.iter().zip(parts(stored)).map(part)))
+}
+
 fn parts(amounts: &[f64]) -> Vec<f64> {
     let total: f64 = amounts.iter().sum();
     amounts.iter().map(|amount| amount / total).collect()

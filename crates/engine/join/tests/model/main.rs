@@ -8,6 +8,7 @@ mod naive;
 mod plans;
 mod ranges;
 mod ranked;
+mod sample;
 mod search;
 mod signed;
 mod signed_edges;
@@ -174,6 +175,7 @@ impl Run {
                 .checkpointed
                 .replace((version, self.clock.now, answer.clone()))
                 .map_or(0, |(since, ..)| since);
+            sample::check(&mut self.cell);
             let mut earlier = std::mem::take(&mut self.checkpoint);
             for mut page in self.cell.snapshot() {
                 assert!(page.changed_at() <= version);
