@@ -16,13 +16,16 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
   Cells of under 50,000 rows, and reliefs of hot keys, are held only to the rule about room. A plan for fewer workers is always made, and is the emptiest that was found if the usual one is crowded.
 - While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/width.rs) is widened for it,
   and no view is narrowed to fewer workers than have memory for it.
+- A new view's first plan is a guess, which could put a quiet key of its history on one worker. Its cells are now sampled once they take a quarter of the limit. If they fill a worker, the backfill
+  starts again under an emptier plan. If the view is suspended instead, `RESUME` builds it under a plan that suits the samples.
 - A worker at twice its limit took no history at all, so no migration could have relieved it. The cells that a migration replaces [no longer count](../crates/cluster/worker/src/limits.rs) for that rule.
 
-**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, and has a full worker relieved with no traffic at all.
+**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a full worker relieved with no traffic at all,
+and resumes a view that such a key had suspended.
 The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit.
 
 **The cost.** The format of messages is now 16; nothing stored has changed. Each sampled cell sends every coordinator 128 to about 1,000 rows of fingerprints every 4 s, or twice a second while it grows fast.
 A coordinator that has just started makes no plan for a large view for up to 4 s, or 10 s if samples are lost. A shape that suits the traffic is now refused if it would copy too many stored rows,
 so such a view may copy more of its traffic than before.
 
-**What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is not planned again first.
+**What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is spread only by `RESUME`.

@@ -1,8 +1,12 @@
 """Plans allow for the rows that are stored, and not only for those that are arriving."""
 
+import contextlib
 import itertools
 import subprocess
 import time
+
+import psycopg
+import pytest
 
 from harness import BINARY, CSV, Cluster, eventually, reserve_port
 from stalls import csv
@@ -109,16 +113,39 @@ def test_more_workers_relieve_a_full_one_under_a_coordinator_that_has_seen_no_tr
         cluster.await_rows("SELECT count(*) FROM v", [(tasks + 10_000,)])
 
 
-def test_a_full_worker_is_relieved_by_others_that_have_room_without_any_traffic(tmp_path):
+# At twice its limit a worker takes no more history, so the larger job never fits in the first cells.
+@pytest.mark.parametrize(("tasks", "workers"), [(200_000, 4), (450_000, 8)])
+def test_a_full_worker_is_relieved_by_others_that_have_room_without_any_traffic(tmp_path, tasks, workers):
+    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=workers) as cluster:
+        create_streams(cluster)
+        for first in range(0, tasks, 20_000):
+            add_tasks(cluster, first, 20_000)
+        # The first plan is a guess, which puts the whole job on one worker.
+        cluster.sql(f"CREATE MATERIALIZED VIEW v WITH (priority = 'critical') AS {TASKS}")
+        eventually(lambda: has_room(cluster, workers))
+        add_tasks(cluster, tasks, 1)
+        cluster.await_rows("SELECT count(*) FROM v", [(tasks + 1,)])
+
+
+def test_a_view_that_one_quiet_key_had_suspended_is_spread_when_it_is_resumed(tmp_path):
     with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
         create_streams(cluster)
         tasks = 200_000
         for first in range(0, tasks, 20_000):
             add_tasks(cluster, first, 20_000)
-        # The first plan is a guess, which puts the whole job on one worker.
-        cluster.sql(f"CREATE MATERIALIZED VIEW v WITH (priority = 'critical') AS {TASKS}")
+        # A second view lets the first be suspended at any time.
+        cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM jobs")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
+        state = "SELECT state FROM skewproof.views WHERE view = 'v'"
+        cluster.await_rows(state, [("suspended",)])
+
+        def is_whole():
+            if cluster.sql(state) == [("suspended",)]:
+                # It fails if the view is suspended again.
+                with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+                    cluster.sql("ALTER MATERIALIZED VIEW v RESUME")
+            sizes = cluster.sql("SELECT state_bytes FROM skewproof.workers")
+            return min(sizes)[0] >> 20 > 0 and cluster.sql(state) == [("live",)]
+
+        eventually(is_whole)
         cluster.await_rows("SELECT count(*) FROM v", [(tasks,)])
-        for_memory = "SELECT 1 FROM skewproof.migrations WHERE reason LIKE '%memory limit%'"
-        eventually(lambda: cluster.sql(for_memory) and has_room(cluster, 4))
-        add_tasks(cluster, tasks, 1)
-        cluster.await_rows("SELECT count(*) FROM v", [(tasks + 1,)])

@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use skewproof_control::{Build, Change, ControlState, Deployment, Grid, Lifecycle, ViewId, timing};
-use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
+use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 use skewproof_join::join_graph;
 use skewproof_net::PlanStatus;
 use skewproof_query::{Value, View};
@@ -223,8 +223,36 @@ impl ViewController {
             let start = self.start_first_build(review)?;
             return Some(vec![self.abort("it needs more workers"), start]);
         }
+        if let Some(start) = self.spread_first_cells(review, &build.grid, &cells) {
+            return Some(vec![self.abort("a worker is full"), start]);
+        }
         let start = self.replace_guess(review, &build.grid)?;
         Some(vec![self.abort("its plan was only a guess"), start])
+    }
+
+    /// A backfill under an emptier plan, if a view's first cells have filled a worker.
+    fn spread_first_cells(
+        &mut self,
+        review: &mut Review<'_>,
+        grid: &Grid,
+        cells: &[CellLoad],
+    ) -> Option<Change> {
+        let (state, now) = (review.state, review.liveness.now);
+        if state.layout.views[&self.view].serving().is_some()
+            || !self.knows_stored_rows(review, grid)
+            || !state.backpressure.contains_key(&self.view)
+        {
+            return None;
+        }
+        // Only a view that cannot be suspended has its input refused, and its final size is unknown.
+        let situation = Situation {
+            plan: &grid.plan,
+            workers: review.loads.workers(),
+            cells,
+        };
+        let emptier = (self.planner).propose_for_memory(now.as_millis() as u64, &situation)?;
+        self.width = Width::default();
+        builds::backfill(state, &mut review.loads, self.view, Some(grid), emptier)
     }
 
     /// Replaces a recovery with a larger one, if it counts on a worker that has fallen silent too.

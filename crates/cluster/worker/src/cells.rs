@@ -33,6 +33,9 @@ use crate::limits::{self, Footprint};
 use crate::reads::{CellRead, ReadSlice};
 use crate::schedule::{FairQueue, Kind};
 
+/// A view's first cells are sampled once they take one part in this many of the memory limit.
+const SAMPLED_IN_BACKFILL_DIVISOR: u64 = 4;
+
 #[derive(Default)]
 pub struct Cells {
     cells: BTreeMap<CellId, Hosted>,
@@ -60,6 +63,8 @@ struct HostedView {
     /// Whether it is rebuilding lost cells.
     is_recovering: bool,
     is_migrating: bool,
+    /// Whether none of its grids answers reads yet.
+    has_first_cells: bool,
     may_suspend: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
@@ -124,6 +129,7 @@ impl Cells {
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
             view.is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
             view.is_migrating = matches!(deployment.lifecycle, Lifecycle::Migrating(_));
+            view.has_first_cells = deployment.serving().is_none();
             for (cell, grids) in own {
                 let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
                 let old = before.remove(&cell).filter(|old| old.view == id);
@@ -477,26 +483,32 @@ impl Cells {
         self.work(now)
     }
 
-    /// The samples of stored rows that are due, from cells that [`Self::review`] has just measured.
+    /// The samples of stored rows that are due. A view's first cells are still being filled, so
+    /// they are sampled only if they threaten the limit. Other new cells wait until they answer reads.
     pub fn samples(
         &mut self,
         memory_limit: Option<u64>,
         now: Instant,
     ) -> Vec<(ViewId, CellId, StoredCell)> {
-        let is_serving = |it: &&Hosted| it.from < Version::MAX && it.until == Version::MAX;
-        let serving = self.cells.values().filter(is_serving);
-        let held: u64 = serving.map(Hosted::live_bytes).sum();
-        let sample = |(id, hosted): (&CellId, &mut Hosted)| {
+        let counts = |cell: &mut Hosted| match self.views[&cell.view].has_first_cells {
+            true => memory_limit.is_some_and(|limit| {
+                cell.measure().0 as u64 >= limit / SAMPLED_IN_BACKFILL_DIVISOR
+            }),
+            false => cell.from < Version::MAX && cell.until == Version::MAX,
+        };
+        let counted = (self.cells.iter_mut()).filter_map(|(id, it)| counts(it).then_some((id, it)));
+        let mut cells = Vec::from_iter(counted);
+        let held: u64 = cells.iter().map(|(_, cell)| cell.live_bytes()).sum();
+        let sample = |(id, hosted): &mut (&CellId, &mut Hosted)| {
             let (rows, bytes) = (hosted.sample(now)?, hosted.live_bytes());
-            let others = held.saturating_sub(bytes);
             let sample = StoredCell {
                 rows,
                 bytes,
-                room_bytes: memory_limit.map(|limit| limit.saturating_sub(others)),
+                room_bytes: memory_limit.map(|limit| limit.saturating_sub(held - bytes)),
             };
-            Some((hosted.view, *id, sample))
+            Some((hosted.view, **id, sample))
         };
-        self.cells.iter_mut().filter_map(sample).collect()
+        cells.iter_mut().filter_map(sample).collect()
     }
 
     /// Drops all the cells of `view`. The coordinator hears of it, and detaches or suspends the view.

@@ -482,10 +482,11 @@ impl Worker {
                 self.tell(router, Notice::AskSent { request_id });
             }
         }
-        let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
+        // This comes before the review, which may drop the very cell that is too large.
         for (view, cell, sample) in self.cells.samples(self.memory_limit, now) {
             (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
         }
+        let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();
         let held: u64 = views.iter().map(|view| view.state_bytes).sum();
         let limit = if is_short_of_memory {

@@ -19,7 +19,7 @@ const CHANGE_DIVISOR: u64 = 8;
 
 #[derive(Default)]
 pub struct Sampling {
-    /// The cell's newest plan that answers reads, with its first version and its number of cells.
+    /// The cell's newest plan that answers reads, or else the one that it is being built for, with its first version and its number of cells.
     plan: Option<(GridId, Version, usize)>,
     /// When the last sample was asked for, under which plan, and the cell's bytes at that time.
     last: Option<(Instant, GridId, u64)>,
@@ -33,8 +33,8 @@ impl Sampling {
     /// Follows a new layout. `grids` are those that contain the cell, oldest first.
     pub fn adopt(&mut self, grids: &[&Grid]) {
         let serving = grids.iter().rfind(|grid| grid.from < Version::MAX);
-        self.plan = (serving.filter(|grid| grid.until == Version::MAX))
-            .map(|grid| (grid.plan_id, grid.from, grid.cells.len()));
+        self.plan =
+            (serving.or(grids.last())).map(|grid| (grid.plan_id, grid.from, grid.cells.len()));
     }
 
     /// Asks for a sample if one is due. The cell has applied `applied`, and holds this much.

@@ -184,9 +184,16 @@ impl Planner {
     }
 
     /// A plan for a view that has none. It spreads no hot value, and may rest on no traffic at all.
+    /// If the view has had cells, as one that was suspended has, the plan suits what they stored.
     pub fn guess(&mut self, workers: usize) -> Plan {
-        self.is_guessing = true;
-        self.best_shape(&self.workload(&self.window.newest()), workers)
+        let traffic = self.window.newest();
+        let guess = self.best_shape(&self.workload(&traffic), workers);
+        self.is_guessing = self.storage.is_none();
+        let Some(storage) = &self.storage else {
+            return guess;
+        };
+        self.workers = workers;
+        self.roomiest(storage, vec![guess], &traffic)
     }
 
     pub(crate) fn graph(&self) -> &JoinGraph {

@@ -168,6 +168,7 @@ impl Planner {
         };
         (moves.next_ms, moves.cautious_until_ms) = (now_ms + moves.pause_ms, now_ms + CAUTION_MS);
         (self.proposed_at_ms, self.pending) = (Some(now_ms), None);
+        self.is_guessing = false;
         let reason = format!(
             "a worker is at its memory limit; under {}, the fullest cell should shrink {gain:.1}-fold",
             plan.shape(&self.graph)
@@ -230,7 +231,12 @@ impl Planner {
 
     /// The first plan whose fullest cell is about as empty as any, among `candidates` and then some
     /// whose shapes and splits owe more and more to the stored rows.
-    fn roomiest(&self, storage: &Storage, mut candidates: Vec<Plan>, traffic: &Sample) -> Plan {
+    pub(super) fn roomiest(
+        &self,
+        storage: &Storage,
+        mut candidates: Vec<Plan>,
+        traffic: &Sample,
+    ) -> Plan {
         for stored_weight in [0.5, 1.0] {
             let workload = Workload {
                 mix: window::blend(
