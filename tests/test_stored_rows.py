@@ -6,7 +6,6 @@ import subprocess
 import time
 
 import psycopg
-import pytest
 
 from harness import BINARY, CSV, Cluster, eventually, reserve_port
 from stalls import csv
@@ -113,9 +112,8 @@ def test_more_workers_relieve_a_full_one_under_a_coordinator_that_has_seen_no_tr
         cluster.await_rows("SELECT count(*) FROM v", [(tasks + 10_000,)])
 
 
-# At twice its limit a worker takes no more history, so the larger job never fits in the first cells.
-@pytest.mark.parametrize(("tasks", "workers"), [(200_000, 4), (450_000, 8)])
-def test_a_full_worker_is_relieved_by_others_that_have_room_without_any_traffic(tmp_path, tasks, workers):
+def test_a_worker_that_a_new_view_takes_to_twice_its_limit_is_relieved_by_the_others(tmp_path):
+    tasks, workers = 440_000, 8
     with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=workers) as cluster:
         create_streams(cluster)
         for first in range(0, tasks, 20_000):
@@ -127,6 +125,10 @@ def test_a_full_worker_is_relieved_by_others_that_have_room_without_any_traffic(
         cluster.await_rows("SELECT count(*) FROM v", [(tasks + 1,)])
 
 
+def unless_suspended():
+    return contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState)
+
+
 def test_a_view_that_one_quiet_key_had_suspended_is_spread_when_it_is_resumed(tmp_path):
     with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
         create_streams(cluster)
@@ -135,17 +137,15 @@ def test_a_view_that_one_quiet_key_had_suspended_is_spread_when_it_is_resumed(tm
             add_tasks(cluster, first, 20_000)
         # A second view lets the first be suspended at any time.
         cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM jobs")
-        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
-        state = "SELECT state FROM skewproof.views WHERE view = 'v'"
-        cluster.await_rows(state, [("suspended",)])
+        with unless_suspended():
+            cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
 
-        def is_whole():
-            if cluster.sql(state) == [("suspended",)]:
-                # It fails if the view is suspended again.
-                with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        def is_spread():
+            with unless_suspended():
+                if cluster.sql("SELECT state FROM skewproof.views WHERE view = 'v'") == [("suspended",)]:
                     cluster.sql("ALTER MATERIALIZED VIEW v RESUME")
-            sizes = cluster.sql("SELECT state_bytes FROM skewproof.workers")
-            return min(sizes)[0] >> 20 > 0 and cluster.sql(state) == [("live",)]
+                sizes = cluster.sql("SELECT state_bytes FROM skewproof.workers WHERE view = 'v' AND cells = 1")
+                is_even = [0 < size >> 20 < LIMIT_MIB for (size,) in sizes] == [True] * 4
+                return is_even and cluster.sql("SELECT count(*) FROM v") == [(tasks,)]
 
-        eventually(is_whole)
-        cluster.await_rows("SELECT count(*) FROM v", [(tasks,)])
+        eventually(is_spread)

@@ -93,6 +93,9 @@ impl ViewController {
 
     /// The changes that take the view on from the state that it is in.
     pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
+        if let Some(grid) = deployment.serving().or(deployment.all_grids().next()) {
+            self.stored.note_grid(grid);
+        }
         let dropped = (self.laggards).review(review.state, review.liveness, deployment);
         if !dropped.is_empty() {
             return dropped;
@@ -147,6 +150,7 @@ impl ViewController {
             return None;
         }
         let workers = self.within_width(review, review.loads.workers(), Width::first);
+        self.stored.pass_on_last(&mut self.planner);
         let guess = Proposal {
             plan: self.planner.guess(workers),
             reason: "a new view".into(),

@@ -25,6 +25,8 @@ pub struct StoredSamples {
     /// The grid that has lacked a sample, and since when.
     awaited: Option<(GridId, Duration)>,
     pruned_at: Duration,
+    /// The last grid that held the view's rows. It outlasts the cells of a view that is suspended.
+    last_grid: Option<Grid>,
 }
 
 impl StoredSamples {
@@ -61,11 +63,29 @@ impl StoredSamples {
             }
         }
         if self.passed_on != Some(grid.id) || self.due.is_some_and(|due| now >= due) {
-            let known = grid.cells.iter().filter_map(|it| self.cells.get(&it.id));
-            planner.observe_stored(&grid.plan, &Vec::from_iter(known.map(|(_, it)| it)));
-            (self.passed_on, self.due) = (Some(grid.id), None);
+            self.tell(planner, grid);
         }
         true
+    }
+
+    /// Notes the grid that holds the view's rows now.
+    pub fn note_grid(&mut self, grid: &Grid) {
+        if self.last_grid.as_ref().is_none_or(|it| it.id != grid.id) {
+            self.last_grid = Some(grid.clone());
+        }
+    }
+
+    /// Tells `planner` what a view that has no cells stored when it last had some.
+    pub fn pass_on_last(&mut self, planner: &mut Planner) {
+        if let Some(grid) = self.last_grid.take() {
+            self.tell(planner, &grid);
+        }
+    }
+
+    fn tell(&mut self, planner: &mut Planner, grid: &Grid) {
+        let known = grid.cells.iter().filter_map(|it| self.cells.get(&it.id));
+        planner.observe_stored(&grid.plan, &Vec::from_iter(known.map(|(_, it)| it)));
+        (self.passed_on, self.due) = (Some(grid.id), None);
     }
 }
 

@@ -62,6 +62,7 @@ struct HostedView {
     may_set_pace: bool,
     /// Whether it is rebuilding lost cells.
     is_recovering: bool,
+    /// Whether it answers reads, and is building cells to replace those that do.
     is_migrating: bool,
     /// Whether none of its grids answers reads yet.
     has_first_cells: bool,
@@ -128,8 +129,12 @@ impl Cells {
             view.cells = own.keys().copied().collect();
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
             view.is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
-            view.is_migrating = matches!(deployment.lifecycle, Lifecycle::Migrating(_));
             view.has_first_cells = deployment.serving().is_none();
+            view.is_migrating = match deployment.lifecycle {
+                Lifecycle::Migrating(_) => true,
+                Lifecycle::Backfilling(_) => !view.has_first_cells,
+                _ => false,
+            };
             for (cell, grids) in own {
                 let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
                 let old = before.remove(&cell).filter(|old| old.view == id);
@@ -490,14 +495,16 @@ impl Cells {
         memory_limit: Option<u64>,
         now: Instant,
     ) -> Vec<(ViewId, CellId, StoredCell)> {
-        let counts = |cell: &mut Hosted| match self.views[&cell.view].has_first_cells {
-            true => memory_limit.is_some_and(|limit| {
-                cell.measure().0 as u64 >= limit / SAMPLED_IN_BACKFILL_DIVISOR
-            }),
+        if memory_limit.is_some() {
+            // A cell may have passed the limit since it was last measured, and be about to be dropped.
+            self.cells.values_mut().for_each(|cell| _ = cell.measure());
+        }
+        let counts = |cell: &Hosted| match self.views[&cell.view].has_first_cells {
+            true => memory_limit
+                .is_some_and(|limit| cell.live_bytes() >= limit / SAMPLED_IN_BACKFILL_DIVISOR),
             false => cell.from < Version::MAX && cell.until == Version::MAX,
         };
-        let counted = (self.cells.iter_mut()).filter_map(|(id, it)| counts(it).then_some((id, it)));
-        let mut cells = Vec::from_iter(counted);
+        let mut cells = Vec::from_iter(self.cells.iter_mut().filter(|(_, cell)| counts(cell)));
         let held: u64 = cells.iter().map(|(_, cell)| cell.live_bytes()).sum();
         let sample = |(id, hosted): &mut (&CellId, &mut Hosted)| {
             let (rows, bytes) = (hosted.sample(now)?, hosted.live_bytes());
