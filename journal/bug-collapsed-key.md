@@ -20,7 +20,7 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
   starts again under an emptier plan. If the view is suspended instead, `RESUME` builds it under a plan that suits the samples.
 - A worker at twice its limit took no history at all, so no migration could have relieved it. The cells that a migration replaces [no longer count](../crates/cluster/worker/src/limits.rs) for that rule.
 
-**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a full worker relieved with no traffic at all,
+**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a new view take one worker to twice its limit,
 and resumes a view that such a key had suspended.
 The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit.
 
@@ -29,3 +29,4 @@ A coordinator that has just started makes no plan for a large view for up to 4 s
 so such a view may copy more of its traffic than before.
 
 **What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is spread only by `RESUME`.
+A value that is split for its stored rows alone is listed for a few seconds as a heavy hitter named `(unknown)`.

@@ -105,6 +105,21 @@ mod tests {
     }
 
     #[test]
+    fn cells_that_are_being_replaced_do_not_keep_their_replacements_waiting() {
+        let has_room = |leaving_bytes| {
+            let footprint = Footprint {
+                view: 0,
+                state_bytes: 300,
+                leaving_bytes,
+                backlog_bytes: 0,
+                may_suspend: false,
+            };
+            has_room_for_history(&[footprint], Some(100))
+        };
+        assert_eq!([0, 100, 250].map(has_room), [false, false, true]);
+    }
+
+    #[test]
     fn the_oldest_pins_go_until_the_rest_fit() {
         const GIB: u64 = 1 << 30;
         let held = BTreeMap::from([(10, GIB), (20, GIB), (30, GIB)]);
