@@ -13,7 +13,7 @@
 use std::time::Duration;
 
 use skewproof_control::{Build, Change, ControlState, Deployment, Grid, Lifecycle, ViewId, timing};
-use skewproof_hypercube::{JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
+use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 use skewproof_join::join_graph;
 use skewproof_net::PlanStatus;
 use skewproof_query::{Value, View};
@@ -24,6 +24,7 @@ use crate::laggards::Laggards;
 use crate::liveness::Liveness;
 use crate::placement::CellCounts;
 use crate::reshape_delay::ReshapeDelay;
+use crate::stored::StoredSamples;
 use crate::suspects::Suspects;
 use crate::width::{Width, is_always_wide};
 use crate::{Policy, builds};
@@ -60,6 +61,7 @@ pub struct ViewController {
     /// When the view last had no build.
     idle_at: Duration,
     gauges: Gauges,
+    pub stored: StoredSamples,
     laggards: Laggards,
     reshape_delay: ReshapeDelay,
     width: Width,
@@ -78,6 +80,7 @@ impl ViewController {
             deferred: None,
             idle_at: Duration::ZERO,
             gauges: Gauges::default(),
+            stored: StoredSamples::default(),
             laggards: Laggards::default(),
             reshape_delay: ReshapeDelay::default(),
             width: Width::default(),
@@ -90,6 +93,9 @@ impl ViewController {
 
     /// The changes that take the view on from the state that it is in.
     pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
+        if let Some(grid) = deployment.serving().or(deployment.all_grids().next()) {
+            self.stored.note_grid(grid);
+        }
         let dropped = (self.laggards).review(review.state, review.liveness, deployment);
         if !dropped.is_empty() {
             return dropped;
@@ -144,6 +150,7 @@ impl ViewController {
             return None;
         }
         let workers = self.within_width(review, review.loads.workers(), Width::first);
+        self.stored.pass_on_last(&mut self.planner);
         let guess = Proposal {
             plan: self.planner.guess(workers),
             reason: "a new view".into(),
@@ -182,7 +189,7 @@ impl ViewController {
 
     /// A backfill under the view's first fitted plan, once there is one to replace `grid`'s guess.
     fn replace_guess(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
-        if !self.planner.can_replace_guess(&grid.plan) {
+        if !self.planner.can_replace_guess(&grid.plan) || !self.knows_stored_rows(review, grid) {
             return None;
         }
         let Review {
@@ -202,6 +209,12 @@ impl ViewController {
         builds::backfill(review.state, loads, self.view, Some(grid), fitted)
     }
 
+    /// Tells the planner what `grid` stores. False if it is too early to know.
+    fn knows_stored_rows(&mut self, review: &Review<'_>, grid: &Grid) -> bool {
+        let (layout, liveness) = (&review.state.layout, review.liveness);
+        (self.stored).pass_on(&mut self.planner, self.view, layout, liveness, grid)
+    }
+
     fn restart_backfill(&mut self, review: &mut Review<'_>, build: &Build) -> Option<Vec<Change>> {
         if !review.suspects.is_empty() {
             return None;
@@ -214,8 +227,36 @@ impl ViewController {
             let start = self.start_first_build(review)?;
             return Some(vec![self.abort("it needs more workers"), start]);
         }
+        if let Some(start) = self.spread_first_cells(review, &build.grid, &cells) {
+            return Some(vec![self.abort("a worker is full"), start]);
+        }
         let start = self.replace_guess(review, &build.grid)?;
         Some(vec![self.abort("its plan was only a guess"), start])
+    }
+
+    /// A backfill under an emptier plan, if a view's first cells have filled a worker.
+    fn spread_first_cells(
+        &mut self,
+        review: &mut Review<'_>,
+        grid: &Grid,
+        cells: &[CellLoad],
+    ) -> Option<Change> {
+        let (state, now) = (review.state, review.liveness.now);
+        if state.layout.views[&self.view].serving().is_some()
+            || !self.knows_stored_rows(review, grid)
+            || !state.backpressure.contains_key(&self.view)
+        {
+            return None;
+        }
+        // Only a view that cannot be suspended has its input refused, and its final size is unknown.
+        let situation = Situation {
+            plan: &grid.plan,
+            workers: review.loads.workers(),
+            cells,
+        };
+        let emptier = (self.planner).propose_for_memory(now.as_millis() as u64, &situation)?;
+        self.width = Width::default();
+        builds::backfill(state, &mut review.loads, self.view, Some(grid), emptier)
     }
 
     /// Replaces a recovery with a larger one, if it counts on a worker that has fallen silent too.
@@ -317,6 +358,16 @@ impl ViewController {
         } = review;
         let (now, replanning) = (liveness.now, &review.policy.replanning);
         self.next_planning = now + replanning.interval();
+        if !self.knows_stored_rows(review, grid) {
+            return None;
+        }
+        // Memory keeps any view from being narrowed, but widens only one whose input is refused.
+        let is_refused = state.backpressure.contains_key(&self.view);
+        let most = match is_refused {
+            true => review.loads.workers(),
+            false => grid.cells.len(),
+        };
+        self.width.for_memory = self.planner.workers_for_memory().min(most);
         let cells = self.gauges.read(self.view, &state.layout, liveness, grid);
         let (present, stability) = (review.loads.workers(), review.stability.since_change);
         let workers = (self.reshape_delay).workers(state, grid, &cells, present, stability, now);
@@ -325,12 +376,11 @@ impl ViewController {
             workers: self.within_width(review, workers, |width| width.review(&cells, now)),
             cells: &cells,
         };
+        let now_ms = now.as_millis() as u64;
+        if is_refused && let Some(proposal) = self.planner.propose_for_memory(now_ms, &situation) {
+            return Some(proposal);
+        }
         let fingerprint = |n| Value::Int(n).fingerprint(&state.catalog.seed());
-        replanning.propose(
-            &mut self.planner,
-            now.as_millis() as u64,
-            &situation,
-            &fingerprint,
-        )
+        replanning.propose(&mut self.planner, now_ms, &situation, &fingerprint)
     }
 }

@@ -35,6 +35,7 @@ mod placement;
 mod reservations;
 mod reshape_delay;
 mod starvation;
+mod stored;
 mod suspects;
 mod twins;
 mod views;
@@ -240,6 +241,9 @@ impl Coordinator {
                 }
                 decider.note_positions(&positions);
                 return true;
+            }
+            Incoming::Notice(_, Notice::Stored(view, cell, sample)) => {
+                (decider.views).observe_stored(view, decider.liveness.now, cell, sample);
             }
             Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
             Incoming::Notice(address, Notice::Hangup) => decider.liveness.note_hangup(&address),

@@ -13,7 +13,7 @@ use skewproof_control::{
     Address, CellId, CheckpointAttempt, ClusterId, Format, GridId, Hold, Layout, Node, Position,
     Saved, Subject, Version, ViewId, WorkerId,
 };
-use skewproof_hypercube::Traffic;
+use skewproof_hypercube::{StoredCell, Traffic};
 use skewproof_input::{Progress, Tally};
 
 use crate::{
@@ -112,6 +112,8 @@ pub enum Notice {
     },
     /// Coordinator to a node whose links are in doubt. Its endpoint deals with this.
     LinkTest(LinkTest),
+    /// Worker to coordinators: a sample of the rows that a cell of this view stores.
+    Stored(ViewId, CellId, StoredCell),
 }
 
 /// A message that is answered with a [`Reply`].

@@ -17,6 +17,7 @@ use std::time::Duration;
 use skewproof_control::{
     CellId, Grid, Layout, Lifecycle, Version, ViewId, WorkerId, is_kept, timing,
 };
+use skewproof_hypercube::StoredCell;
 use skewproof_join::{Cell, Page, Program};
 use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, Load, Section, Setback, ViewWork, Work,
@@ -31,6 +32,9 @@ use crate::hosted::{CutInfo, Done, Hosted, Input};
 use crate::limits::{self, Footprint};
 use crate::reads::{CellRead, ReadSlice};
 use crate::schedule::{FairQueue, Kind};
+
+/// A view's first cells are sampled once they take one part in this many of the memory limit.
+const SAMPLED_IN_BACKFILL_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Cells {
@@ -58,6 +62,10 @@ struct HostedView {
     may_set_pace: bool,
     /// Whether it is rebuilding lost cells.
     is_recovering: bool,
+    /// Whether it answers reads, and is building cells to replace those that do.
+    is_migrating: bool,
+    /// Whether none of its grids answers reads yet.
+    has_first_cells: bool,
     may_suspend: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
@@ -121,6 +129,12 @@ impl Cells {
             view.cells = own.keys().copied().collect();
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
             view.is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
+            view.has_first_cells = deployment.serving().is_none();
+            view.is_migrating = match deployment.lifecycle {
+                Lifecycle::Migrating(_) => true,
+                Lifecycle::Backfilling(_) => !view.has_first_cells,
+                _ => false,
+            };
             for (cell, grids) in own {
                 let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
                 let old = before.remove(&cell).filter(|old| old.view == id);
@@ -452,9 +466,15 @@ impl Cells {
         let (work, pace) = (self.work(now), self.applied(now));
         let footprint = |(view, work): (&HostedView, &ViewWork)| {
             let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
+            let new = self.cells_of(view).filter(|cell| cell.from == Version::MAX);
+            let staying_bytes = match view.is_migrating {
+                true => new.map(Hosted::live_bytes).sum(),
+                false => work.limited_bytes,
+            };
             Footprint {
                 view: work.view,
                 state_bytes: work.limited_bytes,
+                leaving_bytes: work.limited_bytes.saturating_sub(staying_bytes),
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
                 may_suspend: view.may_suspend,
             }
@@ -466,6 +486,36 @@ impl Cells {
         };
         self.drop_view(view, setback);
         self.work(now)
+    }
+
+    /// The samples of stored rows that are due. A view's first cells are still being filled, so
+    /// they are sampled only if they threaten the limit. Other new cells wait until they answer reads.
+    pub fn samples(
+        &mut self,
+        memory_limit: Option<u64>,
+        now: Instant,
+    ) -> Vec<(ViewId, CellId, StoredCell)> {
+        if memory_limit.is_some() {
+            // A cell may have passed the limit since it was last measured, and be about to be dropped.
+            self.cells.values_mut().for_each(|cell| _ = cell.measure());
+        }
+        let counts = |cell: &Hosted| match self.views[&cell.view].has_first_cells {
+            true => memory_limit
+                .is_some_and(|limit| cell.live_bytes() >= limit / SAMPLED_IN_BACKFILL_DIVISOR),
+            false => cell.from < Version::MAX && cell.until == Version::MAX,
+        };
+        let mut cells = Vec::from_iter(self.cells.iter_mut().filter(|(_, cell)| counts(cell)));
+        let held: u64 = cells.iter().map(|(_, cell)| cell.live_bytes()).sum();
+        let sample = |(id, hosted): &mut (&CellId, &mut Hosted)| {
+            let (rows, bytes) = (hosted.sample(now)?, hosted.live_bytes());
+            let sample = StoredCell {
+                rows,
+                bytes,
+                room_bytes: memory_limit.map(|limit| limit.saturating_sub(held - bytes)),
+            };
+            Some((hosted.view, **id, sample))
+        };
+        cells.iter_mut().filter_map(sample).collect()
     }
 
     /// Drops all the cells of `view`. The coordinator hears of it, and detaches or suspends the view.

@@ -24,6 +24,7 @@ mod limits;
 mod reads;
 mod repartition;
 mod resync;
+mod sampling;
 mod schedule;
 mod senders;
 mod task;
@@ -481,6 +482,10 @@ impl Worker {
                 self.tell(router, Notice::AskSent { request_id });
                 self.endpoint.watch(router);
             }
+        }
+        // This comes before the review, which may drop the very cell that is too large.
+        for (view, cell, sample) in self.cells.samples(self.memory_limit, now) {
+            (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
         }
         let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();

@@ -26,6 +26,8 @@ const HELD_BASE_BYTES: u64 = 64 << 20;
 pub struct Footprint {
     pub view: ViewId,
     pub state_bytes: u64,
+    /// The part of that by which its old cells exceed those that a migration is building.
+    pub leaving_bytes: u64,
     /// The size of its waiting versions, if it has been left behind. Credit bounds those of others.
     pub backlog_bytes: u64,
     pub may_suspend: bool,
@@ -71,9 +73,14 @@ pub fn too_old(held: &BTreeMap<Version, u64>, all_bytes: u64, limit: Option<u64>
 }
 
 /// Whether the cells may take more history. Refusing input stops only live versions, so a build of
-/// a view that cannot be suspended has to wait here instead.
+/// a view that cannot be suspended has to wait here instead. The cells that a migration replaces
+/// do not count, or a worker that is far over its limit could never be relieved of them.
 pub fn has_room_for_history(views: &[Footprint], limit: Option<u64>) -> bool {
-    limit.is_none_or(|limit| state_bytes(views) / 2 < limit)
+    let staying: u64 = views
+        .iter()
+        .map(|it| it.state_bytes - it.leaving_bytes)
+        .sum();
+    limit.is_none_or(|limit| staying / 2 < limit)
 }
 
 fn state_bytes(views: &[Footprint]) -> u64 {
@@ -89,11 +96,27 @@ mod tests {
         let footprint = |(view, bytes): (ViewId, &u64)| Footprint {
             view,
             state_bytes: *bytes,
+            leaving_bytes: 0,
             backlog_bytes: 0,
             may_suspend: view > 0,
         };
         let views = Vec::from_iter((0..).zip(sizes).map(footprint));
         setback(&views, Some(100)).map(|(view, _)| view)
+    }
+
+    #[test]
+    fn cells_that_are_being_replaced_do_not_keep_their_replacements_waiting() {
+        let has_room = |leaving_bytes| {
+            let footprint = Footprint {
+                view: 0,
+                state_bytes: 300,
+                leaving_bytes,
+                backlog_bytes: 0,
+                may_suspend: false,
+            };
+            has_room_for_history(&[footprint], Some(100))
+        };
+        assert_eq!([0, 100, 250].map(has_room), [false, false, true]);
     }
 
     #[test]
