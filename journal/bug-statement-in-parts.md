@@ -1,17 +1,34 @@
-# A large statement is seen in parts
+# A large statement was seen in parts
 
-**How it showed.** [Tables](../docs/tables.md#writing-in-sql) says that a statement's records enter one version, up to about 200 MB. During
+**How it showed.** [Tables](../docs/tables.md#writing-in-sql) said that a statement's records enter one version, up to about 200 MB. During
 an `INSERT` of 400,000 rows and 80 MB, another session counted 53,318, 159,954 and 266,590 rows. `UPDATE` and `COPY` were seen half done too.
-A table of four integers is cut after 157,287 rows.
+A table of four integers was cut after 157,287 rows.
 
-**The cause.** `Batches` ends a batch at 12 MiB, and `Writer::save` appends each batch as an entry of its own, so a cut can fall between
-them. The 200 MB is only how much `COPY` keeps before it starts to save. A gateway that dies between two entries leaves the first saved.
+**The cause.** `Batches` ends a batch at 12 MiB, and the writer appended each batch as an entry of its own, so a cut could fall between
+them. The 200 MB was only how much `COPY` kept before it started to save. A gateway that died between two entries left the first saved.
 
-**What was tried.** A fix was built, and taken out again because it was worse than the bug. It packed a statement as one entry, and appended that in pieces of 4 MiB. The duplicate
-filter kept the pieces, and admitted the whole at the last one. Counts were exact on both logs, through killed gateways, killed routers and trimming.
+**A first attempt** made a statement one entry, and did little else. One version could then hold 200 MB, which passed the routers' limits for a view that copies its text.
+Three `COPY`s of 195 MB, 3 s apart, suspended two of six self-joins, and with a retention those were lost for good. It was taken out again.
 
-But one version could then hold 200 MB, which passes the routers' limits for a view that copies its text. Such a view was detached, and suspended the second time. Three `COPY`s of 195 MB, 3 s apart,
-suspended two of six self-joins, and with a retention those were lost for good. Other views also waited 3 s for such a version.
-So routers must first be able to route and deliver one version a section at a time.
+**The fix.**
 
-**The test.** `test_a_statement_of_60_megabytes_enters_one_version` in `tests/test_known_issues_checked.py`.
+- A statement is one entry. If the log cannot take that, it is appended in pieces of 4 MiB, and every record enters at the last. Nothing waits for the pieces, so a dead gateway stalls nothing.
+- A statement of over 256 MiB is refused with `54000` before anything is saved.
+- A router defers the views of an entry that decodes to over 32 MiB. It keeps the entry packed, and routes and delivers it a few megabytes at a time. Replays and the archiver take it in the same parts.
+- A worker takes those parts only once the view has applied every earlier version, so later statements wait on the router. It does not count them as a backlog.
+- Nodes report that they have had such a statement. The coordinator then does not suspend a view for a second detachment, and gives it ten times as long to catch up.
+  That covers what can still be detached: views beyond the [new bounds](../docs/isolation.md#large-statements), views whose router dies, and views that read a table's changes, which come whole.
+- A view whose changes from other views would make a frame that no worker accepts is built again.
+
+An HTTP request was always one entry, and one that is too large gets 413. That now has a test.
+
+**The tests.** [`test_large_statements.py`](../tests/test_large_statements.py), and [`pieces.rs`](../crates/storage/input/tests/pieces.rs). A test in `test_interrupted_writes.py` expected a `COPY` that fails
+after 250 MB to admit that some rows were saved. It now requires that none is.
+
+**The cost.**
+
+- A `COPY` of over 256 MiB used to be saved in parts, and must now be divided by its sender.
+- The views of a large statement lag while they take it in, and a router's death in that time has them built again. A worker holds a view's rows of the whole statement before it applies them.
+- While large statements keep coming, any view that cannot keep up is suspended later.
+- The pieces of a gateway that died stay in its partition's router and checkpoints for the next 4,096 entries.
+- Messages have a new format. Stored data keeps its format's number and is read as before, but an older build cannot read a log that holds pieces.

@@ -102,8 +102,9 @@ def test_every_reply_is_true_when_cancels_and_timeouts_come_at_drawn_moments(clu
         assert [(statement, code) for statement, code, effect in refused if exists(reader, effect)] == []
 
 
-def test_a_copy_that_fails_after_some_rows_were_saved_does_not_say_that_it_failed(cluster):
+def test_a_copy_that_fails_after_250_megabytes_has_saved_nothing(cluster):
     cluster.sql("CREATE STREAM wide (k INT, t TEXT)")
+    cluster.sql("CREATE MATERIALIZED VIEW width AS SELECT count(*) AS n FROM wide")
     rows = ("1\t" + "x" * 100_000 + "\n").encode() * 10
 
     def copy_then_fail():
@@ -112,9 +113,11 @@ def test_a_copy_that_fails_after_some_rows_were_saved_does_not_say_that_it_faile
                 copy.write(rows)
             copy.write("not a number\tx\n")
 
-    with pytest.raises(psycopg.Error, match="rows are saved") as failure:
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation, match="in row 2501"):
         patiently(copy_then_fail)
-    assert failure.value.sqlstate == UNKNOWN
+    patiently(lambda: cluster.sql("INSERT INTO wide VALUES (2, 'after')"))
+    assert patiently(lambda: cluster.sql("SELECT n FROM width")) == [(1,)]
+    cluster.sql("DROP MATERIALIZED VIEW width")
     cluster.sql("DROP STREAM wide")
 
 

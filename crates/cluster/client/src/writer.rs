@@ -1,23 +1,24 @@
 //! Saves the records of one SQL statement, and waits until reads see them.
 //!
-//! Batches are saved one after another, so they keep their order. A statement with several can be
-//! seen in part, and can fail in part. Its error then says how many records were saved.
+//! They are saved as one entry, so they enter one version or none, whatever fails. A statement that is
+//! too large for that is refused.
 
 use arrow::array::RecordBatch;
-use skewproof_control::timing;
-use skewproof_input::{Receipt, Records, Refusal};
+use skewproof_input::{MAX_TOGETHER_BYTES, Records, Refusal};
 use skewproof_query::SqlError;
-use tokio::time::sleep;
 
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
+
+/// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
+const SLICE_BYTES: usize = 2 << 20;
 
 /// The writes of one statement to one stream.
 pub struct Writer {
     client: Client,
     stream: u64,
     submission: Submission,
-    saved: usize,
-    last: Option<Receipt>,
+    records: Vec<Records>,
+    bytes: usize,
 }
 
 impl Client {
@@ -27,61 +28,58 @@ impl Client {
             client: self.clone(),
             stream,
             submission: submission.clone(),
-            saved: 0,
-            last: None,
+            records: Vec::new(),
+            bytes: 0,
         }
     }
 }
 
 impl Writer {
-    /// Saves records after those already saved. Overload refuses the statement only while none of it
-    /// has been saved. After that, the statement waits.
-    pub async fn save(&mut self, batches: Vec<RecordBatch>) -> Result<(), SqlError> {
+    /// Adds records after those that it has. Nothing is saved yet.
+    pub fn add(&mut self, batches: Vec<RecordBatch>) -> Result<(), SqlError> {
         for batch in batches.into_iter().filter(|batch| batch.num_rows() > 0) {
-            let count = batch.num_rows();
-            let records = Records {
+            let whole = Records {
                 stream: self.stream,
                 producer: self.client.unnumbered_producer(),
                 sequence: 0,
                 skipped: 0,
                 batch,
             };
-            self.submission.begin();
-            self.last = Some(loop {
-                match self.client.save(records.clone()).await {
-                    Ok(receipt) => break receipt,
-                    Err(Refusal::Overloaded(_)) if self.saved > 0 => {
-                        sleep(timing::READ_RETRY_PAUSE).await;
-                    }
-                    Err(Refusal::Overloaded(why)) => {
-                        return Err(SqlError::new("53000", format!("nothing was saved: {why}")));
-                    }
-                    Err(Refusal::Unknown(why)) => {
-                        let message = format!("the rows may be saved: {why}");
-                        return Err(self.qualify(SqlError::new(OUTCOME_UNKNOWN, message)));
-                    }
-                }
-            });
-            self.saved += count;
+            let (rows, bytes) = (whole.batch.num_rows(), whole.bytes());
+            let slice_rows = rows.div_ceil(bytes.div_ceil(SLICE_BYTES));
+            for first in (0..rows).step_by(slice_rows) {
+                let batch = whole.batch.slice(first, slice_rows.min(rows - first));
+                let slice = Records {
+                    batch,
+                    ..whole.clone()
+                };
+                self.bytes += slice.bytes();
+                self.records.push(slice);
+            }
+        }
+        if self.bytes > MAX_TOGETHER_BYTES {
+            let message = format!(
+                "nothing was saved: a statement may write at most {} MiB, so divide the rows among several",
+                MAX_TOGETHER_BYTES >> 20
+            );
+            return Err(SqlError::new("54000", message));
         }
         Ok(())
     }
 
-    /// Adds to the statement's error how much of it has taken effect, if any has. The error's own
-    /// code would then wrongly say that the statement can be run again.
-    pub fn qualify(&self, mut error: SqlError) -> SqlError {
-        if self.saved > 0 {
-            error.code = OUTCOME_UNKNOWN.into();
-            error.message += &format!(" (the first {} rows are saved)", self.saved);
-        }
-        error
-    }
-
-    /// Returns once a read would see everything that was saved.
-    pub async fn finish(self) -> Result<(), SqlError> {
-        let Some(receipt) = self.last else {
+    /// Saves all the records or none, and returns once a read would see them.
+    pub async fn save(self) -> Result<(), SqlError> {
+        if self.records.is_empty() {
             return Ok(());
-        };
+        }
+        self.submission.begin();
+        let receipt = self.client.save_together(self.records).await;
+        let receipt = receipt.map_err(|refusal| match refusal {
+            Refusal::Overloaded(why) => SqlError::new("53000", format!("nothing was saved: {why}")),
+            Refusal::Unknown(why) => {
+                SqlError::new(OUTCOME_UNKNOWN, format!("the rows may be saved: {why}"))
+            }
+        })?;
         self.client.until_visible(receipt).await.map_err(|error| {
             let message = format!("the rows are saved, but cannot be read: {}", error.message);
             SqlError::new(OUTCOME_UNKNOWN, message)

@@ -15,6 +15,10 @@ use crate::liveness::Liveness;
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
 
+/// While a large statement is worked on, a view is given this many times as long to catch up. All of
+/// its rows are in one version, so even a quick view may take long over that.
+const LARGE_STATEMENT_PATIENCE: u32 = 10;
+
 /// What the nodes have reported about one view.
 #[derive(Default)]
 struct Reported<'a> {
@@ -30,6 +34,8 @@ struct Reported<'a> {
     /// The oldest version whose deferred rows a worker awaits, and the oldest that a router has.
     awaited: Option<Version>,
     deferred: Option<Version>,
+    /// Whether the cause of its backlog may be a large statement, and not the view itself.
+    is_excused: bool,
 }
 
 impl Reported<'_> {
@@ -91,7 +97,10 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
         }
     }
-    (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
+    let is_excused = (liveness.all()).any(|(_, heard)| heard.report.had_large_statement);
+    (all.into_iter())
+        .map(|(id, (_, sum))| (id, Reported { is_excused, ..sum }))
+        .collect()
 }
 
 fn lower(least: &mut Option<Version>, version: Version) {
@@ -189,7 +198,10 @@ impl LagMonitor {
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
                 chance = chances.get(&id).copied().unwrap_or_default();
                 if state.late_source(view).is_none() {
-                    chance += fed;
+                    chance += match reported.is_excused {
+                        true => fed / LARGE_STATEMENT_PATIENCE,
+                        false => fed,
+                    };
                 }
                 // Time that the view has made up for must not be held against it in a later fault.
                 chance = chance.min(reported.waited.0);
@@ -298,6 +310,7 @@ fn judge(
 ) -> Option<LagChange> {
     let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
     let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
+    let is_to_blame = was_detached && !reported.is_excused;
     let may_suspend = || state.layout.may_suspend(view);
     let memory_limit = (view.options.memory_limit).filter(|_| !view.is_never_suspended());
     if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
@@ -313,7 +326,7 @@ fn judge(
         )),
         Some((Setback::Backlog(bytes), node)) => Some((
             format!("it cannot keep up: {bytes} bytes of input were waiting for it on {node}"),
-            was_detached,
+            is_to_blame,
         )),
         Some((Setback::Expressions, node)) => Some((
             format!("its expressions take too much memory on {node}"),
@@ -323,7 +336,7 @@ fn judge(
             format!("its work met an internal error on {node}, whose log has the details"),
             was_detached,
         )),
-        None => has_lost_rows.then(|| (lost.into(), was_detached)),
+        None => has_lost_rows.then(|| (lost.into(), is_to_blame)),
     };
     if let Some((why, is_final)) = setback {
         return Some(match is_final && may_suspend() {

@@ -1,9 +1,9 @@
 //! The state that a reader needs in order to resume an input partition after a given prefix.
 //! Checkpoints save it.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use skewproof_control::Position;
-use skewproof_input::Seen;
+use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
 
 use crate::ChecksummedEntry;
 use crate::high_water::HighWaterMarks;
@@ -19,14 +19,44 @@ pub struct PartitionState {
     pub seen: Seen,
     /// The greatest times in the prefix.
     pub high_water: HighWaterMarks,
+    /// The pieces of the large entries that the prefix does not complete. This must stay the last field.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub unfinished: Unfinished,
+}
+
+/// Checkpoints from before entries had pieces end without the field. Damage cannot be taken for
+/// that, because a blob's checksum is verified before it is decoded.
+fn none_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Unfinished, D::Error> {
+    Ok(Unfinished::deserialize(rest).unwrap_or_default())
 }
 
 impl PartitionState {
-    /// Moves the position past `entry`. The caller must update `seen` and `high_water` itself.
-    pub fn pass(&mut self, entry: &ChecksummedEntry) {
+    /// Moves past the partition's next entry, and returns the new records that enter there. The caller
+    /// must update `high_water` itself.
+    pub fn admit(&mut self, entry: ChecksummedEntry) -> Result<Fresh, Malformed> {
         self.position = self
             .position
             .after_checksummed(entry.checksum, entry.bytes.len());
         self.last_entry = entry.checksum;
+        match self.unfinished.assemble(entry.bytes)? {
+            Some(whole) => self.seen.admit(whole),
+            None => self.seen.admit(pack(&[])?),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_control::STORED;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_from_before_entries_had_pieces_is_read() {
+        let position = Position::default().after(b"an entry");
+        let old = (position, 7u32, Seen::default(), HighWaterMarks::default());
+        let state: PartitionState = STORED.decode(&STORED.encode(&old)).unwrap();
+        assert!((state.position, state.last_entry) == (position, 7));
+        assert!(state.unfinished == Unfinished::default());
     }
 }

@@ -26,8 +26,8 @@ pub use host::{Host, Usage, Work};
 pub use machine::Machine;
 pub use message::{
     Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, Load,
-    NodeReport, Notice, Outcome, Reply, Section, Setback, SourceAttempt, SourceReport, ViewWork,
-    WitnessReport, hangup,
+    NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt, SourceReport,
+    ViewWork, WitnessReport, hangup,
 };
 pub use note::{Note, keep_notes, read_note};
 pub use patch::{Patch, Patched};

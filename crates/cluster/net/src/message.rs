@@ -19,7 +19,7 @@ use skewproof_input::{Progress, Tally};
 use crate::{Activity, Admission, Patch, Signal, Status, StreamReport, Usage};
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(15);
+pub(crate) const MESSAGES: Format = Format(16);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -204,15 +204,34 @@ pub struct Frame {
     pub deferred: Vec<ViewId>,
 }
 
-/// All that one partition adds, in one version, to one view's cells on one worker.
+/// What one partition adds, in one version, to one view's cells on one worker. If that includes a
+/// large statement, it comes in several parts, of which the first is empty.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DeferredRows {
     /// The version that the rows belong to.
     pub version: Version,
     /// The input partition.
     pub partition: u32,
+    /// Which part this is.
+    pub part: Part,
     /// The rows, of which there may be none.
     pub sections: Vec<Section>,
+}
+
+/// The place of some [`DeferredRows`] among those of their version and partition.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Part {
+    /// How many parts come before it.
+    pub index: usize,
+    /// Whether none comes after it.
+    pub is_last: bool,
+}
+
+impl Part {
+    /// Whether it is the empty part with which a router asks if it may send a large statement.
+    pub fn announces_more(self) -> bool {
+        self.index == 0 && !self.is_last
+    }
 }
 
 /// Some slices of the changes that one view's sources have in one version, for one worker.
@@ -352,6 +371,8 @@ pub struct NodeReport {
     pub view_bytes: BTreeMap<ViewId, u64>,
     /// The views for which the node has given up some work other than that of their cells.
     pub given_up: BTreeMap<ViewId, Setback>,
+    /// Whether a router or a worker has lately had the rows of a large statement to work on.
+    pub had_large_statement: bool,
     /// Whether the node's machine, or its container, has almost no memory left.
     pub is_short_of_memory: bool,
     /// A gateway's ingest counters.

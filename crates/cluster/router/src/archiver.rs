@@ -83,22 +83,23 @@ impl Archiver {
         let mut reader = InputReader::new(self.log.clone(), self.partition, &state);
         while state.position.offset < end.offset {
             let entry = reader.next(|| end.offset).await.map_err(text)?;
-            state.pass(&entry);
-            let fresh = state.seen.admit(entry.bytes).map_err(text)?;
-            if fresh.streams().any(|(id, _)| open.contains_key(&id)) {
-                let keep = |stream, batch: RecordBatch| {
-                    if let Some(segment) = open.get_mut(&stream) {
-                        segment.batch_bytes += batch.get_array_memory_size();
-                        segment.batches.push(batch);
+            let fresh = state.admit(entry).map_err(text)?;
+            for part in fresh.into_parts().map_err(text)? {
+                if part.streams().any(|(id, _)| open.contains_key(&id)) {
+                    let keep = |stream, batch: RecordBatch| {
+                        if let Some(segment) = open.get_mut(&stream) {
+                            segment.batch_bytes += batch.get_array_memory_size();
+                            segment.batches.push(batch);
+                        }
+                    };
+                    let is_kept = |stream, _| self.task.streams.contains(&stream);
+                    part.decode(is_kept, keep).map_err(text)?;
+                    for (stream, segment) in &mut open {
+                        self.flush(*stream, segment, false, &start, archive).await?;
                     }
-                };
-                let is_kept = |stream, _| self.task.streams.contains(&stream);
-                fresh.decode(is_kept, keep).map_err(text)?;
-                for (stream, segment) in &mut open {
-                    self.flush(*stream, segment, false, &start, archive).await?;
                 }
+                self.pace.step().await;
             }
-            self.pace.step().await;
         }
         check_position(state.position, end)?;
         for (stream, segment) in &mut open {

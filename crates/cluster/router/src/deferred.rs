@@ -3,12 +3,15 @@
 //! Each deferred view has a queue of versions and a job that works through it in slices. The views
 //! take turns, and live work comes between the slices, so a costly view delays only itself.
 //!
+//! A version with a large statement is routed and delivered a portion at a time (see `portions.rs`),
+//! and only once the workers have applied the view's earlier versions. It waits here meanwhile, packed.
+//!
 //! # Why deferred rows arrive exactly once
 //!
 //! A version is queued with the layout under which its frames were built, so its rows are those that
 //! the frames would have held. They are sent until the worker confirms them. A cell applies a
-//! version only when it has every partition that the frames said was deferred, and takes only the
-//! first copy of each.
+//! version only when it has all the parts of every partition that the frames said was deferred, and
+//! takes only the first copy of each.
 //!
 //! If this router is lost, or drops a queue that has grown too long, the cells wait for ever. The
 //! coordinator sees from the heartbeats that nobody has those rows, and has the view built again.
@@ -27,13 +30,16 @@ use skewproof_input::{Fresh, Malformed};
 use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
 use skewproof_transfer::{Jobs, Pace, Workload};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::frames::CompiledView;
 use crate::partition_reader::Closed;
+use crate::portions::{Portion, divide};
 
 /// The most input that is kept for deferred views. They share it.
 const MAX_BYTES: u64 = 128 << 20;
+/// And besides that, the most that is kept of large statements.
+const MAX_STATEMENT_BYTES: u64 = 1 << 30;
 /// Versions are routed together until they have this many records, to save round trips.
 const BATCH_RECORDS: usize = 32 << 10;
 /// Or until their records take this much when decoded. Each further this many bytes in a delivery
@@ -49,12 +55,23 @@ const BATCH_VERSIONS: usize = 16;
 struct Input {
     cut: Cut,
     layout: Arc<Layout>,
-    partitions: Vec<Closed>,
+    portions: Vec<Portion>,
+    has_large_statement: bool,
     records: usize,
     decoded_bytes: usize,
     /// The size of all the input that had been deferred before this.
-    bytes_before: u64,
+    before: Sizes,
 }
+
+/// The packed size of some input.
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    ordinary: u64,
+    statements: u64,
+}
+
+/// What is routed and then delivered at once: some portions, each by its version and its index there.
+type Round = Vec<(Rc<Input>, usize)>;
 
 /// One view's versions, oldest first. A version stays until its rows have been confirmed.
 type Queue = Rc<RefCell<VecDeque<Rc<Input>>>>;
@@ -76,7 +93,9 @@ pub struct Deferred {
     idle: BTreeMap<ViewId, CompiledView>,
     traffic: Vec<(ViewId, Traffic)>,
     jobs: Jobs<ViewId, Result<Delivered, Malformed>>,
-    bytes: u64,
+    sizes: Sizes,
+    /// When a large statement was last seen to be waiting.
+    large_statement_at: Option<Instant>,
     large_deliveries: Rc<Semaphore>,
 }
 
@@ -90,7 +109,8 @@ impl Deferred {
             idle: BTreeMap::new(),
             traffic: Vec::new(),
             jobs: Jobs::default(),
-            bytes: 0,
+            sizes: Sizes::default(),
+            large_statement_at: None,
             large_deliveries: Rc::new(Semaphore::new(MAX_LARGE_DELIVERIES)),
         }
     }
@@ -111,6 +131,18 @@ impl Deferred {
         self.queues.iter().filter_map(oldest).collect()
     }
 
+    /// Whether some view has lately been owed a large statement. Call this regularly.
+    pub fn had_large_statement(&mut self, now: Instant) -> bool {
+        let has_one = |queue: &Queue| {
+            let oldest = queue.borrow().front().map(|it| it.before);
+            oldest.is_some_and(|before| before.statements < self.sizes.statements)
+        };
+        if self.queues.values().any(has_one) {
+            self.large_statement_at = Some(now);
+        }
+        (self.large_statement_at).is_some_and(|at| now < at + timing::LARGE_STATEMENT_GRACE)
+    }
+
     /// Queues a version for each of `views`. Its frames were built under `layout`.
     pub fn add(
         &mut self,
@@ -118,22 +150,40 @@ impl Deferred {
         cut: &Cut,
         layout: &Arc<Layout>,
         partitions: Vec<Closed>,
-    ) {
+    ) -> Result<(), Malformed> {
         if views.is_empty() {
-            return;
+            return Ok(());
         }
         let entries = || partitions.iter().flat_map(|closed| &closed.entries);
-        let (bytes_before, records) = (self.bytes, entries().map(Fresh::records).sum());
-        self.bytes += (size_of::<Input>() + entries().map(Fresh::bytes).sum::<usize>()) as u64;
-        self.retain(|oldest, _| bytes_before - oldest.bytes_before < MAX_BYTES);
+        let (before, records) = (self.sizes, entries().map(Fresh::records).sum());
+        self.sizes.ordinary += size_of::<Input>() as u64;
+        for fresh in entries() {
+            match fresh.is_large() {
+                true => self.sizes.statements += fresh.bytes() as u64,
+                false => self.sizes.ordinary += fresh.bytes() as u64,
+            }
+        }
+        let has_large_statement = self.sizes.statements > before.statements;
+        if has_large_statement {
+            self.large_statement_at = Some(Instant::now());
+        }
+        self.retain(|oldest, _| {
+            before.ordinary - oldest.before.ordinary < MAX_BYTES
+                && before.statements - oldest.before.statements < MAX_STATEMENT_BYTES
+        });
         let decoded_bytes = entries().map(Fresh::decoded_bytes).sum();
+        let mut portions = Vec::new();
+        for closed in partitions {
+            portions.extend(divide(closed)?);
+        }
         let input = Rc::new(Input {
             cut: cut.clone(),
             layout: layout.clone(),
-            partitions,
+            portions,
+            has_large_statement,
             records,
             decoded_bytes,
-            bytes_before,
+            before,
         });
         for &view in views {
             let is_new = !self.has(view);
@@ -150,6 +200,7 @@ impl Deferred {
                 );
             }
         }
+        Ok(())
     }
 
     /// Cancels the work for views that have been dropped, or have lost their cells.
@@ -215,7 +266,7 @@ impl Deferred {
         );
         let turns = self.large_deliveries.clone();
         self.jobs.start(view, async move {
-            let (versions, mut rows) = (batch.len(), BTreeMap::new());
+            let versions = batch.len();
             let is_critical = batch[0].layout.views[&view].is_never_suspended();
             let is_cheap = compiled.program().is_cheap_to_project();
             let workload = Workload {
@@ -223,24 +274,25 @@ impl Deferred {
                 is_critical,
                 is_cheap,
             };
-            let routing = pace.in_slices(endpoint.host(), workload, move || {
-                for input in batch {
-                    compiled.route_deferred(
-                        &input.layout,
-                        &input.cut,
-                        &input.partitions,
-                        &mut rows,
-                    )?;
-                }
-                Ok((compiled, rows))
-            });
-            let before = pace.charged_to(view);
-            let (compiled, rows) = pace
-                .in_turn(is_critical, pace.charged(view, routing))
-                .await?;
-            let time = pace.charged_to(view).saturating_sub(before);
-            let deliver = |(worker, rows)| deliver(&endpoint, &control, &turns, view, worker, rows);
-            join_all(rows.into_iter().map(deliver)).await;
+            let mut time = Duration::ZERO;
+            for round in rounds(batch) {
+                let routing = pace.in_slices(endpoint.host(), workload, move || {
+                    let mut rows = BTreeMap::new();
+                    for (input, at) in round {
+                        let portion = &input.portions[at];
+                        compiled.route_deferred(&input.layout, &input.cut, portion, &mut rows)?;
+                    }
+                    Ok((compiled, rows))
+                });
+                let before = pace.charged_to(view);
+                let routing = pace.in_turn(is_critical, pace.charged(view, routing));
+                let (routed_by, rows) = routing.await?;
+                compiled = routed_by;
+                time += pace.charged_to(view).saturating_sub(before);
+                let deliver =
+                    |(worker, rows)| deliver(&endpoint, &control, &turns, view, worker, rows);
+                join_all(rows.into_iter().map(deliver)).await;
+            }
             queue.borrow_mut().drain(..versions);
             Ok(Delivered {
                 view,
@@ -250,6 +302,15 @@ impl Deferred {
             })
         });
     }
+}
+
+/// Ordinary versions share a round. Each portion of one with a large statement has its own.
+fn rounds(batch: Vec<Rc<Input>>) -> Vec<Round> {
+    let portions = |input: Rc<Input>| (0..input.portions.len()).map(move |at| (input.clone(), at));
+    let portions = Vec::from_iter(batch.into_iter().flat_map(portions));
+    let rounds =
+        portions.chunk_by(|(a, _), (b, _)| !a.has_large_statement && !b.has_large_statement);
+    rounds.map(<[_]>::to_vec).collect()
 }
 
 /// Sends `rows` until `worker` confirms them, or no longer has a cell of `view`.

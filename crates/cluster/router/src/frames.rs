@@ -13,7 +13,8 @@
 //! partition, without any other barrier (see the worker's `assembly.rs`).
 //!
 //! A view that would hold up the frames is left out of them, and they say so. Its rows follow later
-//! (see `deferred.rs`). So is a view whose rows would make the frames too large to send.
+//! (see `deferred.rs`). So is a view whose rows would make the frames too large to send, and every view
+//! of a stream that has a large statement in the version.
 //!
 //! While a build runs, a record is routed under both the old and the new plan. A cell that is in
 //! both grids gets its usual rows once, and gets the rows that it gains under the new plan in
@@ -31,6 +32,7 @@ use skewproof_net::{DeferredRows, Frame, Section};
 use skewproof_transfer::{Routable, RoutedRows};
 
 use crate::partition_reader::Closed;
+use crate::portions::Portion;
 use crate::projection::{project, project_under};
 use crate::recent::{Recent, Routed};
 use crate::triage::{Cost, Triage};
@@ -138,13 +140,16 @@ impl Framer {
         let entries = || partitions.iter().flat_map(|closed| &closed.entries);
         let streams = BTreeSet::from_iter(entries().flat_map(Fresh::streams).map(|(id, _)| id));
         let records = entries().map(Fresh::records).sum();
+        let large = entries().filter(|fresh| fresh.is_large());
+        let large = BTreeSet::from_iter(large.flat_map(Fresh::streams).map(|(id, _)| id));
         let (mut views, mut costs, mut deferred) = (Vec::new(), Vec::new(), Vec::new());
         for ((id, view), deployment) in self.views.iter_mut().zip(layout.views.values()) {
             let fed = fed_cells(deployment, cut.version);
             let has_input = (deployment.view.streams()).any(|it| streams.contains(&it.id));
+            let has_large = (deployment.view.streams()).any(|it| large.contains(&it.id));
             if fed.is_empty() {
                 continue;
-            } else if has_input && (is_behind(*id) || self.triage.defers(*id)) {
+            } else if has_large || has_input && (is_behind(*id) || self.triage.defers(*id)) {
                 deferred.push(*id);
             } else {
                 views.push((view, fed, vec![Sections::new(); partitions.len()]));
@@ -276,39 +281,38 @@ impl CompiledView {
         self.traffic.take(&self.graph)
     }
 
-    /// Adds to `rows` what the frames of `cut` would have held of this view alone, had they been
-    /// built under `layout`. Every worker that has a cell of the view gets an item for each partition.
+    /// Adds to `rows` what the frames of `cut` would have held of this view and this portion alone, had
+    /// they been built under `layout`. Every worker that has a cell of the view gets an item.
     pub fn route_deferred(
         &mut self,
         layout: &Layout,
         cut: &Cut,
-        partitions: &[Closed],
+        portion: &Portion,
         rows: &mut BTreeMap<WorkerId, Vec<DeferredRows>>,
     ) -> Result<(), Malformed> {
         let deployment = &layout.views[&self.program.view().id];
         self.adopt(deployment);
         let (fed, program) = (fed_cells(deployment, cut.version), self.program.clone());
-        for closed in partitions {
-            let cells = fed.values().flat_map(|fed| &fed.all_rows);
-            let mut own = BTreeMap::from_iter(cells.map(|(_, cell)| (cell.worker, Vec::new())));
-            project(
-                &[&program],
-                &closed.entries,
-                |view| cut.hold.era_of(view),
-                own.len(),
-                |_, routable| {
-                    self.route(&routable, &fed, |_, worker, section| {
-                        own.entry(worker).or_default().push(section);
-                    });
-                },
-            )?;
-            for (worker, sections) in own {
-                rows.entry(worker).or_default().push(DeferredRows {
-                    version: cut.version,
-                    partition: closed.partition,
-                    sections,
+        let cells = fed.values().flat_map(|fed| &fed.all_rows);
+        let mut own = BTreeMap::from_iter(cells.map(|(_, cell)| (cell.worker, Vec::new())));
+        project(
+            &[&program],
+            &portion.entries,
+            |view| cut.hold.era_of(view),
+            own.len(),
+            |_, routable| {
+                self.route(&routable, &fed, |_, worker, section| {
+                    own.entry(worker).or_default().push(section);
                 });
-            }
+            },
+        )?;
+        for (worker, sections) in own {
+            rows.entry(worker).or_default().push(DeferredRows {
+                version: cut.version,
+                partition: portion.partition,
+                part: portion.part,
+                sections,
+            });
         }
         Ok(())
     }

@@ -238,8 +238,7 @@ impl History {
             {
                 let entry = reader.next(|| to.offset).await;
                 let entry = entry.map_err(Fault::Missing)?;
-                state.pass(&entry);
-                let fresh = state.seen.admit(entry.bytes).map_err(unreadable)?;
+                let fresh = state.admit(entry).map_err(unreadable)?;
                 records += fresh.records();
                 bytes += fresh.decoded_bytes();
                 entries.push(fresh);
@@ -295,7 +294,23 @@ impl History {
         Ok(origin)
     }
 
+    /// Carries these entries in one step, except that the parts of a large statement take one each.
     async fn carry_entries(&mut self, entries: Vec<Fresh>, era: i64) -> Result<(), Fault> {
+        let mut step = Vec::new();
+        for fresh in entries {
+            if !fresh.is_large() {
+                step.push(fresh);
+                continue;
+            }
+            for part in fresh.into_parts().map_err(unreadable)? {
+                step.push(part);
+                self.carry_step(std::mem::take(&mut step), era).await?;
+            }
+        }
+        self.carry_step(step, era).await
+    }
+
+    async fn carry_step(&mut self, entries: Vec<Fresh>, era: i64) -> Result<(), Fault> {
         let (program, cells) = (self.program.clone(), self.state_sender.cells());
         let projecting = move || {
             let mut batches = Vec::new();

@@ -20,6 +20,7 @@ mod frames;
 mod history;
 mod intake;
 mod partition_reader;
+mod portions;
 mod projection;
 mod recent;
 mod recheck;
@@ -361,8 +362,7 @@ impl Router {
         let entries = partitions.iter().flat_map(|reader| &reader.entries);
         let records = entries.map(Fresh::records).sum();
         self.credit.send(cut.version, records, sent, Instant::now());
-        self.deferred.add(&deferred, cut, layout, partitions);
-        Ok(())
+        Ok(self.deferred.add(&deferred, cut, layout, partitions)?)
     }
 
     /// Sends every coordinator the sampled rows from which it plans, in a report of positions.
@@ -381,6 +381,7 @@ impl Router {
         }
         let mut report = self.endpoint.report();
         (report.view_seconds, report.deferred) = (pace.charges(layout), self.deferred.oldest());
+        report.had_large_statement = self.deferred.had_large_statement(Instant::now());
         let footprints = pace.footprints();
         (report.view_bytes, report.given_up) = (footprints.state_bytes(), footprints.given_up());
         report.is_short_of_memory =

@@ -31,6 +31,10 @@ impl Closed {
     pub fn is_empty(&self) -> bool {
         self.input.start == self.input.end
     }
+
+    pub fn has_large_statement(&self) -> bool {
+        self.entries.iter().any(Fresh::is_large)
+    }
 }
 
 pub struct PartitionReader {
@@ -127,8 +131,7 @@ impl PartitionReader {
         control: &ControlState,
     ) -> Result<(), Malformed> {
         let mut after = self.newest().clone();
-        after.pass(&entry);
-        let fresh = after.seen.admit(entry.bytes)?;
+        let fresh = after.admit(entry)?;
         after.high_water.note(&fresh, &control.catalog)?;
         // Every cut that the state still has will be closed, so only entries before the oldest of
         // those may be merged.

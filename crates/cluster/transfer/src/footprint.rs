@@ -78,9 +78,14 @@ impl Growth {
     pub async fn add_backlog(&self, bytes: usize) {
         self.add(bytes as i64);
         if self.is_excessive() {
-            let setback = Setback::Backlog(self.bytes() as u64);
-            self.footprints.give_up(self.view, setback).await
+            self.give_up().await
         }
+    }
+
+    /// Gives the view up for its backlog, even if it is critical. This never returns.
+    pub async fn give_up(&self) {
+        let setback = Setback::Backlog(self.bytes() as u64);
+        self.footprints.give_up(self.view, setback).await
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Cells {
     dropped: BTreeMap<CellId, Setback>,
     /// Whether there is no memory for more history.
     is_full: bool,
+    /// When some cell was last seen to have a large statement.
+    large_statement_at: Option<Instant>,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -188,6 +190,19 @@ impl Cells {
         Ok(())
     }
 
+    /// Whether `rows` can be taken now. A large statement must wait on its router until the view has
+    /// applied every earlier version, so that no cell holds more than one.
+    pub fn has_room_for(&self, view: ViewId, rows: &DeferredRows) -> bool {
+        let is_behind = |cell: &Hosted| cell.next_version().is_some_and(|it| it < rows.version);
+        !rows.part.announces_more()
+            || (self.views.get(&view)).is_none_or(|view| !self.cells_of(view).any(is_behind))
+    }
+
+    /// Whether some cell has lately had a large statement to receive or to apply.
+    pub fn had_large_statement(&self, now: Instant) -> bool {
+        (self.large_statement_at).is_some_and(|at| now < at + timing::LARGE_STATEMENT_GRACE)
+    }
+
     /// Gives `view`'s cells their deferred rows, whose version must have been received.
     pub fn receive_deferred(&mut self, view: ViewId, mut rows: DeferredRows) -> anyhow::Result<()> {
         let Some(view) = self.views.get_mut(&view) else {
@@ -195,7 +210,8 @@ impl Cells {
         };
         for (id, hosted) in (self.cells.iter_mut()).filter(|(_, it)| it.view == view.work.view) {
             let own = rows.sections.extract_if(.., |it| it.cell == *id).collect();
-            let (records, bytes) = hosted.receive_deferred(rows.version, rows.partition, own)?;
+            let (records, bytes) =
+                hosted.receive_deferred(rows.version, rows.partition, rows.part, own)?;
             view.work.records += records as u64;
             view.work.bytes += bytes as u64;
             self.ready[view.kind(Input::Version) as usize].push(hosted.view, *id);
@@ -450,9 +466,14 @@ impl Cells {
     /// Drops the cells of a view that takes too much memory, and returns each view's counters.
     pub fn review(&mut self, memory_limit: Option<u64>, now: Instant) -> Vec<ViewWork> {
         let (work, pace) = (self.work(now), self.applied(now));
+        if self.cells.values().any(|it| it.statement_bytes().is_some()) {
+            self.large_statement_at = Some(now);
+        }
         let footprint = |(view, work): (&HostedView, &ViewWork)| {
             let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
+            let statements = self.cells_of(view).filter_map(Hosted::statement_bytes);
             Footprint {
+                statement_bytes: statements.sum::<usize>() as u64,
                 view: work.view,
                 state_bytes: work.limited_bytes,
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),

@@ -23,7 +23,7 @@ use skewproof_control::{
     CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId,
 };
 use skewproof_join::{Cell, Inputs, Program};
-use skewproof_net::{Caller, Load, Section};
+use skewproof_net::{Caller, Load, Part, Section};
 use skewproof_serve::Responder;
 use skewproof_slice::Sliced;
 use skewproof_transfer::{Loader, Loading};
@@ -52,8 +52,10 @@ struct Queued {
     cut: Rc<CutInfo>,
     received_at: Instant,
     sections: Vec<Section>,
-    /// The partitions whose rows a router has deferred, and has yet to deliver.
-    awaited: Vec<u32>,
+    /// The partitions whose rows a router has deferred and has yet to deliver, each with its next part.
+    awaited: BTreeMap<u32, usize>,
+    /// Whether some partition's rows come in several parts.
+    has_large_statement: bool,
     /// The repartitions that take over at this version, by plan.
     gained: BTreeMap<GridId, Repartition>,
 }
@@ -232,18 +234,20 @@ impl Hosted {
             cut,
             received_at: now,
             sections: Vec::with_capacity(sections.len()),
-            awaited,
+            awaited: awaited.into_iter().map(|it| (it, 0)).collect(),
+            has_large_statement: false,
             gained,
         });
         self.add(self.queue.len() - 1, sections)
     }
 
-    /// Takes the cell's deferred rows of one partition, unless it has them already. Returns what
-    /// [`Self::add`] does.
+    /// Takes the next part of the cell's deferred rows of one partition, and ignores any other. Returns
+    /// what [`Self::add`] does.
     pub fn receive_deferred(
         &mut self,
         version: Version,
         partition: u32,
+        part: Part,
         sections: Vec<Section>,
     ) -> anyhow::Result<(usize, usize)> {
         let place = self
@@ -251,11 +255,16 @@ impl Hosted {
             .binary_search_by_key(&version, |it| it.cut.version);
         let Some(place) = place
             .ok()
-            .filter(|at| self.queue[*at].awaited.contains(&partition))
+            .filter(|at| self.queue[*at].awaited.get(&partition) == Some(&part.index))
         else {
             return Ok((0, 0));
         };
-        self.queue[place].awaited.retain(|it| *it != partition);
+        let queued = &mut self.queue[place];
+        queued.has_large_statement |= !part.is_last;
+        match part.is_last {
+            true => queued.awaited.remove(&partition),
+            false => queued.awaited.insert(partition, part.index + 1),
+        };
         self.add(place, sections)
     }
 
@@ -457,9 +466,16 @@ impl Hosted {
         (self.size.0 + netting + self.task_cost.bytes(), self.size.1)
     }
 
-    /// The size of the versions that are waiting.
+    /// The size of the versions that are waiting, but for one with a large statement.
     pub fn backlog_bytes(&self) -> usize {
-        self.queue.iter().map(Queued::bytes).sum::<usize>() + self.derived.bytes()
+        let ordinary = self.queue.iter().filter(|it| !it.has_large_statement);
+        ordinary.map(Queued::bytes).sum::<usize>() + self.derived.bytes()
+    }
+
+    /// The size of the version with a large statement, if there is one. It can only be the next.
+    pub fn statement_bytes(&self) -> Option<usize> {
+        let next = self.queue.front();
+        next.filter(|it| it.has_large_statement).map(Queued::bytes)
     }
 
     /// The newest repartition, and how long it would take to add at the cell's usual pace.

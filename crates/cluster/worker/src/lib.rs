@@ -288,6 +288,11 @@ impl Worker {
                 self.endpoint.reply(&caller, refusal);
                 continue;
             }
+            if !all.iter().all(|rows| self.cells.has_room_for(view, rows)) {
+                let refusal = Reply::Refused("the view has earlier versions to apply".into());
+                self.endpoint.reply(&caller, refusal);
+                continue;
+            }
             for rows in all {
                 self.cells.receive_deferred(view, rows)?;
             }
@@ -492,6 +497,7 @@ impl Worker {
         let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
         let mut report = self.endpoint.report();
         report.too_old = too_old;
+        report.had_large_statement = self.cells.had_large_statement(self.endpoint.host().now());
         report.backpressure = self.backpressure(&views);
         (report.views, report.views_epoch) = (views, self.layout.epoch);
         report.view_seconds = self.background.pace.charges(&self.layout);

@@ -14,6 +14,9 @@ use skewproof_net::Setback;
 const MAX_BACKLOG_BYTES: u64 = 256 << 20;
 /// The least that this bound can be.
 const MIN_BACKLOG_BYTES: u64 = 4 << 20;
+/// The most that the rows of large statements may take while they wait, for all views together, or half
+/// of the worker's memory limit if that is less. A view that does not fit gets them by a replay instead.
+const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 /// Views are suspended only if those that can be hold at least one part in this many of the limit.
 /// Otherwise hundreds of small ones would go, and it would not help.
 const WORTH_SUSPENDING_DIVISOR: u64 = 10;
@@ -28,6 +31,8 @@ pub struct Footprint {
     pub state_bytes: u64,
     /// The size of its waiting versions, if it has been left behind. Credit bounds those of others.
     pub backlog_bytes: u64,
+    /// The size of its waiting version with a large statement, which is no part of the backlog.
+    pub statement_bytes: u64,
     pub may_suspend: bool,
 }
 
@@ -38,6 +43,11 @@ pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setba
     if backlog > bound.clamp(MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES) {
         let longest = views.iter().max_by_key(|it| it.backlog_bytes)?;
         return Some((longest.view, Setback::Backlog(longest.backlog_bytes)));
+    }
+    let statements: u64 = views.iter().map(|it| it.statement_bytes).sum();
+    if statements > MAX_STATEMENT_BYTES.min(limit.map_or(u64::MAX, |limit| limit / 2)) {
+        let largest = views.iter().max_by_key(|it| it.statement_bytes)?;
+        return Some((largest.view, Setback::Backlog(largest.statement_bytes)));
     }
     let limit = limit.filter(|limit| state_bytes(views) >= *limit)?;
     let candidates = views.iter().filter(|it| it.may_suspend);
@@ -90,6 +100,7 @@ mod tests {
             view,
             state_bytes: *bytes,
             backlog_bytes: 0,
+            statement_bytes: 0,
             may_suspend: view > 0,
         };
         let views = Vec::from_iter((0..).zip(sizes).map(footprint));

@@ -74,8 +74,8 @@ pub(crate) async fn run(
             (batches, tag)
         }
     };
-    writer.save(batches).await?;
-    writer.finish().await.map(|()| tag)
+    writer.add(batches)?;
+    writer.save().await.map(|()| tag)
 }
 
 /// The parameters whose types follow from their places, by position.

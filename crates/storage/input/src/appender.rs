@@ -10,12 +10,14 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use skewproof_hash::Seed;
-use skewproof_log::{Log, Partition, Topic};
+use skewproof_log::{Log, MAX_ENTRY_BYTES, Partition, Topic};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{MAX_RECORDS_BYTES, Records, Stamp, pack_stamped, partition_of};
+use crate::{
+    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, Stamp, pack_stamped, partition_of, pieces,
+};
 
 /// The records that may be waiting or on their way, over all partitions.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -136,11 +138,15 @@ impl Appender {
     /// records for a stream must always go to the same partition.
     pub async fn save_in(&self, partition: u32, records: Vec<Records>) -> Result<Receipt, Refusal> {
         let bytes = records.iter().map(Records::bytes).sum::<usize>();
-        if bytes > MAX_RECORDS_BYTES {
-            let reason =
-                format!("{bytes} bytes of records are over the limit of {MAX_RECORDS_BYTES}");
-            return Err(Refusal::Overloaded(reason));
+        let largest = records.iter().map(Records::bytes).max().unwrap_or(0);
+        for (bytes, limit) in [(largest, MAX_RECORDS_BYTES), (bytes, MAX_TOGETHER_BYTES)] {
+            if bytes > limit {
+                let reason = format!("{bytes} bytes of records are over the limit of {limit}");
+                return Err(Refusal::Overloaded(reason));
+            }
         }
+        // A large statement counts as one full request, so that it does not crowd out all others.
+        let bytes = bytes.min(MAX_RECORDS_BYTES);
         let room = self
             .room
             .clone()
@@ -232,12 +238,16 @@ async fn append(
     stamp: Stamp,
 ) -> Outcome {
     let entry = compress(records, stamp).await.map_err(Refusal::Unknown)?;
-    match log.append(partition, entry).await {
+    let appended = match entry.len() > MAX_ENTRY_BYTES {
+        true => pieces::append(log, partition, &entry, stamp).await,
+        false => (log.append(partition, entry).await).map_err(|error| error.to_string()),
+    };
+    match appended {
         Ok(offset) => Ok(Receipt {
             partition: partition.index,
             offset,
         }),
-        Err(error) => Err(Refusal::Unknown(error.to_string())),
+        Err(why) => Err(Refusal::Unknown(why)),
     }
 }
 

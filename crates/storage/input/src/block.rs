@@ -12,7 +12,7 @@ use crate::Malformed;
 const ZSTD_LEVEL: i32 = 1;
 /// Below this, zstd's own header outweighs what it saves.
 const MIN_COMPRESSED_BYTES: usize = 64;
-/// What one entry may expand to, whatever it claims.
+/// What one section of an entry may expand to, whatever it claims.
 const MAX_EXPANDED_BYTES: usize = 256 << 20;
 
 thread_local! {
@@ -27,7 +27,7 @@ pub enum Block<B> {
     Zstd { length: usize, frame: B },
 }
 
-/// The memory that reading one entry may still take.
+/// The memory that reading one section may still take.
 pub struct Allowance(usize);
 
 impl Allowance {

@@ -23,12 +23,15 @@ use crate::block::{Allowance, Block};
 use crate::column::Column;
 use crate::{Malformed, Producer, Records, SEQUENCE_LIMIT};
 
+/// The number 4 is taken: it marks a piece of an entry.
 const FORMAT_VERSION: u8 = 3;
 /// More than fit in an entry, and few enough that no size computed from it overflows.
 const MAX_ROWS: usize = 1 << 28;
 /// A section takes no further request once it has this many rows, so that it is packed and
 /// unpacked within a core's own cache.
 const FULL_SECTION_ROWS: usize = 12 << 10;
+/// Nor once it has this many bytes, so that it stays within a reader's [`Allowance`].
+const FULL_SECTION_BYTES: usize = 4 << 20;
 
 /// What a gateway writes on each entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,18 +126,18 @@ pub fn pack_stamped(requests: &[Records], stamp: Stamp) -> Result<Bytes, Malform
 fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
     let mut sorted = Vec::from_iter(requests);
     sorted.sort_by_key(|request| request.stream);
-    let (mut sections, mut rows) = (Vec::<Vec<&Records>>::new(), 0);
+    let (mut sections, mut rows, mut bytes) = (Vec::<Vec<&Records>>::new(), 0, 0);
     for request in sorted {
+        let has_room = rows < FULL_SECTION_ROWS && bytes < FULL_SECTION_BYTES;
         match sections.last_mut() {
-            Some(open) if open[0].stream == request.stream && rows < FULL_SECTION_ROWS => {
-                open.push(request)
-            }
+            Some(open) if open[0].stream == request.stream && has_room => open.push(request),
             _ => {
                 sections.push(vec![request]);
-                rows = 0;
+                (rows, bytes) = (0, 0);
             }
         }
         rows += request.batch.num_rows();
+        bytes += request.bytes();
     }
     sections
 }
@@ -220,6 +223,25 @@ impl Entry {
         self.bytes().max(decoded.sum())
     }
 
+    /// An entry for each of its sections.
+    pub fn into_sections(self) -> Result<Vec<Self>, Malformed> {
+        let (_count, mut rest): (usize, _) =
+            postcard::take_from_bytes(&self.columns).map_err(Malformed::new)?;
+        let mut entries = Vec::new();
+        for section in self.sections {
+            let (_, after): (Vec<Column<&[u8]>>, _) =
+                postcard::take_from_bytes(rest).map_err(Malformed::new)?;
+            entries.push(Self {
+                stamp: self.stamp,
+                sections: vec![section],
+                // A list starts with its length.
+                columns: [&[1], &rest[..rest.len() - after.len()]].concat().into(),
+            });
+            rest = after;
+        }
+        Ok(entries)
+    }
+
     /// Each section's records, decoded when they are asked for. A column that `is_wanted` refuses,
     /// by stream and index, has no values.
     pub fn batches(
@@ -231,9 +253,8 @@ impl Entry {
         if columns.len() != self.sections.len() {
             return Err(Malformed::new("the manifest does not match the columns"));
         }
-        let mut allowance = Allowance::new();
         let decode = move |(section, columns): (&Section, Vec<Column<&[u8]>>)| {
-            let rows = section.rows();
+            let (rows, mut allowance) = (section.rows(), Allowance::new());
             let decoded = columns.into_iter().enumerate().map(|(index, column)| {
                 match is_wanted(section.stream, index) {
                     true => column.decode(rows, &mut allowance),

@@ -11,6 +11,9 @@ use arrow::compute::concat_batches;
 use crate::Malformed;
 use crate::entry::Entry;
 
+/// More than the largest request takes, with the others that may share its entry.
+const MAX_ORDINARY_BYTES: usize = 32 << 20;
+
 /// The records of one entry that are not duplicates, as [`Seen::admit`](crate::Seen::admit) found.
 pub struct Fresh {
     pub(crate) entry: Entry,
@@ -41,6 +44,28 @@ impl Fresh {
     /// Whatever is decoded or routed in one step must be bounded by this.
     pub fn decoded_bytes(&self) -> usize {
         self.entry.decoded_bytes()
+    }
+
+    /// Whether it is larger than any entry of ordinary requests, as only a statement can make it.
+    /// It must then be worked on [in parts](Self::into_parts).
+    pub fn is_large(&self) -> bool {
+        self.decoded_bytes() > MAX_ORDINARY_BYTES
+    }
+
+    /// The same records in order, in parts that are no larger than ordinary entries. Every reader
+    /// finds the same parts.
+    pub fn into_parts(self) -> Result<Vec<Self>, Malformed> {
+        if !self.is_large() {
+            return Ok(vec![self]);
+        }
+        let entries = self.entry.into_sections()?.into_iter();
+        let parts = entries.zip(self.rows).zip(self.positions);
+        let part = |((entry, rows), position)| Self {
+            entry,
+            rows: vec![rows],
+            positions: vec![position],
+        };
+        Ok(parts.map(part).collect())
     }
 
     /// Gives `take` the records, a batch at a time with its stream's id. `is_wanted` is given a stream's

@@ -15,6 +15,7 @@ mod entry;
 mod fresh;
 mod meter;
 mod packed;
+mod pieces;
 mod producer;
 mod seen;
 mod topic_place;
@@ -27,12 +28,16 @@ pub use appender::{Appender, Receipt, Refusal};
 pub use entry::{Stamp, pack, pack_stamped, unpack};
 pub use fresh::Fresh;
 pub use meter::{Meter, Tally};
+pub use pieces::Unfinished;
 pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
 pub use seen::{Progress, Seen};
 pub use topic_place::TopicPlace;
 
 /// The largest [`Records::bytes`] that is sure to fit in one entry of the log.
 pub const MAX_RECORDS_BYTES: usize = 24 << 20;
+
+/// The most [`Records::bytes`] of several requests that can be saved together.
+pub const MAX_TOGETHER_BYTES: usize = 256 << 20;
 
 /// Sequence numbers stay below this, so that the next one is always a BIGINT.
 pub const SEQUENCE_LIMIT: u64 = i64::MAX as u64;

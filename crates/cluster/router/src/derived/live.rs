@@ -144,6 +144,9 @@ impl Live {
                     |inputs| (self.outlet.borrow_mut()).route(layout, &mut draft, slice, inputs);
                 let bytes = batches.into_iter().map(route).sum();
                 drafted.add_backlog(bytes).await;
+                if draft.is_too_large() {
+                    drafted.give_up().await;
+                }
                 self.pace.step().await;
             }
         }

@@ -14,6 +14,9 @@ use tokio::time::Instant;
 
 use crate::frames::{CompiledView, fed_cells};
 
+/// A worker accepts a message of 1 GiB.
+const MAX_FRAME_BYTES: usize = 900 << 20;
+
 pub struct Outlet {
     view: CompiledView,
     sent: BTreeMap<Version, BTreeMap<WorkerId, Bytes>>,
@@ -28,12 +31,22 @@ pub struct Outlet {
 pub struct Draft {
     version: Version,
     sections: BTreeMap<(WorkerId, u32), Vec<Section>>,
+    /// The size of each worker's sections.
+    bytes: BTreeMap<WorkerId, usize>,
 }
 
 impl Draft {
     pub fn new(version: Version) -> Self {
-        let sections = BTreeMap::new();
-        Self { version, sections }
+        Self {
+            version,
+            sections: BTreeMap::new(),
+            bytes: BTreeMap::new(),
+        }
+    }
+
+    /// Whether some worker would refuse its frame.
+    pub fn is_too_large(&self) -> bool {
+        self.bytes.values().any(|bytes| *bytes > MAX_FRAME_BYTES)
     }
 }
 
@@ -75,6 +88,7 @@ impl Outlet {
         self.view.route(&routable, &fed, |_, worker, section| {
             let sections = draft.sections.entry((worker, slice)).or_default();
             bytes += section.rows.len();
+            *draft.bytes.entry(worker).or_default() += section.rows.len();
             sections.push(section);
         });
         bytes

@@ -1,7 +1,7 @@
 //! COPY FROM STDIN: reads the client's rows, and saves them as records.
 //!
 //! Rows are kept until the client has sent them all, so that a bad one saves nothing, as in
-//! PostgreSQL. Only a COPY that is too large to keep is saved in parts as it arrives.
+//! PostgreSQL. A COPY is refused as soon as it proves too large to be saved at once.
 
 use pgwire::messages::copy::CopyInResponse;
 use skewproof_query::{Batches, Column, SqlError, Value};
@@ -14,19 +14,14 @@ use super::values::{oid_of, read_parameter};
 use crate::error::protocol_violation;
 use crate::write::CopyIn;
 
-/// Rows are saved once this many batches are full, which is about 200 MB.
-const MAX_KEPT_BATCHES: usize = 16;
-
 /// Returns how many rows were copied, once reads see them.
 pub(super) async fn receive(socket: &mut Socket, mut copy: CopyIn) -> Result<usize, Failure> {
-    match save_rows(socket, &mut copy).await {
-        Ok(rows) => Ok(copy.writer.finish().await.map(|()| rows)?),
-        Err(Failure::Statement(error)) => Err(copy.writer.qualify(error).into()),
-        Err(lost) => Err(lost),
-    }
+    let rows = read_rows(socket, &mut copy).await?;
+    copy.writer.save().await?;
+    Ok(rows)
 }
 
-async fn save_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Failure> {
+async fn read_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Failure> {
     let (stream, is_binary) = (copy.stream.clone(), copy.format.binary);
     let columns = Vec::from_iter(copy.targets.iter().map(|&at| &stream.columns[at]));
     let formats = vec![i16::from(is_binary); columns.len()];
@@ -66,8 +61,8 @@ async fn save_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Fail
         })? {
             rows += 1;
         }
-        if batches.full() >= MAX_KEPT_BATCHES || reader.is_closed() {
-            copy.writer.save(batches.take()?).await?;
+        if batches.full() > 0 || reader.is_closed() {
+            copy.writer.add(batches.take()?)?;
         }
         tokio::task::consume_budget().await;
     }

@@ -10,7 +10,7 @@ use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_feed::Feed;
-use skewproof_input::Stamp;
+use skewproof_input::{Stamp, Unfinished};
 use skewproof_log::{Log, Partition, Topic};
 use skewproof_query::{Stream, Table};
 
@@ -139,6 +139,7 @@ impl Engine {
                 prefix,
                 seen: Prefix::default(),
                 entries: BTreeSet::new(),
+                unfinished: Unfinished::default(),
                 unnumbered: BTreeMap::new(),
             };
             stream::once(filter.read(log.clone(), Partition::input(part as u32)))
@@ -172,6 +173,7 @@ struct Filter {
     seen: Prefix,
     /// The ids of the entries so far.
     entries: BTreeSet<u64>,
+    unfinished: Unfinished,
     /// The next number of each producer whose records are numbered by their order in the log.
     unnumbered: BTreeMap<String, u64>,
 }
@@ -193,6 +195,9 @@ impl Filter {
     }
 
     fn pick(&mut self, entry: &[u8]) -> Result<RecordBatch> {
+        let Some(entry) = &self.unfinished.assemble(entry.to_vec().into())? else {
+            return Ok(RecordBatch::new_empty(self.schema.clone()));
+        };
         let mut picked = Vec::new();
         let is_repeat = !self.entries.insert(Stamp::of(entry)?.id);
         for records in skewproof_input::unpack(entry)? {
