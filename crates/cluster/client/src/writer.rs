@@ -4,8 +4,10 @@
 //! too large for that is refused.
 
 use arrow::array::RecordBatch;
-use skewproof_input::{MAX_TOGETHER_BYTES, Records, Refusal};
+use skewproof_control::timing;
+use skewproof_input::{MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Receipt, Records, Refusal};
 use skewproof_query::SqlError;
+use tokio::time::{Instant, sleep};
 
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
@@ -73,7 +75,8 @@ impl Writer {
             return Ok(());
         }
         self.submission.begin();
-        let receipt = self.client.save_together(self.records).await;
+        let receipt = self.append().await;
+        drop(self.records);
         let receipt = receipt.map_err(|refusal| match refusal {
             Refusal::Overloaded(why) => SqlError::new("53000", format!("nothing was saved: {why}")),
             Refusal::Unknown(why) => {
@@ -84,5 +87,20 @@ impl Writer {
             let message = format!("the rows are saved, but cannot be read: {}", error.message);
             SqlError::new(OUTCOME_UNKNOWN, message)
         })
+    }
+
+    /// Overload refuses a small statement at once. A large one waits a while, since it is costly to
+    /// send again, and the cause is often the statement before it.
+    async fn append(&self) -> Result<Receipt, Refusal> {
+        let deadline = Instant::now() + timing::LARGE_STATEMENT_WAIT;
+        loop {
+            let may_wait = self.bytes > MAX_RECORDS_BYTES && Instant::now() < deadline;
+            match self.client.save_together(self.records.clone()).await {
+                Err(Refusal::Overloaded(_)) if may_wait => {
+                    sleep(timing::MAX_READ_RETRY_PAUSE).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 }

@@ -187,6 +187,8 @@ pub const HASTY_TRIAGE_AFTER: Duration = Duration::from_millis(100);
 pub const DEFERRED_LOST_AFTER: Duration = Duration::from_secs(3);
 /// Views are not blamed for falling behind until this long after the work on a large statement.
 pub const LARGE_STATEMENT_GRACE: Duration = Duration::from_secs(30);
+/// A large statement that meets overload waits for this long before it is refused.
+pub const LARGE_STATEMENT_WAIT: Duration = Duration::from_secs(60);
 /// Once a task has run for this long, the memory that its further slices take is measured.
 pub const LONG_TASK: Duration = Duration::from_millis(20);
 
