@@ -13,10 +13,10 @@ Three `COPY`s of 195 MB, 3 s apart, suspended two of six self-joins, and with a 
 **The fix.**
 
 - A statement is one entry. If the log cannot take that, it is appended in pieces of 4 MiB, and every record enters at the last. Nothing waits for the pieces, so a dead gateway stalls nothing.
-- A statement of over 256 MiB is refused with `54000` before anything is saved.
+- A statement of over 256 MiB is refused with `54000` before anything is saved. One of over 24 MiB waits out overload for up to 60 s, as it used to between its parts.
 - A router defers the views of an entry that decodes to over 32 MiB. It keeps the entry packed, and routes and delivers it a few megabytes at a time. Replays and the archiver take it in the same parts.
 - A worker takes those parts only once the view has applied every earlier version, so later statements wait on the router. It does not count them as a backlog.
-- Nodes report that they have had such a statement. The coordinator then does not suspend a view for a second detachment, and gives it ten times as long to catch up.
+- Routers report the version of such a statement. Until a view is well past it, the coordinator does not suspend it for a second backlog, and gives it ten times as long to catch up.
   That covers what can still be detached: views beyond the [new bounds](../docs/isolation.md#large-statements), views whose router dies, and views that read a table's changes, which come whole.
 - A view whose changes from other views would make a frame that no worker accepts is built again.
 
@@ -27,8 +27,10 @@ after 250 MB to admit that some rows were saved. It now requires that none is.
 
 **The cost.**
 
-- A `COPY` of over 256 MiB used to be saved in parts, and must now be divided by its sender.
+- A statement of over 256 MiB, even a `TRUNCATE`, used to be saved in parts, and must now be divided by its sender.
 - The views of a large statement lag while they take it in, and a router's death in that time has them built again. A worker holds a view's rows of the whole statement before it applies them.
+- Views that read a table get its changes of one statement whole. Six self-joins of a table were each detached by 195 MB, and took half a minute to come back. With one, which was not detached,
+  a write and a read of another stream once took 3 s together, on a loaded machine.
 - While large statements keep coming, any view that cannot keep up is suspended later.
 - The pieces of a gateway that died stay in its partition's router and checkpoints for the next 4,096 entries.
 - Messages have a new format. Stored data keeps its format's number and is read as before, but an older build cannot read a log that holds pieces.

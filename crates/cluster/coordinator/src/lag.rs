@@ -10,12 +10,13 @@ use skewproof_control::{
 use skewproof_net::{Setback, ViewStatus};
 
 use crate::Policy;
+use crate::excuses::Excuses;
 use crate::liveness::Liveness;
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
 
-/// While a large statement is worked on, a view is given this many times as long to catch up. All of
+/// A view that has a large statement to apply is given this many times as long to catch up. All of
 /// its rows are in one version, so even a quick view may take long over that.
 const LARGE_STATEMENT_PATIENCE: u32 = 10;
 
@@ -97,10 +98,7 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
         }
     }
-    let is_excused = (liveness.all()).any(|(_, heard)| heard.report.had_large_statement);
-    (all.into_iter())
-        .map(|(id, (_, sum))| (id, Reported { is_excused, ..sum }))
-        .collect()
+    (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
 }
 
 fn lower(least: &mut Option<Version>, version: Version) {
@@ -142,6 +140,7 @@ pub struct LagMonitor {
     /// suspension can cost a view for good, so time that is lost to a fault does not count.
     chances: BTreeMap<ViewId, Duration>,
     delivery: Delivery,
+    excuses: Excuses,
 }
 
 /// Whether versions are reaching the workers.
@@ -191,8 +190,11 @@ impl LagMonitor {
         let overdue = std::mem::take(&mut self.overdue);
         let chances = std::mem::take(&mut self.chances);
         let fed = self.delivery.review(state, liveness);
+        let newest = liveness.all().map(|(_, it)| it.report.large_statement);
+        (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
         let views = state.layout.views.values().zip(gather(state, liveness));
-        for (view, (id, reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
+        for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
+            reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
             let (mut has_lost_rows, mut is_overdue) = (false, false);
             let mut chance = Duration::ZERO;
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {

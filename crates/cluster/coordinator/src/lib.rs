@@ -20,6 +20,7 @@ mod clock;
 mod controller;
 mod cuts;
 mod decider;
+mod excuses;
 mod gauges;
 mod histories;
 mod janitor;

@@ -371,8 +371,8 @@ pub struct NodeReport {
     pub view_bytes: BTreeMap<ViewId, u64>,
     /// The views for which the node has given up some work other than that of their cells.
     pub given_up: BTreeMap<ViewId, Setback>,
-    /// Whether a router or a worker has lately had the rows of a large statement to work on.
-    pub had_large_statement: bool,
+    /// The newest version in which a router has met a large statement, or 0.
+    pub large_statement: Version,
     /// Whether the node's machine, or its container, has almost no memory left.
     pub is_short_of_memory: bool,
     /// A gateway's ingest counters.

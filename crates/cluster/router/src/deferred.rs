@@ -30,7 +30,7 @@ use skewproof_input::{Fresh, Malformed};
 use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
 use skewproof_transfer::{Jobs, Pace, Workload};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::frames::CompiledView;
 use crate::partition_reader::Closed;
@@ -94,8 +94,6 @@ pub struct Deferred {
     traffic: Vec<(ViewId, Traffic)>,
     jobs: Jobs<ViewId, Result<Delivered, Malformed>>,
     sizes: Sizes,
-    /// When a large statement was last seen to be waiting.
-    large_statement_at: Option<Instant>,
     large_deliveries: Rc<Semaphore>,
 }
 
@@ -110,7 +108,6 @@ impl Deferred {
             traffic: Vec::new(),
             jobs: Jobs::default(),
             sizes: Sizes::default(),
-            large_statement_at: None,
             large_deliveries: Rc::new(Semaphore::new(MAX_LARGE_DELIVERIES)),
         }
     }
@@ -129,18 +126,6 @@ impl Deferred {
         let oldest =
             |(view, queue): (&ViewId, &Queue)| Some((*view, queue.borrow().front()?.cut.version));
         self.queues.iter().filter_map(oldest).collect()
-    }
-
-    /// Whether some view has lately been owed a large statement. Call this regularly.
-    pub fn had_large_statement(&mut self, now: Instant) -> bool {
-        let has_one = |queue: &Queue| {
-            let oldest = queue.borrow().front().map(|it| it.before);
-            oldest.is_some_and(|before| before.statements < self.sizes.statements)
-        };
-        if self.queues.values().any(has_one) {
-            self.large_statement_at = Some(now);
-        }
-        (self.large_statement_at).is_some_and(|at| now < at + timing::LARGE_STATEMENT_GRACE)
     }
 
     /// Queues a version for each of `views`. Its frames were built under `layout`.
@@ -165,7 +150,8 @@ impl Deferred {
         }
         let has_large_statement = self.sizes.statements > before.statements;
         if has_large_statement {
-            self.large_statement_at = Some(Instant::now());
+            let mut report = self.endpoint.report();
+            report.large_statement = report.large_statement.max(cut.version);
         }
         self.retain(|oldest, _| {
             before.ordinary - oldest.before.ordinary < MAX_BYTES

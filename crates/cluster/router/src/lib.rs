@@ -381,7 +381,6 @@ impl Router {
         }
         let mut report = self.endpoint.report();
         (report.view_seconds, report.deferred) = (pace.charges(layout), self.deferred.oldest());
-        report.had_large_statement = self.deferred.had_large_statement(Instant::now());
         let footprints = pace.footprints();
         (report.view_bytes, report.given_up) = (footprints.state_bytes(), footprints.given_up());
         report.is_short_of_memory =

@@ -47,8 +47,6 @@ pub struct Cells {
     dropped: BTreeMap<CellId, Setback>,
     /// Whether there is no memory for more history.
     is_full: bool,
-    /// When some cell was last seen to have a large statement.
-    large_statement_at: Option<Instant>,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -196,11 +194,6 @@ impl Cells {
         let is_behind = |cell: &Hosted| cell.next_version().is_some_and(|it| it < rows.version);
         !rows.part.announces_more()
             || (self.views.get(&view)).is_none_or(|view| !self.cells_of(view).any(is_behind))
-    }
-
-    /// Whether some cell has lately had a large statement to receive or to apply.
-    pub fn had_large_statement(&self, now: Instant) -> bool {
-        (self.large_statement_at).is_some_and(|at| now < at + timing::LARGE_STATEMENT_GRACE)
     }
 
     /// Gives `view`'s cells their deferred rows, whose version must have been received.
@@ -466,12 +459,9 @@ impl Cells {
     /// Drops the cells of a view that takes too much memory, and returns each view's counters.
     pub fn review(&mut self, memory_limit: Option<u64>, now: Instant) -> Vec<ViewWork> {
         let (work, pace) = (self.work(now), self.applied(now));
-        if self.cells.values().any(|it| it.statement_bytes().is_some()) {
-            self.large_statement_at = Some(now);
-        }
         let footprint = |(view, work): (&HostedView, &ViewWork)| {
             let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
-            let statements = self.cells_of(view).filter_map(Hosted::statement_bytes);
+            let statements = self.cells_of(view).map(Hosted::statement_bytes);
             Footprint {
                 statement_bytes: statements.sum::<usize>() as u64,
                 view: work.view,

@@ -472,10 +472,10 @@ impl Hosted {
         ordinary.map(Queued::bytes).sum::<usize>() + self.derived.bytes()
     }
 
-    /// The size of the version with a large statement, if there is one. It can only be the next.
-    pub fn statement_bytes(&self) -> Option<usize> {
-        let next = self.queue.front();
-        next.filter(|it| it.has_large_statement).map(Queued::bytes)
+    /// The size of the version with a large statement, which can only be the next one.
+    pub fn statement_bytes(&self) -> usize {
+        let next = self.queue.front().filter(|it| it.has_large_statement);
+        next.map_or(0, Queued::bytes)
     }
 
     /// The newest repartition, and how long it would take to add at the cell's usual pace.

@@ -497,7 +497,6 @@ impl Worker {
         let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
         let mut report = self.endpoint.report();
         report.too_old = too_old;
-        report.had_large_statement = self.cells.had_large_statement(self.endpoint.host().now());
         report.backpressure = self.backpressure(&views);
         (report.views, report.views_epoch) = (views, self.layout.epoch);
         report.view_seconds = self.background.pace.charges(&self.layout);

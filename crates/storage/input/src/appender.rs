@@ -237,8 +237,15 @@ async fn append(
     records: Vec<Records>,
     stamp: Stamp,
 ) -> Outcome {
+    let is_large = records.iter().map(Records::bytes).sum::<usize>() > MAX_ENTRY_BYTES;
     let entry = compress(records, stamp).await.map_err(Refusal::Unknown)?;
-    let appended = match entry.len() > MAX_ENTRY_BYTES {
+    // A large statement goes in pieces even if it would just fit, since a slow log has time for those.
+    let most = if is_large {
+        pieces::PIECE_BYTES
+    } else {
+        MAX_ENTRY_BYTES
+    };
+    let appended = match entry.len() > most {
         true => pieces::append(log, partition, &entry, stamp).await,
         false => (log.append(partition, entry).await).map_err(|error| error.to_string()),
     };

@@ -17,7 +17,7 @@ use crate::{Malformed, Stamp};
 
 /// Stands where an entry has its format version.
 const PIECE_FORMAT: u8 = 4;
-const PIECE_BYTES: usize = 4 << 20;
+pub const PIECE_BYTES: usize = 4 << 20;
 /// A piece is in time if its offset is at most this far beyond that of the piece before it.
 const MAX_GAP: u64 = 4096;
 /// How often a piece is appended before the whole is given up. A repeated piece does no harm.
