@@ -18,6 +18,7 @@ Three `COPY`s of 195 MB, 3 s apart, suspended two of six self-joins, and with a 
 - A worker takes those parts only once the view has applied every earlier version, so later statements wait on the router. It does not count them as a backlog.
 - Routers report the version of such a statement. Until a view is well past it, the coordinator does not suspend it for a second backlog, and gives it ten times as long to catch up.
   That covers what can still be detached: views beyond the [new bounds](../docs/isolation.md#large-statements), views whose router dies, and views that read a table's changes, which come whole.
+- A cell finds all of a version's changes again for each page of them that a dependent asks for. Pages now grow with the changes, or 12 million rows would take three times as long.
 - A view whose changes from other views would make a frame that no worker accepts is built again.
 
 An HTTP request was always one entry, and one that is too large gets 413. That now has a test.

@@ -15,6 +15,10 @@ use crate::{Derivation, Page, Request, Side};
 /// That takes a worker a few milliseconds.
 const PAGE_CANDIDATES: usize = 64 << 10;
 const PAGE_ENTRIES: usize = 8 << 10;
+/// Every page finds all the candidates again. So the millions of a large statement get longer pages, of
+/// about one in this many of them, or their cost would grow with their square.
+const MAX_PAGES: usize = 64;
+const LONGEST_PAGE: usize = 256 << 10;
 
 /// A page that is being worked out.
 struct Pass<'a> {
@@ -99,13 +103,13 @@ impl Pass<'_> {
 
     /// Works through the page, and returns where the next one starts.
     fn run(&mut self) -> Option<u32> {
-        let (candidates, beyond) = self.candidates();
+        let (candidates, beyond, most_entries) = self.candidates();
         for stride in candidates.chunks(STRIDE) {
             let wanted = self.wanted(stride);
             let ids = Vec::from_iter(wanted.iter().map(|(id, _)| *id));
             let (old, new) = (self.read(self.old, &ids), self.read(self.new, &ids));
             for (((id, slice), old), new) in wanted.into_iter().zip(old).zip(new) {
-                if self.page.compared >= PAGE_ENTRIES {
+                if self.page.compared >= most_entries {
                     return Some(id);
                 }
                 self.page.compared += 1;
@@ -122,8 +126,9 @@ impl Pass<'_> {
         beyond
     }
 
-    /// This page's candidates, ascending and once each, and the first id after them.
-    fn candidates(&self) -> (Vec<Candidate>, Option<u32>) {
+    /// This page's candidates, ascending and once each, the first id after them, and how many entries
+    /// the page may compare.
+    fn candidates(&self) -> (Vec<Candidate>, Option<u32>, usize) {
         let first = self.request.first_id;
         let mut candidates = match self.old.zip(self.new) {
             Some((old, new)) => self.relevance.candidates(old, new),
@@ -133,15 +138,17 @@ impl Pass<'_> {
                 ids.map(|id| Candidate { id, only_by_root }).collect()
             }
         };
+        let most_entries = (candidates.len() / MAX_PAGES).clamp(PAGE_ENTRIES, LONGEST_PAGE);
+        let most = PAGE_CANDIDATES.max(most_entries);
         candidates.retain(|candidate| candidate.id >= first);
-        let beyond = (candidates.len() > PAGE_CANDIDATES).then(|| {
-            let (_, beyond, _) = candidates.select_nth_unstable(PAGE_CANDIDATES);
+        let beyond = (candidates.len() > most).then(|| {
+            let (_, beyond, _) = candidates.select_nth_unstable(most);
             beyond.id.max(first + 1)
         });
         candidates.retain(|candidate| beyond.is_none_or(|beyond| candidate.id < beyond));
         candidates.sort_unstable();
         candidates.dedup_by_key(|candidate| candidate.id);
-        (candidates, beyond)
+        (candidates, beyond, most_entries)
     }
 
     /// Those candidates that the request is for and that may have changed, judged by their root
