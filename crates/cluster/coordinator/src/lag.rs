@@ -10,10 +10,15 @@ use skewproof_control::{
 use skewproof_net::{Setback, ViewStatus};
 
 use crate::Policy;
+use crate::excuses::Excuses;
 use crate::liveness::Liveness;
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
+
+/// A view that has a large statement to apply is given this many times as long to catch up. All of
+/// its rows are in one version, so even a quick view may take long over that.
+const LARGE_STATEMENT_PATIENCE: u32 = 10;
 
 /// What the nodes have reported about one view.
 #[derive(Default)]
@@ -30,6 +35,8 @@ struct Reported<'a> {
     /// The oldest version whose deferred rows a worker awaits, and the oldest that a router has.
     awaited: Option<Version>,
     deferred: Option<Version>,
+    /// Whether the cause of its backlog may be a large statement, and not the view itself.
+    is_excused: bool,
 }
 
 impl Reported<'_> {
@@ -133,6 +140,7 @@ pub struct LagMonitor {
     /// suspension can cost a view for good, so time that is lost to a fault does not count.
     chances: BTreeMap<ViewId, Duration>,
     delivery: Delivery,
+    excuses: Excuses,
 }
 
 /// Whether versions are reaching the workers.
@@ -182,14 +190,20 @@ impl LagMonitor {
         let overdue = std::mem::take(&mut self.overdue);
         let chances = std::mem::take(&mut self.chances);
         let fed = self.delivery.review(state, liveness);
+        let newest = liveness.all().map(|(_, it)| it.report.large_statement);
+        (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
         let views = state.layout.views.values().zip(gather(state, liveness));
-        for (view, (id, reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
+        for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
+            reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
             let (mut has_lost_rows, mut is_overdue) = (false, false);
             let mut chance = Duration::ZERO;
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
                 chance = chances.get(&id).copied().unwrap_or_default();
                 if state.late_source(view).is_none() {
-                    chance += fed;
+                    chance += match reported.is_excused {
+                        true => fed / LARGE_STATEMENT_PATIENCE,
+                        false => fed,
+                    };
                 }
                 // Time that the view has made up for must not be held against it in a later fault.
                 chance = chance.min(reported.waited.0);
@@ -300,6 +314,7 @@ fn judge(
 ) -> Option<LagChange> {
     let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
     let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
+    let is_to_blame = was_detached && !reported.is_excused;
     let may_suspend = || state.layout.may_suspend(view);
     let memory_limit = (view.options.memory_limit).filter(|_| !view.is_never_suspended());
     if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
@@ -315,7 +330,7 @@ fn judge(
         )),
         Some((Setback::Backlog(bytes), node)) => Some((
             format!("it cannot keep up: {bytes} bytes of input were waiting for it on {node}"),
-            was_detached,
+            is_to_blame,
         )),
         Some((Setback::Expressions, node)) => Some((
             format!("its expressions take too much memory on {node}"),
@@ -325,7 +340,7 @@ fn judge(
             format!("its work met an internal error on {node}, whose log has the details"),
             was_detached,
         )),
-        None => has_lost_rows.then(|| (lost.into(), was_detached)),
+        None => has_lost_rows.then(|| (lost.into(), is_to_blame)),
     };
     if let Some((why, is_final)) = setback {
         return Some(match is_final && may_suspend() {

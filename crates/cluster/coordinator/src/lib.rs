@@ -21,6 +21,7 @@ mod controller;
 mod cover;
 mod cuts;
 mod decider;
+mod excuses;
 mod gauges;
 mod histories;
 mod janitor;

@@ -20,6 +20,7 @@ mod frames;
 mod history;
 mod intake;
 mod partition_reader;
+mod portions;
 mod projection;
 mod recent;
 mod recheck;
@@ -374,8 +375,7 @@ impl Router {
         let entries = partitions.iter().flat_map(|reader| &reader.entries);
         let records = entries.map(Fresh::records).sum();
         self.credit.send(cut.version, records, sent, Instant::now());
-        self.deferred.add(&deferred, cut, layout, partitions);
-        Ok(())
+        Ok(self.deferred.add(&deferred, cut, layout, partitions)?)
     }
 
     /// Sends every coordinator the sampled rows from which it plans, in a report of positions.

@@ -202,6 +202,14 @@ impl Cells {
         Ok(())
     }
 
+    /// Whether `rows` can be taken now. A large statement must wait on its router until the view has
+    /// applied every earlier version, so that no cell holds more than one.
+    pub fn has_room_for(&self, view: ViewId, rows: &DeferredRows) -> bool {
+        let is_behind = |cell: &Hosted| cell.next_version().is_some_and(|it| it < rows.version);
+        !rows.part.announces_more()
+            || (self.views.get(&view)).is_none_or(|view| !self.cells_of(view).any(is_behind))
+    }
+
     /// Gives `view`'s cells their deferred rows, whose version must have been received.
     pub fn receive_deferred(&mut self, view: ViewId, mut rows: DeferredRows) -> anyhow::Result<()> {
         let Some(view) = self.views.get_mut(&view) else {
@@ -209,7 +217,8 @@ impl Cells {
         };
         for (id, hosted) in (self.cells.iter_mut()).filter(|(_, it)| it.view == view.work.view) {
             let own = rows.sections.extract_if(.., |it| it.cell == *id).collect();
-            let (records, bytes) = hosted.receive_deferred(rows.version, rows.partition, own)?;
+            let (records, bytes) =
+                hosted.receive_deferred(rows.version, rows.partition, rows.part, own)?;
             view.work.records += records as u64;
             view.work.bytes += bytes as u64;
             self.ready[view.kind(Input::Version) as usize].push(hosted.view, *id);
@@ -471,7 +480,9 @@ impl Cells {
                 true => new.map(Hosted::live_bytes).sum(),
                 false => work.limited_bytes,
             };
+            let statements = self.cells_of(view).map(Hosted::statement_bytes);
             Footprint {
+                statement_bytes: statements.sum::<usize>() as u64,
                 view: work.view,
                 state_bytes: work.limited_bytes,
                 leaving_bytes: work.limited_bytes.saturating_sub(staying_bytes),

@@ -289,6 +289,11 @@ impl Worker {
                 self.endpoint.reply(&caller, refusal);
                 continue;
             }
+            if !all.iter().all(|rows| self.cells.has_room_for(view, rows)) {
+                let refusal = Reply::Refused("the view has earlier versions to apply".into());
+                self.endpoint.reply(&caller, refusal);
+                continue;
+            }
             for rows in all {
                 self.cells.receive_deferred(view, rows)?;
             }
