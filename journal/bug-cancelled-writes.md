@@ -6,10 +6,11 @@ A definition whose wait met a fault gave 57P03 or XX001, and a large `COPY` with
 **The cause.** Interrupting a statement dropped its future, and with it the knowledge that it had appended.
 
 **The fix.** A [`Submission`](../crates/cluster/client/src/submission.rs) outlives the future, and is marked before the first append. From then on, an interruption or a fault
-gives 08007, and `ROLLBACK` warns. A refusal that the log itself confirms keeps its code. So does the `CREATE` of a view that is suspended while it is built: the outcome is
-known, and the message says that the view stays.
+gives 08007, and `ROLLBACK` warns. A refusal that the log itself confirms keeps its code. So does the `CREATE` of a view that is suspended while it is built, which
+[drops the view again](bug-suspended-create-stays.md).
 
-An error that follows a write in the same string or pipeline keeps its code, since the write has had its own reply. A warning says that the write stays.
+An error that follows a write in the same string or pipeline keeps its code, since the write has had its own reply. A warning says that the write stays, and so does the error's
+message, since most drivers hide warnings. Such strings are not refused, because scripts and tools send several writes in one.
 
 An `INSERT` that reported success after 15 s, unseen, was already cured: `Client::until_visible` has no time limit, and `wait=visible` gives 503 at its own.
 

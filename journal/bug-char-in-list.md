@@ -6,9 +6,15 @@
 
 **The fix.** `listed` in `bind/promotion.rs` follows that rule. A list of one item, and `= ANY` of an array of texts, still compare as `=` does, in both systems.
 
-**Still open.** PostgreSQL also counts a subquery, or a column of an enclosing query, among the constants. Here such an item is compared by itself. And a cast to `name` gives
-a `TEXT`, so the fix made `c IN ('ab '::name, 'x')` true, where PostgreSQL compares names and says false. That form is now refused, but a `name` that has passed through a function is not recognised. [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py) is expected to fail.
+**Which items count as constants.** In PostgreSQL it is every item that names no column of the list's own query. So a subquery, a column of an enclosing query and `count(*)` do,
+and a column of a subquery in `FROM` does not, even if its value is constant. Here the test was whether the item folded to a constant. That also changed lists of `REAL`s, and
+of dates with quoted times. The binder now notes whether an item names a column of its query. A view is rewritten as joins, which loses the difference, so
+`bind/query/lists.rs` refuses such a list in a view if its types could change the answer.
+
+**Names.** A `name` is a `TEXT` here, so `c IN ('ab '::name, 'x')` was true, where PostgreSQL compares names and says false. Only a bare cast was refused. Now a list that mixes `CHAR` and
+`TEXT` is refused once its statement has read a catalog, or has had a text from a cast to `name` or from a function of the session or the catalog.
 
 **The test.** The first two in [`test_corners.py`](../tests/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
+[`test_borrowed_types.py`](../tests/test_borrowed_types.py) does so for subqueries, enclosing queries and names.
 
-**The cost.** None in speed. A view that was already defined with such a list changes its meaning, so create it again.
+**The cost.** A rewritten view with a list of more than literals is bound once more when it is defined. Some lists that hold no `name` are refused. A view that was already defined with such a list changes its meaning or is refused, so create it again.

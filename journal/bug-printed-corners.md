@@ -27,14 +27,15 @@ the cast's rule that a number stands for itself. A cast to `name` did nothing. A
 - A cast to `name` of more than 63 bytes is refused. Our objects keep their long names, so a name that was cut would silently fail to find its object.
 - A fraction of a day stays a time. A number in ISO 8601 is read as one double, as in PostgreSQL.
 
-**Still open:** a `regclass` is a `BIGINT`, so it prints as a number once it has passed through a subquery or another function. [The SQL reference](../docs/sql.md) says so.
-Once printed it is a text, so `ORDER BY 1` sorts it by name and not by id. A column of a `WITH` query or a `UNION` is printed too, so comparing it with an id is an error: cast it to `oid` inside.
-A cure needs a type of its own, and has not been tried. The test is in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
+A `regclass` is held as a `BIGINT`. It used to print as a number once it had passed through a subquery or another function. Where it was printed it became a text too early, so `ORDER BY 1` sorted
+it by name, and a column of a `WITH` query could not be compared with an id. Now `bind/query/object_ids.rs` follows such a value through the query, and looks up its name only where it
+becomes a text or a column of the result. A new `Type` would have done the same, but is part of the stored format, and no view can hold such a value. One that is mixed with plain numbers is
+refused when it is printed. A primary key's index has its name too.
 
 ## The test
 
-[`tests/test_corners.py`](../tests/test_corners.py) compares each of these with PostgreSQL.
+[`tests/test_corners.py`](../tests/test_corners.py) compares each of these with PostgreSQL, and [`tests/test_borrowed_types.py`](../tests/test_borrowed_types.py) a `regclass` that is passed on.
 
 ## The cost
 
-A result column of `to_regclass` or `to_regtype` is now a `text`, and was a `bigint`. So is such a column of a `WITH` query, which could be compared with an id before.
+A result column of `to_regclass` or `to_regtype` is now a `text`, and was a `bigint`. A constant such as `'v'::regclass` is not folded, so it cannot be a `LIMIT`.

@@ -18,9 +18,11 @@ The first use that is bound gives the type. `WHERE` used to be bound before the 
 a timestamp here and a date in PostgreSQL. While types are inferred, the list now comes first, except for a parameter that is an output by itself,
 and for the definitions of windows, which PostgreSQL reads after `WHERE`.
 
-**Still open:** a parameter that is first compared with a `CHAR(n)` keeps its trailing spaces where it is then compared with a `TEXT`. PostgreSQL drops them.
-And after an item that cannot be bound without a parameter's value, such as `date_trunc($1, at)`, the rest of the list still yields to `WHERE`.
-No cure has been tried; the tests are in [`test_known_issues_corners.py`](../tests/test_known_issues_corners.py).
+An item that needed a parameter's value, such as `date_trunc($1, at)` or a frame's `$1 PRECEDING`, used to end that pass, and could not be described. A NULL unit now gives NULL,
+as in PostgreSQL, and a frame's offset needs no value while types are inferred.
+
+A string parameter was put in as a quoted constant whatever its type, so its trailing spaces counted beside a `TEXT` and not beside a `CHAR(n)`. One that ends in a space now keeps its type,
+and so does a `CHAR` that is repeated. A `CHAR` takes the length of its value.
 
 The earlier faults had been cured by `TIMESTAMPTZ`, by the single reader of
 values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So had a NaN that hid a maximum in an ad hoc read, by
@@ -31,7 +33,9 @@ values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So
 `test_a_time_parameter_keeps_its_zone_and_has_one_type` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). The earlier faults are covered there by
 `test_a_time_with_an_offset_is_saved_as_that_instant`, `test_a_view_agrees_with_postgresql` and `test_nan_hides_no_extreme`.
 The order is covered by `test_a_repeated_parameter_takes_its_type_from_the_select_list` in [`tests/test_corners.py`](../tests/test_corners.py).
+The last three tests in [`tests/test_borrowed_types.py`](../tests/test_borrowed_types.py) cover strings, and items that need a value.
 
 ## The cost
 
-Such a statement is planned once more, when it is first bound, and twice more if that planning fails.
+Such a statement is planned once more, when it is first bound, and twice more if that planning fails. A `CHAR` parameter that keeps its type, and has another length than its column, is
+filtered by and not looked up. A `text` parameter that ends in a space is no longer read as a number or the like, as it is not in PostgreSQL.

@@ -1,7 +1,5 @@
 """A view's options, and RESUME, reach the inner views that hold most of its state."""
 
-from contextlib import suppress
-
 import pytest
 from psycopg import errors
 
@@ -35,22 +33,15 @@ def pairs(cluster):
 
 
 def test_a_view_with_an_outer_join_resumes_once_its_memory_limit_is_lifted(cluster):
-    with suppress(errors.ObjectNotInPrerequisiteState):
-        write(cluster, f"CREATE MATERIALIZED VIEW joined WITH (memory_limit = '1 kB') AS {JOINED}")
+    write(cluster, f"CREATE MATERIALIZED VIEW joined AS {JOINED}")
+    write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = '1 kB')")
     suspended = "SELECT view FROM skewproof.views WHERE view LIKE 'joined#%' AND state = 'suspended'"
     eventually(lambda: read(cluster, suspended))
     write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = 'none')")
-
-    def resumes():
-        # A suspension that was decided under the old limit may still be on its way.
-        with suppress(errors.ObjectNotInPrerequisiteState):
-            write(cluster, "ALTER MATERIALIZED VIEW joined RESUME")
-            return True
-
-    eventually(resumes)
+    write(cluster, "ALTER MATERIALIZED VIEW joined RESUME")
     assert read(cluster, "SELECT * FROM joined ORDER BY id") == ROWS
 
-    # Once all of them are suspended, no suspension is still to come, and one RESUME must do.
+    # One RESUME must also do once all of them are suspended.
     write(cluster, "ALTER MATERIALIZED VIEW joined SET (memory_limit = '1 B')")
     states = "SELECT DISTINCT state FROM skewproof.views WHERE view LIKE 'joined%'"
     eventually(lambda: read(cluster, states) == [("suspended",)])

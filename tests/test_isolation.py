@@ -1,6 +1,5 @@
 """A view that is too slow or too large pays for it alone, and says why."""
 
-import contextlib
 import itertools
 import json
 
@@ -134,7 +133,7 @@ def test_expressions_that_would_fill_a_router_get_their_view_suspended(tmp_path)
         assert "too much memory on router-0" in column(cluster, "bad", "reason")
         with pytest.raises(Unavailable, match='"worse" is suspended: its expressions take too much memory'):
             cluster.sql("CREATE MATERIALIZED VIEW worse AS SELECT min(length(repeat('x', 8000000 + service))) FROM alerts")
-        assert column(cluster, "worse", "state") == "suspended"
+        assert cluster.sql("SELECT view FROM skewproof.views ORDER BY 1") == [("bad",), ("main",)]
         with pytest.raises(Unavailable, match="suspended: its expressions take too much memory"):
             cluster.sql("ALTER MATERIALIZED VIEW bad RESUME")
         assert "too much memory on router-0" in column(cluster, "bad", "reason")
@@ -235,10 +234,14 @@ def test_a_backfill_that_would_pass_the_workers_limit_is_suspended(tmp_path):
         define(cluster)
         cluster.produce("usage", "p", 0, ndjson({"n": n} for n in range(400_000)))
         # The statement succeeds if the build ends before the workers next look at their memory.
-        with contextlib.suppress(Unavailable):
+        try:
             cluster.sql("CREATE MATERIALIZED VIEW big AS SELECT n FROM usage")
-        await_state(cluster, "big", "suspended")
-        assert "reached its memory limit" in column(cluster, "big", "reason")
+        except Unavailable as error:
+            assert "is suspended" in str(error) and "reached its memory limit" in str(error)
+            assert cluster.sql("SELECT view FROM skewproof.views") == [("main",)]
+        else:
+            await_state(cluster, "big", "suspended")
+            assert "reached its memory limit" in column(cluster, "big", "reason")
         cluster.await_rows("SELECT * FROM main", [(400_000,)])
         assert_main_goes_on(cluster, sent=400_000)
 

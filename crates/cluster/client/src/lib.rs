@@ -289,9 +289,8 @@ impl Client {
     }
 
     /// Runs one CREATE, ALTER or DROP. For a new or resumed view, returns once it has been
-    /// backfilled, and fails if it is suspended instead. It then stays, so that it can be resumed. A new
-    /// one that turns out to need trimmed input is dropped again. A replacement returns once it has
-    /// taken over.
+    /// backfilled, and fails if it is suspended instead, or turns out to need trimmed input. A new one
+    /// is then dropped again. A replacement returns once it has taken over.
     pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
         self.define_as(None, sql, &Submission::default()).await
     }
@@ -327,6 +326,13 @@ impl Client {
         if let Some(view) = built.into_iter().flatten().next() {
             self.until_built(view, defined.view.is_some()).await?;
         }
+        // IF NOT EXISTS may have waited for a view whose own CREATE has failed since.
+        if let Some(view) = &defined.existing_view
+            && self.catalog().view(&view.name).is_none()
+        {
+            let message = format!("view \"{}\" was dropped before it could be read", view.name);
+            return Err(SqlError::new("55000", message));
+        }
         Ok(defined)
     }
 
@@ -343,7 +349,7 @@ impl Client {
     }
 
     /// Waits until `view` can be read, or fails with the reason why it will not be. If the caller has
-    /// just created it, the error says whether it stays.
+    /// just created it, it is dropped again, or else the error says that the outcome is unknown.
     async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
         let settled = |state: &ControlState| {
             state.provider(view.id).is_none_or(|d| {
@@ -353,18 +359,15 @@ impl Client {
             })
         };
         let state = self.until_logged(settled).await?;
-        let (Some(deployment), Err(mut refusal)) =
-            (state.provider(view.id), readable(&state, view))
-        else {
+        let (Some(_), Err(mut refusal)) = (state.provider(view.id), readable(&state, view)) else {
             return Ok(());
         };
-        if is_new && deployment.lifecycle.failure().is_some() && view.table().is_none() {
+        if is_new {
             (self.command(Command::Discard(view.id)).await).map_err(outcome_unknown)?;
             if self.catalog().views().any(|it| it.id == view.id) {
                 return Err(outcome_unknown(refusal));
             }
-        } else if is_new {
-            refusal.message += " (it has been created, and stays)";
+            refusal.message += " (so it has not been created)";
         }
         Err(refusal)
     }

@@ -40,6 +40,27 @@ pub enum LagChange {
     CaughtUp,
 }
 
+/// Precedes the limit in the reason for a suspension by `memory_limit`. The log holds such reasons,
+/// and they are read back, so these words must not change.
+const BEFORE_LIMIT: &str = " bytes, but its memory_limit is ";
+
+impl LagChange {
+    /// Suspends a view that holds more than its `memory_limit`, unless that limit has been changed
+    /// by the time that this is logged.
+    pub fn over_limit(held: u64, limit: u64) -> Self {
+        Self::Suspend(format!("it held {held}{BEFORE_LIMIT}{limit} bytes"))
+    }
+}
+
+/// Whether `reason` is that a view has passed a `memory_limit` which it no longer has.
+fn names_old_limit(reason: &str, view: &Deployment) -> bool {
+    let current = (view.options.memory_limit).map(|limit| format!("{limit} bytes"));
+    let named = reason
+        .strip_prefix("it held ")
+        .and_then(|rest| rest.split_once(BEFORE_LIMIT));
+    named.is_some_and(|(_, limit)| Some(limit) != current.as_deref())
+}
+
 /// A view's state, as users see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ViewState {
@@ -171,7 +192,7 @@ impl ControlState {
         })
     }
 
-    /// A view may have been dropped, or made critical, since the change was decided.
+    /// A view may have been dropped, made critical or given another limit since the change was decided.
     pub(crate) fn change_lag(&mut self, view: ViewId, change: LagChange) {
         let deployment = self.layout.views.get(&view);
         let Some(deployment) = deployment.filter(|it| it.lifecycle.is_active()) else {
@@ -184,6 +205,7 @@ impl ControlState {
                 (reason, Some(self.clock_micros))
             }
             LagChange::Suspend(_) if deployment.is_never_suspended() => return,
+            LagChange::Suspend(reason) if names_old_limit(&reason, deployment) => return,
             LagChange::Suspend(reason) => {
                 return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
             }

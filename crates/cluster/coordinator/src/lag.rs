@@ -301,9 +301,7 @@ fn judge(
     let may_suspend = || state.layout.may_suspend(view);
     let memory_limit = (view.options.memory_limit).filter(|_| !view.is_never_suspended());
     if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
-        let held = reported.limited_bytes;
-        let why = format!("it held {held} bytes, and its memory_limit is {limit} bytes");
-        return Some(LagChange::Suspend(why));
+        return Some(LagChange::over_limit(reported.limited_bytes, limit));
     }
     let lost = "its routers could not keep up with it, or one was lost with input for it";
     let setback = match reported.setback {

@@ -49,7 +49,11 @@ fn data_type(ty: Type) -> DataType {
         Type::Decimal { precision, scale } => DataType::Decimal(
             ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()),
         ),
-        Type::Text | Type::Char(_) => DataType::Text,
+        Type::Text => DataType::Text,
+        Type::Char(length) => DataType::Char(Some(ast::CharacterLength::IntegerLength {
+            length: length.into(),
+            unit: None,
+        })),
         Type::Real => DataType::Real,
         Type::Uuid => DataType::Uuid,
         Type::Jsonb => DataType::JSONB,

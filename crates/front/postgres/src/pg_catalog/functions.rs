@@ -1,7 +1,9 @@
 //! The functions and casts that clients use in their queries of the catalogs.
 //!
-//! A `regclass`, a `regtype` or the like is held as its object id. It becomes a name when it is
-//! cast to text, or when the cast or call that gives it is itself a column of the result.
+//! A `regclass`, a `regtype` or the like is held as its object id. The binder follows it through a
+//! query, and asks for its name where it becomes a text or a column of the result.
+
+use std::sync::Arc;
 
 use skewproof_query::Type::{BigInt, Boolean, Int, Text};
 use skewproof_query::plan::HostFunction;
@@ -136,14 +138,18 @@ fn casts(name: &str, context: &Context) -> Result<Vec<HostFunction>, SqlError> {
             short => Ok(short.clone()),
         }),
         ("name[]", _) => strict(&[&[TEXTS]], TEXTS, |args| as_name(&args[0])),
-        (_, Some(names)) if is_printed => strict(&[&[OID]], Text, move |args| {
-            let found = names.iter().find(|(oid, _)| number(*oid) == args[0]);
-            Ok(match found {
-                Some((_, name)) => text(name),
-                None if args[0] == number(0) => text("-"),
-                None => text(&args[0].to_string()),
-            })
-        }),
+        (_, Some(names)) if is_printed => {
+            let names = Arc::new(names);
+            let of_items = names.clone();
+            let each = strict(&[&[OIDS]], TEXTS, move |args| match &args[0] {
+                Value::Array(ids) => Ok(Value::Array(
+                    ids.iter().map(|id| name_of(&of_items, id)).collect(),
+                )),
+                other => Ok(other.clone()),
+            });
+            let one = strict(&[&[OID]], Text, move |args| Ok(name_of(&names, &args[0])));
+            [one, each].concat()
+        }
         (_, Some(names)) => {
             let (code, noun) = match kind {
                 "regclass" => ("42P01", "relation"),
@@ -192,7 +198,12 @@ fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
                     .map(move |name| (relation.oid, name))
             };
             let relations = relations(context.catalog()?);
-            relations.into_iter().flat_map(spellings).collect()
+            let indexes = Vec::from_iter(keys(&relations).flat_map(Key::spellings));
+            relations
+                .into_iter()
+                .flat_map(spellings)
+                .chain(indexes)
+                .collect()
         }
         "regtype" => type_names::spellings(),
         "regnamespace" => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
@@ -201,6 +212,16 @@ fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
             .into(),
         _ => return Ok(None),
     }))
+}
+
+/// How an object's id is printed.
+fn name_of(names: &Names, id: &Value) -> Value {
+    match names.iter().find(|(oid, _)| number(*oid) == *id) {
+        Some((_, name)) => text(name),
+        None if id.is_null() => Value::Null,
+        None if *id == number(0) => text("-"),
+        None => text(&id.to_string()),
+    }
 }
 
 /// The id of the object whose name is `written`.

@@ -120,6 +120,13 @@ impl<'a> Key<'a> {
         format!("{}_pkey", self.0.name)
     }
 
+    /// Its index's id, with its bare and its qualified name.
+    pub fn spellings(self) -> [(i64, String); 2] {
+        let bare = quote_identifier(&self.name());
+        let qualified = format!("{}.{bare}", self.0.schema);
+        [bare, qualified].map(|name| (self.oid(), name))
+    }
+
     /// Its index's row of `pg_class`.
     pub fn class(self) -> Entry {
         vec![

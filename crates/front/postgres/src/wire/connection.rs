@@ -141,8 +141,8 @@ impl Connection {
             match result {
                 Ok(()) => self.socket.flush_if_full().await?,
                 Err(Failure::Connection(error)) => return Err(error),
-                Err(Failure::Statement(error)) => {
-                    self.warn_of_earlier_writes();
+                Err(Failure::Statement(mut error)) => {
+                    self.warn_of_earlier_writes(&mut error);
                     self.socket.report("ERROR", &error);
                     self.socket.flush().await?;
                     self.session.fail_transaction(&error);
@@ -162,11 +162,12 @@ impl Connection {
     }
 
     /// In PostgreSQL, an error takes back the earlier statements of its string or pipeline. Within a
-    /// transaction, it is the ROLLBACK that warns.
-    fn warn_of_earlier_writes(&mut self) {
+    /// transaction, it is the ROLLBACK that warns. The error says so too, since drivers hide warnings.
+    fn warn_of_earlier_writes(&mut self, error: &mut SqlError) {
         if self.has_written && self.session.transaction.is_none() {
             let message = "earlier statements have taken effect, and are not undone by this error";
             (self.socket).report("WARNING", &SqlError::new("01000", message));
+            error.message += &format!(" ({message})");
         }
     }
 

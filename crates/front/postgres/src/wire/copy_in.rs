@@ -88,7 +88,9 @@ fn values(
     }
     let value = |(column, field): (&&Column, Field)| {
         let text = match field {
-            Some(bytes) if is_binary => read_parameter(oid_of(column.ty), Some(&bytes), true)?.text,
+            Some(bytes) if is_binary => {
+                read_parameter(oid_of(column.ty), Some(&bytes), true, false)?.text
+            }
             field => field.as_deref().map(utf8).transpose()?,
         };
         text.map_or(Ok(Value::Null), |text| Value::parse(&text, column.ty))

@@ -247,7 +247,9 @@ impl Connection {
         }
         let parameters = (0..given).map(|at| {
             let binary = bind.argument_formats.is_binary(at);
-            values::read_parameter(prepared.oids[at], bind.arguments[at].as_deref(), binary)
+            let is_repeated = prepared.repeated.binary_search(&at).is_ok();
+            let bytes = bind.arguments[at].as_deref();
+            values::read_parameter(prepared.oids[at], bytes, binary, is_repeated)
         });
         let command = prepared
             .command
@@ -298,7 +300,7 @@ impl Connection {
         let nulls = prepared
             .oids
             .iter()
-            .map(|&oid| values::read_parameter(oid, None, false));
+            .map(|&oid| values::read_parameter(oid, None, false, false));
         let command = prepared
             .command
             .clone()

@@ -204,14 +204,29 @@ pub(super) fn read_parameter(
     oid: u32,
     bytes: Option<&[u8]>,
     binary: bool,
+    is_repeated: bool,
 ) -> Result<Parameter, SqlError> {
     let text = match bytes {
         Some(bytes) if binary => Some(binary_to_text(oid, bytes)?),
         Some(bytes) => Some(utf8(bytes)?),
         None => None,
     };
-    let ty = declared_type(oid);
+    let ty = declared_type(oid).or_else(|| string_type(oid, text.as_deref()?, is_repeated));
     Ok(Parameter { ty, text })
+}
+
+/// The type of a string parameter, if it could mean something else without one. A TEXT's trailing
+/// spaces count beside a CHAR. A CHAR's never count, and nor do those of a constant beside it.
+fn string_type(oid: u32, text: &str, is_repeated: bool) -> Option<Type> {
+    let is_padded = text.ends_with(' ');
+    match oid {
+        oid::TEXT if is_padded => Some(Type::Text),
+        oid::BPCHAR if is_padded || (is_repeated && !text.contains(char::is_control)) => {
+            let length = u16::try_from(text.chars().count()).ok();
+            length.filter(|length| *length > 0).map(Type::Char)
+        }
+        _ => None,
+    }
 }
 
 fn binary_to_text(oid: u32, mut bytes: &[u8]) -> Result<String, SqlError> {

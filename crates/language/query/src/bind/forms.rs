@@ -4,6 +4,7 @@ use sqlparser::ast::{self, BinaryOperator, Expr as Written, UnaryOperator};
 
 use super::accepted::SYNTAX;
 use super::composites::row_fields;
+use super::operators::ListItem;
 use super::promotion;
 use super::term::{Term, unify_results};
 use super::{Binder, functions, literals, operators};
@@ -193,18 +194,28 @@ impl Binder<'_> {
 
     fn is_in(&mut self, sought: &Written, list: &[Written]) -> Result<Expr, SqlError> {
         if row_fields(sought).is_none() {
-            let (sought, items) = (self.term(sought)?, self.terms(list)?);
-            // PostgreSQL compares such a list as names. Here a name is a text, which would lose to the CHAR.
-            let is_char = |term: &Term| matches!(term.ty(), Some(Type::Char(_)));
-            let has_char = is_char(&sought) || items.iter().any(is_char);
-            syntax::refuse([(
-                has_char && list.len() > 1 && list.iter().any(is_cast_to_name),
-                "an IN list that mixes CHAR and name",
-            )])?;
+            let sought = self.term(sought)?;
+            let items = list.iter().map(|item| self.list_item(item));
+            let items = items.collect::<Result<Vec<_>, _>>()?;
+            let shared = Vec::from_iter(items.iter().filter(|it| !it.varies).map(|it| &it.term));
+            if let Some(extension) = self.extension.as_mut().filter(|_| shared.len() > 1) {
+                extension.check_list(&sought, &shared)?;
+            }
             return operators::is_in(sought, items);
         }
         let tests = list.iter().map(|row| self.compare_rows("=", sought, row));
         Ok(Expr::test(Operator::Or, tests.collect::<Result<_, _>>()?))
+    }
+
+    fn list_item(&mut self, written: &Written) -> Result<ListItem, SqlError> {
+        let references = |binder: &Self| {
+            let scope = (binder.extension.as_ref()).map_or(binder.scope, |it| it.scope());
+            scope.references.get()
+        };
+        let before = references(self);
+        let term = self.term(written)?;
+        let varies = references(self) != before;
+        Ok(ListItem { term, varies })
     }
 
     fn is_between(
@@ -312,15 +323,4 @@ fn escape(written: Option<&ast::ValueWithSpan>) -> Result<Option<char>, SqlError
         }
         Some(other) => Err(SqlError::unsupported(format_args!("ESCAPE {other}"))),
     }
-}
-
-fn is_cast_to_name(written: &Written) -> bool {
-    let Written::Cast {
-        data_type: ast::DataType::Custom(to, _),
-        ..
-    } = syntax::unnested(written)
-    else {
-        return false;
-    };
-    syntax::name_in("pg_catalog", to).is_ok_and(|name| name == "name")
 }

@@ -253,11 +253,13 @@ pub(super) fn earlier(mut args: Vec<Expr>, returns: Type) -> Built {
     later(args, returns)
 }
 
-/// Takes the unit of time that is the first argument.
-fn take_unit(args: &mut Vec<Expr>) -> Result<(TimeUnit, Value), SqlError> {
+/// Takes the unit of time that is the first argument. `None` if it is NULL, as a parameter is while
+/// types are inferred.
+fn take_unit(args: &mut Vec<Expr>) -> Result<Option<(TimeUnit, Value)>, SqlError> {
     match args.remove(0) {
-        Expr::Literal(name, _) if !name.is_null() => match TimeUnit::named(&name.to_string()) {
-            Some(unit) => Ok((unit, name)),
+        Expr::Literal(Value::Null, _) => Ok(None),
+        Expr::Literal(name, _) => match TimeUnit::named(&name.to_string()) {
+            Some(unit) => Ok(Some((unit, name))),
             None => Err(SqlError::unsupported(format_args!("unit \"{name}\""))),
         },
         _ => Err(SqlError::unsupported(
@@ -268,7 +270,9 @@ fn take_unit(args: &mut Vec<Expr>) -> Result<(TimeUnit, Value), SqlError> {
 
 /// `extract` if it returns a NUMERIC, and otherwise `date_part`.
 pub(super) fn extract(mut args: Vec<Expr>, returns: Type) -> Built {
-    let (unit, name) = take_unit(&mut args)?;
+    let Some((unit, name)) = take_unit(&mut args)? else {
+        return Ok(Expr::Literal(Value::Null, returns));
+    };
     let source = args.remove(0);
     let from = source.ty();
     let has_unit = match from {
@@ -300,7 +304,9 @@ pub(super) fn extract(mut args: Vec<Expr>, returns: Type) -> Built {
 }
 
 pub(super) fn date_trunc(mut args: Vec<Expr>, returns: Type) -> Built {
-    let (unit, _) = take_unit(&mut args)?;
+    let Some((unit, _)) = take_unit(&mut args)? else {
+        return Ok(Expr::Literal(Value::Null, returns));
+    };
     if !unit.is_length() {
         return Err(SqlError::new(
             "22023",

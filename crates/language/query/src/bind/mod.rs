@@ -31,7 +31,9 @@ pub(crate) use aggregates::{FIRST_AGGREGATE, GREATEST, LEAST, without_aggregates
 pub(crate) use calls::ONE_ROW;
 pub(crate) use composites::row_fields;
 pub(crate) use operators::equal;
-pub(crate) use query::{bind_query, has_grouping_sets, infer_parameters, without_grouping_sets};
+pub(crate) use query::{
+    bind_query, check_lists_of_view, has_grouping_sets, infer_parameters, without_grouping_sets,
+};
 pub(crate) use scope::{Named, Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
 use term::Term;
@@ -53,6 +55,15 @@ pub(crate) const NOW: usize = FIRST_AGGREGATE - 1;
 trait Extension {
     /// `None` leaves `written`, which is nested `depth` deep, to the binder.
     fn bind(&mut self, written: &ast::Expr, depth: usize) -> Result<Option<Term>, SqlError>;
+
+    /// Has the last word on a term that was left to the binder.
+    fn finish(&mut self, written: &ast::Expr, term: Term) -> Result<Term, SqlError>;
+
+    /// The names of the innermost query.
+    fn scope(&self) -> &Scope;
+
+    /// Checks the value of an IN list, with the several items that are given one type with it.
+    fn check_list(&mut self, sought: &Term, items: &[&Term]) -> Result<(), SqlError>;
 }
 
 /// How much of [`MAX_WORK`] a node takes. Folding a large constant takes time and memory, and a
@@ -227,7 +238,10 @@ impl<'a> Binder<'a> {
         self.depth += 1;
         let extension = self.extension.as_mut();
         let extended = extension.and_then(|each| each.bind(written, self.depth).transpose());
-        let term = extended.unwrap_or_else(|| self.form(written));
+        let term = extended.unwrap_or_else(|| match (self.form(written)?, &mut self.extension) {
+            (term, Some(extension)) => extension.finish(written, term),
+            (term, None) => Ok(term),
+        });
         self.depth -= 1;
         match &term {
             Ok(Term::Typed(expr)) => self.admit(expr)?,

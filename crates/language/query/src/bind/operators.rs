@@ -69,15 +69,24 @@ pub(super) fn is_distinct(left: Term, right: Term) -> Result<Expr, SqlError> {
     ))
 }
 
-/// As in PostgreSQL, the constants share one type, and each item that reads a column is compared by
-/// itself. So its type cannot change what the other items mean.
-pub(super) fn is_in(sought: Term, list: Vec<Term>) -> Result<Expr, SqlError> {
-    let varies = |item: &Term| matches!(item, Term::Typed(expr) if !expr.is_constant());
-    let is_like_sought = |item: &Term| item.ty().is_none_or(|ty| Some(ty) == sought.ty());
-    if !list.iter().any(varies) || list.iter().all(is_like_sought) {
-        return is_among(sought, list);
+/// One item of an IN list.
+pub(super) struct ListItem {
+    pub term: Term,
+    /// Whether it names a column of the query that the list is in. One of an enclosing query, or a
+    /// subquery's own, does not count.
+    pub varies: bool,
+}
+
+/// As in PostgreSQL, the items that do not vary share one type, and each of the others is compared
+/// by itself. So its type cannot change what the other items mean.
+pub(super) fn is_in(sought: Term, list: Vec<ListItem>) -> Result<Expr, SqlError> {
+    let terms = |items: Vec<ListItem>| Vec::from_iter(items.into_iter().map(|item| item.term));
+    let is_like_sought = |item: &ListItem| item.term.ty().is_none_or(|ty| Some(ty) == sought.ty());
+    if !list.iter().any(|item| item.varies) || list.iter().all(is_like_sought) {
+        return is_among(sought, terms(list));
     }
-    let (varying, constants): (Vec<_>, Vec<_>) = list.into_iter().partition(varies);
+    let (varying, constants): (Vec<_>, Vec<_>) = list.into_iter().partition(|item| item.varies);
+    let (varying, constants) = (terms(varying), terms(constants));
     if let Term::Typed(copied) = &sought {
         super::check_size(std::iter::repeat_n(copied, varying.len()))?;
     }

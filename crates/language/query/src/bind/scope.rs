@@ -1,5 +1,7 @@
 //! The names that a FROM clause brings into view.
 
+use std::cell::Cell;
+
 use sqlparser::ast::{self, JoinConstraint};
 
 use super::literals::signed_number;
@@ -38,6 +40,8 @@ pub(crate) struct Scope {
     relations: Vec<(String, Vec<Named>)>,
     /// What a bare name can mean, in the order of `*`. USING merges two columns into one here.
     pub columns: Vec<Named>,
+    /// Rises whenever a column is named, so it shows whether an expression has named any.
+    pub references: Cell<usize>,
 }
 
 impl Scope {
@@ -62,6 +66,7 @@ impl Scope {
         Ok(Self {
             relations: vec![(name, columns.clone())],
             columns,
+            references: Cell::default(),
         })
     }
 
@@ -145,6 +150,7 @@ impl Scope {
     }
 
     pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr, SqlError> {
+        self.references.update(|count| count + 1);
         let columns = relation.map_or(Ok(&self.columns[..]), |relation| self.relation(relation))?;
         let mut found = columns.iter().filter(|column| column.name == name);
         match (found.next(), found.next(), relation) {

@@ -29,6 +29,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{self, SetExpr};
 
+use crate::bind::check_lists_of_view;
+use crate::catalog::Names;
 use crate::compile::Bound;
 use crate::{Catalog, Column, OnError, SqlError, Type, View, ViewOptions, syntax, tokens};
 
@@ -82,10 +84,12 @@ pub(crate) fn lower(
         work: 0,
     };
     let plain_views = with::expand(lowering.catalog, query)?;
+    let expanded = query.clone();
     lowering.query(query)?;
     if *query == written {
         return Ok(None);
     }
+    check_lists_of_view(&Names::new(lowering.catalog), &expanded)?;
     let inner = lowering.inner.iter();
     Ok(Some(Lowered {
         query: printed(query)?,

@@ -61,17 +61,16 @@ impl Clients {
     /// it is refused because input has been trimmed.
     pub async fn define(&self, sql: String) -> bool {
         tracing::info!("{sql}");
+        let is_costly_suspended =
+            |error: &SqlError| error.message.contains("is suspended") && sql.contains(COSTLY);
         loop {
             let (gateway, statement) = (self.world.any_gateway(), sql.clone());
             let define = |client: Client| async move { client.define(&statement).await };
             match self.world.ask(&gateway, define).await {
                 Some(Ok(_)) => return true,
-                // The statement has taken effect. Only a costly view has cause to be suspended.
-                Some(Err(error))
-                    if error.message.contains("is suspended") && sql.contains(COSTLY) =>
-                {
-                    return true;
-                }
+                // Only a costly view has cause to be suspended. A CREATE has then left nothing.
+                Some(Err(error)) if is_costly_suspended(&error) && sql.starts_with("CREATE") => {}
+                Some(Err(error)) if is_costly_suspended(&error) => return true,
                 Some(Err(error)) if error.code == "55000" && self.has_trimmed_input() => {
                     self.world.verdict.count("views refused", 1);
                     return false;

@@ -28,6 +28,16 @@ pub(super) fn array_of(element: Type) -> Result<Type, SqlError> {
     (element.array()).ok_or_else(|| SqlError::unsupported(format_args!("an array of {element}")))
 }
 
+/// The argument whose values the result is made of, with their type. As in PostgreSQL, `min` and
+/// `max` of objects' ids give a plain number.
+pub(super) fn passed_on(measure: &Measure) -> Option<&Expr> {
+    let keeps_type = matches!(
+        measure.reducer,
+        Reducer::ArrayAgg | Reducer::PercentileDisc(_)
+    );
+    measure.args.first().filter(|_| keeps_type)
+}
+
 impl Planner<'_> {
     /// The call's result in each group.
     pub(super) fn aggregate_call(
@@ -57,6 +67,7 @@ impl Planner<'_> {
             return Ok(result(&Expr::Column(*id, ty)));
         }
         let id = self.new_column()?;
+        self.inherit_kind(id, passed_on(&measure));
         self.block.measures.push((id, measure));
         Ok(result(&Expr::Column(id, ty)))
     }

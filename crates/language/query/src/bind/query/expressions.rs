@@ -1,6 +1,7 @@
 //! The expressions whose meaning depends on the query around them, or on the host.
 
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 
 use sqlparser::ast::{self, DataType, Expr as Written, FunctionArg, FunctionArgExpr};
 
@@ -8,19 +9,34 @@ use super::{Clause, Planner};
 use crate::bind::functions::missing;
 use crate::bind::term::Term;
 use crate::bind::{Binder, Extension, Scope};
-use crate::plan::{Computation, Computed, HostFunction};
+use crate::plan::{Computation, Computed, FunctionBody, HostFunction, Quantifier};
 use crate::{Expr, SqlError, Type, Value, syntax};
 
 impl Extension for Planner<'_> {
     fn bind(&mut self, written: &Written, depth: usize) -> Result<Option<Term>, SqlError> {
         let outer_depth = std::mem::replace(&mut self.depth, depth);
         let mut repeats = self.block.repeats.iter();
-        let term = match repeats.find(|(known, _)| known == written) {
-            Some((_, term)) => Some(term.clone()),
+        let term = match repeats.find(|(known, ..)| known == written) {
+            Some((_, term, references)) => {
+                (self.block.scope.references).update(|count| count + references);
+                Some(term.clone())
+            }
             None => self.form(written)?,
         };
         self.depth = outer_depth;
         Ok(term)
+    }
+
+    fn finish(&mut self, written: &Written, term: Term) -> Result<Term, SqlError> {
+        self.with_ids_converted(written, term)
+    }
+
+    fn scope(&self) -> &Scope {
+        &self.block.scope
+    }
+
+    fn check_list(&mut self, sought: &Term, items: &[&Term]) -> Result<(), SqlError> {
+        self.note_list(sought, items)
     }
 }
 
@@ -88,7 +104,7 @@ impl Planner<'_> {
 
     /// `None` if the expression is an ordinary scalar one.
     fn form(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
-        let first_new = self.next_column;
+        let (first_new, references) = (self.next_column, self.block.scope.references.get());
         let term = match written {
             Written::Identifier(name) => Some(self.bare_name(name)?),
             Written::CompoundIdentifier(parts) => Some(self.qualified_name(parts)?.into()),
@@ -109,7 +125,8 @@ impl Planner<'_> {
             && self.block.is_of_rows(&self.reads(expr))
         {
             self.charge(self.block.repeats.len())?;
-            let repeat = (written.clone(), expr.clone().into());
+            let references = self.block.scope.references.get().saturating_sub(references);
+            let repeat = (written.clone(), expr.clone().into(), references);
             self.block.repeats.push(repeat);
         }
         Ok(term)
@@ -205,59 +222,44 @@ impl Planner<'_> {
         self.host_call(&name, &args)
     }
 
-    fn host_call(&mut self, name: &str, args: &[&Written]) -> Result<Option<Term>, SqlError> {
-        let overloads = match self.host_functions.entry(name.to_owned()) {
+    pub(super) fn overloads(&mut self, name: &str) -> Result<Vec<HostFunction>, SqlError> {
+        Ok(match self.host_functions.entry(name.to_owned()) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => new.insert(self.environment.functions(name)?).clone(),
-        };
-        if overloads.is_empty() {
+        })
+    }
+
+    fn host_call(&mut self, name: &str, args: &[&Written]) -> Result<Option<Term>, SqlError> {
+        if self.overloads(name)?.is_empty() {
             return Ok(None);
         }
         let args = self.terms_in(self.block.clause, args)?;
-        self.apply(name, overloads, args).map(Some)
+        let mut expr = self.apply(name, args)?;
+        self.may_have_names |= expr.ty().element().unwrap_or(expr.ty()) == Type::Text;
+        if let Some(kind) = self.kind_given_by(name)? {
+            if let Expr::Literal(id, ty) = expr {
+                let body = FunctionBody(Arc::new(move |_| Ok(id.clone())));
+                expr = self.add_call(body, Vec::new(), ty)?;
+            }
+            self.kinds.extend(expr.as_column().map(|id| (id, kind)));
+        }
+        Ok(Some(expr.into()))
     }
 
-    /// A cast to a type that only the host knows, or from one to text.
+    /// A cast to a type that only the host knows.
     fn host_cast(&mut self, value: &Written, to: &DataType) -> Result<Option<Term>, SqlError> {
-        if let Some(name) = type_name(to)
-            && let Some(term) = self.host_call(&format!("::{name}"), &[value])?
-        {
-            return Ok(Some(term));
-        }
-        match syntax::data_type(to) {
-            Ok(Type::Text) => self.printed(value),
-            _ => Ok(None),
+        match type_name(to) {
+            Some(name) => self.host_call(&format!("::{name}"), &[value]),
+            None => Ok(None),
         }
     }
 
-    /// The text of `written`, if it gives a host's type that is printed in its own way.
-    pub(super) fn printed(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
-        let written = syntax::unnested(written);
-        match written {
-            Written::Cast { data_type, .. } if let Some(name) = type_name(data_type) => {
-                self.host_call(&format!("::{name}::text"), &[written])
-            }
-            Written::Function(call)
-                if let Ok(name) = syntax::name_in("pg_catalog", &call.name)
-                    && let Some(kind @ ("regclass" | "regtype")) = name.strip_prefix("to_") =>
-            {
-                self.host_call(&format!("::{kind}::text"), &[written])
-            }
-            _ => Ok(None),
-        }
-    }
-
-    fn apply(
-        &mut self,
-        name: &str,
-        overloads: Vec<HostFunction>,
-        args: Vec<Term>,
-    ) -> Result<Term, SqlError> {
+    pub(super) fn apply(&mut self, name: &str, args: Vec<Term>) -> Result<Expr, SqlError> {
         let takes = |function: &HostFunction| {
             function.takes.len() == args.len()
                 && (args.iter().zip(&function.takes)).all(|(arg, &ty)| arg.fits(ty))
         };
-        let Some(function) = overloads.into_iter().find(takes) else {
+        let Some(function) = self.overloads(name)?.into_iter().find(takes) else {
             return Err(missing(name, &args));
         };
         let args = (args.into_iter().zip(function.takes)).map(|(arg, ty)| arg.to(ty));
@@ -266,20 +268,34 @@ impl Planner<'_> {
             let values: Result<Vec<_>, _> = args.iter().map(|arg| arg.eval_constant()).collect();
             // A call that fails is left until a row reaches it.
             if let Ok(value) = values.and_then(|values| function.body.0(&values)) {
-                return Ok(Expr::Literal(value, function.returns).into());
+                return Ok(Expr::Literal(value, function.returns));
             }
         }
+        self.add_call(function.body, args, function.returns)
+    }
+
+    fn add_call(
+        &mut self,
+        body: FunctionBody,
+        args: Vec<Expr>,
+        ty: Type,
+    ) -> Result<Expr, SqlError> {
         let args = args.into_iter().map(|arg| Ok((self.new_column()?, arg)));
         let column = Computed {
             args: args.collect::<Result<_, SqlError>>()?,
             outer: Vec::new(),
-            kind: Computation::Call(function.body),
+            kind: Computation::Call(body),
         };
-        self.add_computed(column, function.returns).map(Term::from)
+        self.add_computed(column, ty)
     }
 
     pub(super) fn add_computed(&mut self, column: Computed, ty: Type) -> Result<Expr, SqlError> {
         let id = self.new_column()?;
+        if let Computation::Subquery(_, Quantifier::Scalar(output) | Quantifier::Array(output)) =
+            &column.kind
+        {
+            self.inherit_kind(id, [output]);
+        }
         self.computed.insert(id, column);
         Ok(Expr::Column(id, ty))
     }

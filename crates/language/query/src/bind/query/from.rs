@@ -82,6 +82,7 @@ impl Planner<'_> {
                 Preserved::Right => sides.swap_remove(1),
                 Preserved::Both => {
                     let id = self.new_column()?;
+                    self.inherit_kind(id, &sides);
                     coalesced.push((id, Expr::call(Operator::Coalesce, sides, ty)));
                     Expr::Column(id, ty)
                 }
@@ -196,7 +197,11 @@ impl Planner<'_> {
         let shows_row_id = schema == Some(WITH_ROW_ID);
         let schema = schema.filter(|_| !shows_row_id);
         let (source, columns, visible) = match self.environment.relation(schema, name)? {
-            Some(Relation::Table(table, columns)) => (Source::Table(table), columns, usize::MAX),
+            Some(Relation::Table(table, columns)) => {
+                let schema = table.split_once('.').map(|(schema, _)| schema);
+                self.may_have_names |= matches!(schema, Some("pg_catalog" | "information_schema"));
+                (Source::Table(table), columns, usize::MAX)
+            }
             Some(Relation::View(view)) => {
                 let (columns, visible) = (view.columns.clone(), view.visible_columns().len());
                 (Source::View(Selection::all(view).into()), columns, visible)
@@ -235,6 +240,7 @@ impl Planner<'_> {
         for output in &mut outputs {
             if !output.expr.as_column().is_some_and(|id| is_own(self, id)) {
                 let id = self.new_column()?;
+                self.inherit_kind(id, [&output.expr]);
                 let column = Expr::Column(id, output.expr.ty());
                 added.push((id, std::mem::replace(&mut output.expr, column)));
             }

@@ -69,7 +69,11 @@ impl<'p, 'a> Grouping<'p, 'a> {
         let mut ungrouped = input.defined();
         let keys = keys.into_iter().map(|key| match key.as_column() {
             Some(id) if ungrouped.remove(&id) => Ok((id, key)),
-            _ => Ok((planner.new_column()?, key)),
+            _ => {
+                let id = planner.new_column()?;
+                planner.inherit_kind(id, [&key]);
+                Ok((id, key))
+            }
         });
         Ok(Self {
             keys: keys.collect::<Result<_, SqlError>>()?,
@@ -123,7 +127,11 @@ impl<'p, 'a> Grouping<'p, 'a> {
                 args,
                 ..original.clone()
             };
-            self.planner.add_computed(copy, expr.ty())?
+            let copy = self.planner.add_computed(copy, expr.ty())?;
+            if let Some(id) = copy.as_column() {
+                self.planner.inherit_kind(id, [expr]);
+            }
+            copy
         };
         self.rewritten.push((id, done.clone()));
         Ok(done)

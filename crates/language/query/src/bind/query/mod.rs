@@ -12,6 +12,8 @@ mod expressions;
 mod from;
 mod grouping;
 mod grouping_sets;
+mod lists;
+mod object_ids;
 mod select;
 mod set_functions;
 mod set_operations;
@@ -19,13 +21,15 @@ mod subqueries;
 mod windows;
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use sqlparser::ast;
 
 pub(crate) use self::grouping_sets::{has_grouping_sets, without_grouping_sets};
+pub(crate) use self::lists::check_lists_of_view;
+use self::object_ids::Kind;
 use super::term::Term;
 use super::{MAX_DEPTH, MAX_WORK, Named, Scope};
 use crate::plan::{
@@ -46,7 +50,12 @@ pub(crate) fn bind_query(
     query: &ast::Query,
 ) -> Result<Query, SqlError> {
     let mut planner = Planner::new(environment);
-    let Bound { plan, outputs, .. } = planner.query(query)?;
+    let Bound {
+        plan, mut outputs, ..
+    } = planner.query(query)?;
+    for output in &mut outputs {
+        output.expr = planner.printed(output.expr.clone())?;
+    }
     Ok(Query {
         plan,
         columns: outputs.iter().map(Named::column).collect(),
@@ -66,7 +75,7 @@ pub(crate) fn infer_parameters(
     planner.parameters = Some(BTreeMap::new());
     planner.binds_list_first = true;
     if planner.query(query).is_err() {
-        // A select list may fail only for want of a parameter's value. WHERE still gives its types.
+        // If a select list fails for want of a parameter's value, WHERE still gives its types.
         let parameters = planner.parameters;
         planner = Planner::new(environment);
         planner.parameters = parameters;
@@ -92,6 +101,13 @@ struct Planner<'a> {
     parameters: Option<BTreeMap<usize, Rc<OnceCell<Type>>>>,
     /// Whether a select list is bound before WHERE, which is how PostgreSQL infers those types.
     binds_list_first: bool,
+    /// The columns that hold objects' ids, and the host's casts of such values so far.
+    kinds: BTreeMap<ColumnId, Kind>,
+    conversions: HashMap<(String, Expr), Expr>,
+    /// Whether some text so far may be of PostgreSQL's type `name`.
+    may_have_names: bool,
+    /// Whether the meaning of an IN list depends on which query its items come from.
+    has_nested_list: bool,
     computed: ComputedColumns,
     next_column: ColumnId,
     relations: usize,
@@ -121,7 +137,8 @@ struct Block {
     windows: Vec<Window>,
     set_calls: Vec<SetCall>,
     /// Computed columns by their text, so that one that is also in GROUP BY is seen to be the same.
-    repeats: Vec<(ast::Expr, Term)>,
+    /// Each comes with the number of times that it names a column of this block.
+    repeats: Vec<(ast::Expr, Term, usize)>,
 }
 
 /// Where an expression stands, and so which functions it may call besides scalar ones.
@@ -178,6 +195,10 @@ impl<'a> Planner<'a> {
             with: Vec::new(),
             parameters: None,
             binds_list_first: false,
+            kinds: BTreeMap::new(),
+            conversions: HashMap::new(),
+            may_have_names: false,
+            has_nested_list: false,
             computed: ComputedColumns::new(),
             next_column: 0,
             relations: 0,

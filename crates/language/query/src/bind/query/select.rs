@@ -116,12 +116,7 @@ impl Planner<'_> {
                 }
             };
             self.block.clause = Clause::OUTPUT;
-            // Only the outermost query's outputs are printed; the others may yet be compared.
-            let printed = match self.enclosing.len() {
-                1 => self.printed(written)?,
-                _ => None,
-            };
-            let term = printed.map_or_else(|| self.term(written), Ok)?;
+            let term = self.term(written)?;
             if let Term::Typed(expr) = &term {
                 expr.check_constants()?;
             }

@@ -117,6 +117,7 @@ impl Planner<'_> {
         } else {
             let value = self.scalar(Clause::of_rows(IN_FROM), &scalar_call(function, &args))?;
             let id = self.new_column()?;
+            self.inherit_kind(id, [&value]);
             columns.push(Expr::Column(id, value.ty()));
             scalars.push((id, value));
         }
@@ -180,6 +181,9 @@ impl Planner<'_> {
             function,
             args,
         };
+        if call.function == SetFunction::Unnest {
+            self.inherit_kind(call.column, &call.args);
+        }
         Ok((call, ty))
     }
 }

@@ -132,10 +132,11 @@ impl Planner<'_> {
         for name in names.take(width) {
             let terms = rows.iter_mut().filter_map(Iterator::next).collect();
             let (column, ty) = unify_results(terms, construct)?;
+            let id = self.new_column()?;
+            self.inherit_kind(id, &column);
             for (row, expr) in unified.rows.iter_mut().zip(column) {
                 row.push(expr);
             }
-            let id = self.new_column()?;
             unified.columns.push(id);
             let expr = Expr::Column(id, ty);
             unified.outputs.push(Named { name, expr });

@@ -97,6 +97,16 @@ impl Planner<'_> {
             return Ok(Expr::Column(*id, ty));
         }
         let id = self.new_column()?;
+        match &call.function {
+            WindowFunction::Shift { value, default, .. } => self.inherit_kind(id, [value, default]),
+            WindowFunction::NthValue(value, _) | WindowFunction::LastValue(value) => {
+                self.inherit_kind(id, [value]);
+            }
+            WindowFunction::Aggregate(measure) => {
+                self.inherit_kind(id, super::aggregates::passed_on(measure));
+            }
+            _ => {}
+        }
         self.block.windows[position].calls.push((id, call));
         Ok(Expr::Column(id, ty))
     }
@@ -275,6 +285,8 @@ impl Planner<'_> {
 
     fn frame_offset(&mut self, written: &ast::Expr, ty: Type) -> Result<Value, SqlError> {
         match self.constant(written, ty, FRAME_OFFSET)? {
+            // A parameter has no value while its type is inferred.
+            Value::Null if self.parameters.is_some() => Value::parse("0", ty),
             Value::Null => Err(SqlError::new("22004", "frame offset must not be null")),
             offset if offset < Value::parse("0", ty)? => {
                 Err(SqlError::new("22013", "frame offset must not be negative"))

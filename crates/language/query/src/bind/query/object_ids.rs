@@ -1,0 +1,152 @@
+//! The host's types that are held as an object's id and printed as its name, such as `regclass`.
+//!
+//! To the rest of the binder such a value is a BIGINT, so it is compared, sorted and grouped by its
+//! id. What it refers to is noted by column. It therefore always begins as a computed column, and is
+//! never folded into a constant. Whatever makes a new column from others calls
+//! [`Planner::inherit_kind`]. The name is looked up where the value becomes a text or a result.
+
+use std::rc::Rc;
+
+use sqlparser::ast;
+
+use super::Planner;
+use crate::bind::term::Term;
+use crate::plan::ColumnId;
+use crate::{ArrayFunction, Element, Expr, Operator, SqlError, TextFunction, Type, Value};
+
+/// What an id, or each id in an array, refers to.
+#[derive(Clone, PartialEq)]
+pub(super) enum Kind {
+    /// The objects of the type with this name.
+    Of(Rc<str>),
+    /// Ids of several types, or ids and numbers. PostgreSQL's choice among those depends on whether
+    /// a number is an `oid`, which is not known here, so it cannot be printed.
+    Mixed,
+}
+
+impl Planner<'_> {
+    /// Notes that the column `id` has the value of one of `sources`, or of an item of one, or is an
+    /// array of their values.
+    pub(super) fn inherit_kind<'e>(
+        &mut self,
+        id: ColumnId,
+        sources: impl IntoIterator<Item = &'e Expr>,
+    ) {
+        if !self.kinds.is_empty()
+            && let Some(kind) = self.common_kind(sources)
+        {
+            self.kinds.insert(id, kind);
+        }
+    }
+
+    fn kind(&self, expr: &Expr) -> Option<Kind> {
+        use ArrayFunction::{Concat, Construct, Subscript};
+        if !matches!(expr.ty(), Type::BigInt | Type::Array(Element::BigInt)) {
+            return None;
+        }
+        match expr {
+            Expr::Column(id, _) => self.kinds.get(id).cloned(),
+            Expr::Call(Operator::Case, args, _) => {
+                self.common_kind(args.chunks(2).filter_map(<[_]>::last))
+            }
+            Expr::Call(Operator::Array(Subscript), args, _) => self.common_kind(args.first()),
+            Expr::Call(
+                Operator::Coalesce
+                | Operator::Greatest
+                | Operator::Least
+                | Operator::Array(Construct | Concat),
+                args,
+                _,
+            ) => self.common_kind(args),
+            _ => None,
+        }
+    }
+
+    fn common_kind<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Kind> {
+        let values = values.into_iter();
+        let values = values.filter(|value| !matches!(value, Expr::Literal(Value::Null, _)));
+        let mut kinds = values.map(|value| self.kind(value));
+        let first = kinds.next()?;
+        match kinds.all(|kind| kind == first) {
+            true => first,
+            false => Some(Kind::Mixed),
+        }
+    }
+
+    /// The type of id that the host's function `name` gives, if it gives one.
+    pub(super) fn kind_given_by(&mut self, name: &str) -> Result<Option<Kind>, SqlError> {
+        let Some(ty) = name.strip_prefix("::").or(name.strip_prefix("to_")) else {
+            return Ok(None);
+        };
+        let is_printed = !self.overloads(&format!("::{ty}::text"))?.is_empty();
+        Ok(is_printed.then(|| Kind::Of(ty.into())))
+    }
+
+    /// `expr` itself or, if it is an id or an array of them, their names.
+    pub(super) fn printed(&mut self, expr: Expr) -> Result<Expr, SqlError> {
+        let ty = match self.kind(&expr) {
+            None => return Ok(expr),
+            Some(Kind::Of(ty)) => ty,
+            Some(Kind::Mixed) => {
+                return Err(SqlError::unsupported(
+                    "printing a regclass or the like that is mixed with another type, \
+                     without a cast to oid,",
+                ));
+            }
+        };
+        self.converted(&format!("::{ty}::text"), expr)
+    }
+
+    /// Makes the conversions in a term that has just been bound from `written` take account of ids.
+    pub(super) fn with_ids_converted(
+        &mut self,
+        written: &ast::Expr,
+        term: Term,
+    ) -> Result<Term, SqlError> {
+        let expr = match term {
+            Term::Typed(expr) if !self.kinds.is_empty() => expr,
+            other => return Ok(other),
+        };
+        // A cast to BIGINT has left the expression as it was, but it is now a plain number.
+        if matches!(written, ast::Expr::Cast { .. }) && self.kind(&expr).is_some() {
+            let cast = match expr.ty() {
+                Type::BigInt => "::oid",
+                _ => "::oid[]",
+            };
+            return self.converted(cast, expr).map(Term::from);
+        }
+        self.with_names(expr).map(Term::from)
+    }
+
+    /// Puts names in the place of the ids that `expr` turns into text.
+    fn with_names(&mut self, expr: Expr) -> Result<Expr, SqlError> {
+        let Expr::Call(operator, args, ty) = expr else {
+            return Ok(expr);
+        };
+        let prints = match operator {
+            Operator::Cast => ty.is_string() || ty == Type::Array(Element::Text),
+            Operator::Text(TextFunction::Join) | Operator::Array(ArrayFunction::ToText) => true,
+            _ => false,
+        };
+        let args = args.into_iter().map(|arg| match self.with_names(arg)? {
+            arg if prints => self.printed(arg),
+            arg => Ok(arg),
+        });
+        let mut args = args.collect::<Result<Vec<_>, _>>()?;
+        Ok(match operator {
+            Operator::Cast if args[0].ty() == ty => args.remove(0),
+            _ => Expr::Call(operator, args, ty),
+        })
+    }
+
+    /// The host's `cast` of `expr`. It is the same column each time, so that GROUP BY recognises it.
+    fn converted(&mut self, cast: &str, expr: Expr) -> Result<Expr, SqlError> {
+        let key = (cast.to_owned(), expr);
+        if let Some(known) = self.conversions.get(&key) {
+            return Ok(known.clone());
+        }
+        let converted = self.apply(cast, vec![key.1.clone().into()])?;
+        self.conversions.insert(key, converted.clone());
+        Ok(converted)
+    }
+}
