@@ -19,7 +19,7 @@ a timestamp here and a date in PostgreSQL. While types are inferred, the list no
 and for the definitions of windows, which PostgreSQL reads after `WHERE`.
 
 An item that needed a parameter's value, such as `date_trunc($1, at)` or a frame's `$1 PRECEDING`, used to end that pass, and could not be described. A NULL unit now gives NULL,
-as in PostgreSQL, and a frame's offset needs no value while types are inferred.
+as in PostgreSQL, and a frame's offset needs no value while a statement is only described.
 
 A string parameter was put in as a quoted constant whatever its type, so its trailing spaces counted beside a `TEXT` and not beside a `CHAR(n)`. One that ends in a space now keeps its type,
 and so does a `CHAR` that is repeated. A `CHAR` takes the length of its value.

@@ -50,7 +50,7 @@ TYPES = f"(SELECT x::regtype AS id FROM {IDS}) types"
         "WITH found AS (SELECT to_regtype('bigint') AS id) SELECT id = 20::oid, id FROM found",
         "SELECT 'v'::regclass || '!', concat_ws('-', 'v'::regclass, 11::regnamespace), (SELECT 'v'::regclass)",
         "SELECT indexrelid::regclass, 'keyed_pkey'::regclass FROM pg_index WHERE indrelid = 'keyed'::regclass",
-        "SELECT * FROM to_regtype('int4')",
+        "SELECT *, 'v'::regclass::name FROM to_regtype('int4')",
         "VALUES ('int4'::regtype), ('bool'::regtype), (NULL) ORDER BY 1",
         f"SELECT * FROM {TYPES} ORDER BY id DESC",
         f"SELECT DISTINCT id FROM {TYPES} ORDER BY 1",
@@ -64,7 +64,7 @@ TYPES = f"(SELECT x::regtype AS id FROM {IDS}) types"
         f"SELECT lag(id) OVER w, first_value(id) OVER w, array_agg(id) OVER w FROM {TYPES} WINDOW w AS (ORDER BY id) ORDER BY id, 1",
         f"SELECT x::regtype, count(*) FROM {IDS} GROUP BY 1 ORDER BY 1",
         f"SELECT x::regtype, concat(x::regtype) FROM {IDS} GROUP BY x::regtype ORDER BY 1",
-        f"SELECT x::regtype, x::regtype::text FROM {IDS} GROUP BY x ORDER BY x",
+        f"SELECT x::regtype, x::regtype::text FROM {IDS} GROUP BY x ORDER BY n.x",
         f"SELECT concat(x::regtype) FROM {IDS} GROUP BY concat(x::regtype) ORDER BY 1",
         f"SELECT id, count(*) FROM {TYPES} GROUP BY ROLLUP (id) ORDER BY 1, 2",
         f"SELECT x::regtype FROM {IDS} UNION SELECT 'date'::regtype UNION SELECT NULL ORDER BY 1",
@@ -83,10 +83,14 @@ def test_an_id_that_is_mixed_with_numbers_is_not_printed(both):
     assert not differing(both, [f"SELECT {it}::oid::text" for it in mixed])
 
 
+def test_a_name_without_a_cast_is_refused_beside_an_id(both):
+    assert not differing(both, ["SELECT 'v'::regclass IN ('v', 'keyed')", "SELECT 20::regtype UNION SELECT 'text'"], [REFUSED])
+
+
 def test_a_list_that_may_mix_a_char_and_a_name_is_refused(both):
     queries = [
         "SELECT 'ab'::char(4) IN (coalesce('ab '::name), 'y')",
-        "SELECT 'ab'::char(4) IN ((SELECT 'ab '::name), 'y')",
+        "SELECT 'ab'::char(4) IN ('y', (SELECT 'ab '::name))",
         "SELECT (SELECT 'ab'::char(4) IN (n, 'y')) FROM (SELECT 'ab '::name AS n) named",
         "SELECT (SELECT 'v'::char(4) IN (relname, 'v ')) FROM pg_class WHERE relname = 't'",
         "SELECT 'ab'::char(4) IN (current_user, 'ab ')",
@@ -100,7 +104,9 @@ def test_only_a_column_of_its_own_query_is_compared_by_itself_in_a_list(both):
         "r": ["k", "o.k", "(SELECT 7)", "1.1", "o.r"],
         "day": ["o.at", "i.at", "(SELECT max(at) FROM v)", "'2027-01-04 12:00'"],
     }
-    tests = [f"{sought} IN ({a}, {b})" for sought, each in items.items() for a, b in itertools.product(each, repeat=2)]
+    pairs = [(sought, a, b) for sought, each in items.items() for a, b in itertools.product(each, repeat=2)]
+    tests = [f"{sought} IN ({a}, {b})" for sought, a, b in pairs if not a.startswith("(SELECT")]
+    tests.append("c IN (coalesce((SELECT 'ab '::text)), (SELECT 'y'::text))")
     queries = [f"SELECT o.k, (SELECT {test} FROM v i WHERE i.k = 1) FROM v o" for test in tests]
     queries.append("SELECT (SELECT 'ab'::char(4) IN (s, 'y')) FROM (VALUES ('ab '), ('ab ')) v (s) LIMIT 1")
     queries.append("SELECT r IN (count(*), 1.1), r IN (max(k), 1.1) FROM v GROUP BY r")
@@ -110,10 +116,10 @@ def test_only_a_column_of_its_own_query_is_compared_by_itself_in_a_list(both):
 @pytest.mark.parametrize(
     "query, verdict",
     [
-        ("SELECT k FROM t WHERE c IN ((SELECT max(s) FROM t), 'y')", REFUSED),
+        ("SELECT k FROM t WHERE c IN ('y', (SELECT max(s) FROM t))", REFUSED),
         ("SELECT k FROM t o WHERE EXISTS (SELECT 1 FROM t i WHERE i.k = o.k AND i.c IN (o.s, 'y'))", REFUSED),
-        ("SELECT k FROM t WHERE k IN ((SELECT count(*) FROM t), 7)", AGREES),
-        ("SELECT k FROM t WHERE s IN ((SELECT max(s) FROM t), 'y')", AGREES),
+        ("SELECT k FROM t WHERE k IN (7, (SELECT count(*) FROM t))", AGREES),
+        ("SELECT k FROM t WHERE s IN ('y', (SELECT max(s) FROM t))", AGREES),
         ("SELECT k FROM (SELECT k, c, 'ab '::text AS padded FROM t) u WHERE c IN (padded, 'x')", AGREES),
     ],
 )

@@ -322,18 +322,29 @@ impl Client {
             let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
             state.await?.replacement_outcome(id).transpose()?;
         }
-        let built = [&defined.view, &defined.existing_view, &defined.resumed];
-        if let Some(view) = built.into_iter().flatten().next() {
+        if let Some(view) = defined.view.as_ref().or(defined.resumed.as_ref()) {
             self.until_built(view, defined.view.is_some()).await?;
-        }
-        // IF NOT EXISTS may have waited for a view whose own CREATE has failed since.
-        if let Some(view) = &defined.existing_view
-            && self.catalog().view(&view.name).is_none()
-        {
-            let message = format!("view \"{}\" was dropped before it could be read", view.name);
-            return Err(SqlError::new("55000", message));
+        } else if let Some(view) = &defined.existing_view {
+            self.until_name_is_built(view.clone()).await?;
         }
         Ok(defined)
+    }
+
+    /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop
+    /// it, and another may then take its name.
+    async fn until_name_is_built(&self, mut view: Arc<View>) -> Result<(), SqlError> {
+        loop {
+            self.until_built(&view, false).await?;
+            match self.catalog().view(&view.name) {
+                Some(named) if named.id == view.id => return Ok(()),
+                Some(named) => view = named.clone(),
+                None => {
+                    let message =
+                        format!("view \"{}\" was dropped before it could be read", view.name);
+                    return Err(SqlError::new("55000", message));
+                }
+            }
+        }
     }
 
     /// Waits, for a definition that is in the log, until the state satisfies `holds`.

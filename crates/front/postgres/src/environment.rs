@@ -35,6 +35,7 @@ pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     pub catalog: Option<Arc<Catalog>>,
     pub moment: Option<Moment>,
+    is_only_described: bool,
     now_micros: i64,
     need: Cell<Option<Need>>,
 }
@@ -45,6 +46,7 @@ impl<'a> Context<'a> {
             settings,
             catalog: None,
             moment: None,
+            is_only_described: false,
             now_micros: micros_since_epoch(now),
             need: Cell::new(None),
         }
@@ -54,6 +56,7 @@ impl<'a> Context<'a> {
     pub fn without_version(settings: &'a Settings, now: SystemTime) -> Self {
         Self {
             moment: Some(Moment::default()),
+            is_only_described: true,
             ..Self::new(settings, now)
         }
     }
@@ -158,6 +161,10 @@ impl Environment for Context<'_> {
             None => system::table(&qualified).map(|table| table.columns()),
         };
         Ok(columns.map(|columns| Relation::Table(qualified, columns)))
+    }
+
+    fn lacks_parameters(&self) -> bool {
+        self.is_only_described
     }
 
     fn functions(&self, name: &str) -> Result<Vec<HostFunction>, SqlError> {

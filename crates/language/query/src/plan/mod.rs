@@ -113,6 +113,11 @@ pub trait Environment {
     fn functions(&self, _name: &str) -> Result<Vec<HostFunction>, SqlError> {
         Ok(Vec::new())
     }
+
+    /// Whether the query is bound only to learn its types, with NULL in the place of each parameter.
+    fn lacks_parameters(&self) -> bool {
+        false
+    }
 }
 
 /// Something that FROM can name.

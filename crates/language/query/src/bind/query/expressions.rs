@@ -233,7 +233,10 @@ impl Planner<'_> {
         if self.overloads(name)?.is_empty() {
             return Ok(None);
         }
-        let args = self.terms_in(self.block.clause, args)?;
+        let mut args = self.terms_in(self.block.clause, args)?;
+        if let ("::name", [Term::Typed(value)]) = (name, &mut args[..]) {
+            *value = self.printed(value.clone())?;
+        }
         let mut expr = self.apply(name, args)?;
         self.may_have_names |= expr.ty().element().unwrap_or(expr.ty()) == Type::Text;
         if let Some(kind) = self.kind_given_by(name)? {

@@ -52,7 +52,9 @@ pub(crate) fn bind_query(
     let mut planner = Planner::new(environment);
     let Bound {
         plan, mut outputs, ..
-    } = planner.query(query)?;
+    } = planner
+        .query(query)
+        .map_err(|error| planner.about_ids(error))?;
     for output in &mut outputs {
         output.expr = planner.printed(output.expr.clone())?;
     }

@@ -12,7 +12,7 @@ use sqlparser::ast;
 use super::Planner;
 use crate::bind::term::Term;
 use crate::plan::ColumnId;
-use crate::{ArrayFunction, Element, Expr, Operator, SqlError, TextFunction, Type, Value};
+use crate::{ArrayFunction, Element, Expr, Operator, SqlError, TextFunction, Type, Value, syntax};
 
 /// What an id, or each id in an array, refers to.
 #[derive(Clone, PartialEq)]
@@ -97,6 +97,18 @@ impl Planner<'_> {
         self.converted(&format!("::{ty}::text"), expr)
     }
 
+    /// A quoted constant beside an id is read as a BIGINT, where PostgreSQL may look it up as a name.
+    pub(super) fn about_ids(&self, error: SqlError) -> SqlError {
+        if self.kinds.is_empty() || error.code != "22P02" || !error.message.contains("type bigint")
+        {
+            return error;
+        }
+        SqlError::unsupported(format_args!(
+            "a quoted name without a cast beside a regclass or the like ({})",
+            error.message
+        ))
+    }
+
     /// Makes the conversions in a term that has just been bound from `written` take account of ids.
     pub(super) fn with_ids_converted(
         &mut self,
@@ -107,8 +119,15 @@ impl Planner<'_> {
             Term::Typed(expr) if !self.kinds.is_empty() => expr,
             other => return Ok(other),
         };
-        // A cast to BIGINT has left the expression as it was, but it is now a plain number.
-        if matches!(written, ast::Expr::Cast { .. }) && self.kind(&expr).is_some() {
+        // These pass the id on as it is, but as a plain number.
+        let gives_number = match written {
+            ast::Expr::Cast { .. } => true,
+            ast::Expr::Function(call) => {
+                syntax::name_in("pg_catalog", &call.name).is_ok_and(|name| name == "nullif")
+            }
+            _ => false,
+        };
+        if gives_number && self.kind(&expr).is_some() {
             let cast = match expr.ty() {
                 Type::BigInt => "::oid",
                 _ => "::oid[]",

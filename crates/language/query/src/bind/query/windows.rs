@@ -285,8 +285,7 @@ impl Planner<'_> {
 
     fn frame_offset(&mut self, written: &ast::Expr, ty: Type) -> Result<Value, SqlError> {
         match self.constant(written, ty, FRAME_OFFSET)? {
-            // A parameter has no value while its type is inferred.
-            Value::Null if self.parameters.is_some() => Value::parse("0", ty),
+            Value::Null if self.environment.lacks_parameters() => Value::parse("0", ty),
             Value::Null => Err(SqlError::new("22004", "frame offset must not be null")),
             offset if offset < Value::parse("0", ty)? => {
                 Err(SqlError::new("22013", "frame offset must not be negative"))
