@@ -10,7 +10,8 @@ use sqlparser::ast::{
 
 use super::split::{Split, item_expr, listed};
 use super::{Lowering, parse, quoted, tree};
-use crate::bind::AggregateCall;
+use crate::bind::{AggregateCall, bind_query};
+use crate::catalog::Names;
 use crate::compile::rank_call;
 use crate::{SqlError, position_or_push, syntax};
 
@@ -25,6 +26,7 @@ impl Lowering<'_> {
         let items = items.filter_map(|(place, item)| Some((place, item_expr(item)?)));
         let windowed = Vec::from_iter(items.filter(|(_, expr)| has_window(*expr)));
         if windowed.is_empty() {
+            self.drop_order_by_windows(query)?;
             return Ok(false);
         }
         let mut rewriter = Rewriter {
@@ -52,6 +54,30 @@ impl Lowering<'_> {
         *query = parse(&format!("SELECT {distinct} {list} FROM {rows}{joins}"))?;
         self.query(query)?;
         Ok(true)
+    }
+
+    /// A view has no order, so a window that only sorts need only be valid. An ORDER BY that makes
+    /// another call stays, since an aggregate or a function that returns a set would change the rows.
+    fn drop_order_by_windows(&self, query: &mut ast::Query) -> Result<(), SqlError> {
+        let makes_other_call = |term: &ast::OrderByExpr| {
+            let found = ast::visit_expressions(term, |expr| match expr {
+                ast::Expr::Function(call) if call.over.is_none() => ControlFlow::Break(()),
+                _ => ControlFlow::Continue(()),
+            });
+            found.is_break()
+        };
+        let terms = syntax::order_by(query)?;
+        let has_named_windows =
+            matches!(&*query.body, SetExpr::Select(select) if !select.named_window.is_empty());
+        if terms.iter().any(|term| has_window(&term.expr))
+            && !(terms.iter().any(makes_other_call)
+                || has_named_windows
+                || syntax::is_limited(query))
+        {
+            bind_query(&Names::new(self.catalog), query)?;
+            query.order_by = None;
+        }
+        Ok(())
     }
 }
 
