@@ -119,6 +119,7 @@ mod tests {
     fn cells_that_are_being_replaced_do_not_keep_their_replacements_waiting() {
         let has_room = |leaving_bytes| {
             let footprint = Footprint {
+                statement_bytes: 0,
                 view: 0,
                 state_bytes: 300,
                 leaving_bytes,
