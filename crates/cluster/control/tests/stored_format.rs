@@ -12,7 +12,7 @@ use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
 
 /// The format's number, and the checksums of the entries below and of a snapshot taken after them.
-const PINNED: (u8, u32, u32) = (24, 3899726664, 725522);
+const PINNED: (u8, u32, u32) = (25, 4187953184, 2832225056);
 
 const POSITION: Position = Position {
     offset: 3,
