@@ -139,6 +139,20 @@ fn write_timestamp(f: &mut fmt::Formatter<'_>, micros: i64, zone: &str) -> fmt::
     })
 }
 
+impl Value {
+    /// False for a date or a time beyond the calendar's 262,000 years, which only a binary form can carry.
+    pub fn is_in_calendar(&self) -> bool {
+        let days = match *self {
+            Self::Date(days) => days,
+            Self::Timestamp(micros) | Self::TimestampTz(micros) => {
+                micros.div_euclid(86_400_000_000) as i32
+            }
+            _ => return true,
+        };
+        NaiveDate::from_epoch_days(days).is_some()
+    }
+}
+
 fn write_day(
     f: &mut fmt::Formatter<'_>,
     days: i32,

@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, Decimal128Array, PrimitiveArray, new_null_array,
+    Array, ArrayRef, ArrowNumericType, ArrowPrimitiveType, AsArray, Decimal128Array,
+    PrimitiveArray, new_null_array,
 };
+use arrow::compute::{max, min};
 use arrow::datatypes::{
     DataType, Date32Type, Date64Type, Decimal32Type, Decimal64Type, Decimal128Type, Float32Type,
     Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
     TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType, UInt8Type, UInt16Type,
     UInt32Type, UInt64Type,
 };
-use skewproof_query::{Column, Type};
+use skewproof_query::{Column, Type, Value};
 
 use super::exact::Exact;
 use super::parsed::Parsed;
@@ -22,6 +24,30 @@ const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 
 /// `array` as the type of `column`.
 pub fn convert(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
+    let array = retype(array, column)?;
+    let beyond = match column.ty {
+        Type::Date => first_beyond_calendar::<Date32Type>(&array, Value::Date),
+        Type::Timestamp | Type::TimestampTz => {
+            first_beyond_calendar::<TimestampMicrosecondType>(&array, Value::Timestamp)
+        }
+        _ => None,
+    };
+    match beyond {
+        Some(row) => Err(Rejection::mismatch(column, "a time beyond the calendar").at_row(row)),
+        None => Ok(array),
+    }
+}
+
+fn first_beyond_calendar<T: ArrowNumericType>(
+    array: &ArrayRef,
+    value: fn(T::Native) -> Value,
+) -> Option<usize> {
+    let times = array.as_primitive_opt::<T>()?;
+    let is_beyond = |time: Option<T::Native>| time.is_some_and(|it| !value(it).is_in_calendar());
+    (is_beyond(min(times)) || is_beyond(max(times))).then(|| times.iter().position(is_beyond))?
+}
+
+fn retype(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
     let found = array.data_type();
     refuse_zero_bytes(&array, column)?;
     // These types take fewer values than their Arrow types do.

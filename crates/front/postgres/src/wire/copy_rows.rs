@@ -19,7 +19,7 @@ pub(super) struct RowReader {
     /// How much of `unread` is known to hold no line's end, and whether that ends inside quotes.
     scanned: (usize, bool),
     awaits_header: bool,
-    /// Whether the marker that ends the data has been read. Anything after it is ignored.
+    /// Whether the marker that ends the data has been read. Any text after it is ignored.
     has_ended: bool,
     is_closed: bool,
 }
@@ -42,7 +42,7 @@ impl RowReader {
             let why = format!("a row of COPY may take at most {} MiB", MAX_ROW_BYTES >> 20);
             return Err(SqlError::new("54000", why));
         }
-        if !self.has_ended {
+        if !self.has_ended || self.format.binary {
             self.unread.extend_from_slice(data);
         }
         Ok(())
@@ -64,7 +64,11 @@ impl RowReader {
         }
         while let Some(line) = self.next_line()? {
             let line = line.strip_suffix(b"\n").unwrap_or(&line);
-            let line = line.strip_suffix(b"\r").unwrap_or(line);
+            let is_escaped = |before: &[u8]| {
+                let backslashes = before.iter().rev().take_while(|byte| **byte == b'\\');
+                !self.format.csv && backslashes.count() % 2 == 1
+            };
+            let line = (line.strip_suffix(b"\r").filter(|it| !is_escaped(it))).unwrap_or(line);
             if line == b"\\." {
                 self.has_ended = true;
             } else if !std::mem::take(&mut self.awaits_header) {
@@ -115,8 +119,11 @@ impl RowReader {
 
     fn next_binary_row(&mut self) -> Result<Option<Vec<Field>>, SqlError> {
         let mut rest = &self.unread[..];
-        if self.has_ended || (rest.is_empty() && !self.awaits_header) {
+        if rest.is_empty() && !self.awaits_header {
             return Ok(None);
+        }
+        if self.has_ended {
+            return Err(malformed("received copy data after EOF marker"));
         }
         if self.awaits_header && !rest.iter().zip(BINARY_SIGNATURE).all(|(a, b)| a == b) {
             return Err(malformed("COPY file signature not recognized"));
@@ -132,7 +139,10 @@ impl RowReader {
         let left = rest.len();
         self.unread.advance(self.unread.len() - left);
         (self.awaits_header, self.has_ended) = (false, row.is_none());
-        Ok(row)
+        match row {
+            None => self.next_binary_row(),
+            row => Ok(row),
+        }
     }
 }
 

@@ -29,6 +29,12 @@ impl Binder<'_> {
                 .map(Term::from),
             Written::Value(literal) => literals::literal(&literal.value),
             Written::TypedString(typed) if !typed.uses_odbc_syntax => {
+                // Here alone, a CHAR with no length is as long as its text.
+                let is_char = matches!(
+                    typed.data_type,
+                    ast::DataType::Char(None) | ast::DataType::Character(None)
+                );
+                syntax::refuse([(is_char, "a constant of type CHAR with no length")])?;
                 literals::literal(&typed.value.value)?.cast(&typed.data_type)
             }
             Written::Interval(interval) => self.interval(interval),

@@ -71,7 +71,8 @@ pub(super) fn is_plain(insert: &ast::Insert) -> bool {
         true => ControlFlow::Break(()),
         false => ControlFlow::Continue(()),
     });
-    rows(insert).is_some() && search.is_continue()
+    let has_with = insert.source.as_ref().is_some_and(|it| it.with.is_some());
+    rows(insert).is_some() && !has_with && search.is_continue()
 }
 
 /// The query that gives the values, unless the statement [is plain](is_plain).
@@ -158,7 +159,16 @@ fn convert_for(column: &Column, value: &mut ast::Expr) -> Result<(), SqlError> {
 }
 
 fn refuse_clauses(insert: &ast::Insert) -> Result<(), SqlError> {
+    (insert.source.as_deref()).map_or(Ok(()), syntax::refuse_foreign_clauses)?;
     syntax::refuse([
+        (
+            insert.partitioned.is_some() || !insert.after_columns.is_empty(),
+            "INSERT ... PARTITION",
+        ),
+        (
+            insert.ignore || insert.priority.is_some(),
+            "INSERT IGNORE, or with a priority",
+        ),
         (insert.on.is_some() || insert.or.is_some(), "ON CONFLICT"),
         (
             insert.returning.is_some() || insert.output.is_some(),
@@ -177,7 +187,9 @@ fn rows(insert: &ast::Insert) -> Option<Vec<&[ast::Expr]>> {
         return Some(vec![&[]]);
     };
     match &*source.body {
-        ast::SetExpr::Values(values) if !syntax::is_limited(source) => {
+        ast::SetExpr::Values(values)
+            if !syntax::is_limited(source) && source.order_by.is_none() =>
+        {
             Some(values.rows.iter().map(|row| &row.content[..]).collect())
         }
         _ => None,
