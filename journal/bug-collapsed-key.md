@@ -13,7 +13,8 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
   They repeat it, so nothing depends on what one coordinator remembers. A coordinator [waits for the samples](../crates/cluster/coordinator/src/stored.rs) of a large view before it plans.
 - The planner [routes the samples through every candidate](../crates/engine/hypercube/src/planner/storage.rs), and adds splits for the values that would crowd a cell.
   It does not propose a plan that is predicted to make the fullest cell half as large again, or to take it past 80% of its room. A cell that is past that already may not grow by over 5%.
-  Cells of under 50,000 rows, and reliefs of hot keys, are held only to the rule about room. A plan for fewer workers is always made, and is the emptiest that was found if the usual one is crowded.
+  Cells of under 50,000 rows, and reliefs of hot keys, are held only to the rule about room. For ten minutes after a move for memory, no plan may make the fullest cell over 5% fuller,
+  except a relief that leaves it under 60% of its room. A plan for fewer workers is always made, and is the emptiest that was found if the usual one is crowded.
 - While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/width.rs) is widened for it,
   and no view is narrowed to fewer workers than have memory for it.
 - A new view's first plan is a guess, which could put a quiet key of its history on one worker. Its cells are now sampled once they take a quarter of the limit. If they fill a worker, the backfill
@@ -22,11 +23,14 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
 
 **The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a new view take one worker to twice its limit,
 and resumes a view that such a key had suspended.
-The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit.
+The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit, and soon after a move for memory.
 
 **The cost.** The format of messages is now 16; nothing stored has changed. Each sampled cell sends every coordinator 128 to about 1,000 rows of fingerprints every 4 s, or twice a second while it grows fast.
+A sample hashes each long value once, and has fewer rows if they would hold over 16 MiB of text.
 A coordinator that has just started makes no plan for a large view for up to 4 s, or 10 s if samples are lost. A shape that suits the traffic is now refused if it would copy too many stored rows,
 so such a view may copy more of its traffic than before.
 
 **What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is spread only by `RESUME`.
+So a new one whose history has a quiet key too large for one worker is suspended at once, or its `CREATE` fails. Created as critical, it is spread.
+[`test_known_issues_stored_rows.py`](../tests/test_known_issues_stored_rows.py) shows this, and is expected to fail.
 A value that is split for its stored rows alone is listed for a few seconds as a heavy hitter named `(unknown)`.

@@ -208,8 +208,10 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
         eventually(lambda: cluster.sql("SELECT sum(state_bytes) FROM skewproof.workers")[0][0] < sizes[-1][0] / 10)
 
     for sequences, now, rows in versions:
-        assert len(rows) > RATE / 20
         assert rows == feed.answer(sequences, now)
+        # The range empties if the input falls some 5 s behind the clock, as it does on an overloaded host.
+        behind = {name: now.timestamp() - feed.due(sequences.get(name, 0) // size) for name, size in PER_TICK.items()}
+        assert len(rows) > RATE / 20, f"the version is exact, but its input is behind by these seconds: {behind}"
     assert any("recovering" in reason for reason in reasons), reasons
     assert any("recovering" not in reason and "evening" not in reason for reason in reasons), reasons
 

@@ -12,6 +12,7 @@ from stalls import csv
 
 TASKS = "SELECT u.job, u.task, count(*) FROM usage u JOIN jobs j ON j.job = u.job GROUP BY 1, 2"
 LIMIT_MIB = 8
+RESIZE_SECONDS = 30
 
 
 def settled_mib(cluster, workers):
@@ -63,14 +64,15 @@ def test_more_workers_do_not_gather_a_large_quiet_key_on_one(tmp_path):
         send("machines", "machine", [-1])
         send("usage", "machine,job", ["-1,-1"])
         cluster.await_rows("SELECT machine FROM v WHERE job = -1", [(-1,)])
-        spread = eventually(spread_state)
+        spread = eventually(spread_state, RESIZE_SECONDS)
         for _ in range(50):
             feed()
         add_workers(cluster, 2)
-        eventually(lambda: feed() or settled_mib(cluster, 6))
+        in_use = "SELECT count(*) FROM skewproof.workers WHERE cells > 0"
+        eventually(lambda: feed() or cluster.sql(in_use) == [(6,)], RESIZE_SECONDS)
         for _ in range(30):
             feed()
-        fullest = eventually(lambda: feed() or settled_mib(cluster, 6))[-1]
+        fullest = eventually(lambda: settled_mib(cluster, 6), RESIZE_SECONDS)[-1]
         assert fullest <= spread[-1], f"the fullest worker holds more than it did of {spread} MiB"
 
 
@@ -132,13 +134,16 @@ def unless_suspended():
 def test_a_view_that_one_quiet_key_had_suspended_is_spread_when_it_is_resumed(tmp_path):
     with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
         create_streams(cluster)
+        # A second view lets the first be suspended at any time.
+        cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM jobs")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
+        # The view misses the job's traffic, so the first RESUME puts the whole job on one worker.
+        cluster.sql("ALTER MATERIALIZED VIEW v SET (memory_limit = '1 B')")
+        cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'v'", [("suspended",)])
         tasks = 200_000
         for first in range(0, tasks, 20_000):
             add_tasks(cluster, first, 20_000)
-        # A second view lets the first be suspended at any time.
-        cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM jobs")
-        with unless_suspended():
-            cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
+        cluster.sql("ALTER MATERIALIZED VIEW v SET (memory_limit = 'none')")
 
         def is_spread():
             with unless_suspended():

@@ -1,7 +1,8 @@
 //! The planner on views that store much which their traffic does not show.
 
 use skewproof_hypercube::{
-    JoinGraph, Partitioning, Plan, Planner, Routes, Situation, StoredCell, StoredRows, Traffic,
+    CellLoad, JoinGraph, Partitioning, Plan, Planner, Routes, Situation, StoredCell, StoredRows,
+    Traffic,
 };
 
 const TICK_MS: u64 = 250;
@@ -36,6 +37,8 @@ struct View {
     workers: usize,
     stored: Rows,
     limit_rows: Option<u64>,
+    /// What the workers report of the cells. Without it, the planner takes the view to be small.
+    loads: Vec<CellLoad>,
     now_ms: u64,
     moves: Vec<String>,
 }
@@ -56,6 +59,7 @@ impl View {
             workers,
             stored: large_job(0),
             limit_rows: None,
+            loads: Vec::new(),
             now_ms: 0,
             moves: Vec::new(),
         };
@@ -116,7 +120,7 @@ impl View {
             let situation = Situation {
                 plan: &self.plan,
                 workers: self.workers,
-                cells: &[],
+                cells: &self.loads,
             };
             let (planner, now_ms) = (&mut self.planner, self.now_ms);
             let for_memory = is_refused.then(|| planner.propose_for_memory(now_ms, &situation));
@@ -197,4 +201,24 @@ fn a_hot_value_is_still_spread_beside_a_quiet_one_near_the_limit() {
     view.run(10, Some(&hot));
     assert!(view.most_in_a_cell(&hot) < 4500, "{:?}", view.moves);
     assert!(view.fullest() < 115_000, "{:?}", view.moves);
+}
+
+#[test]
+fn a_hot_value_is_spread_soon_after_a_move_for_memory_if_there_is_plenty_of_room() {
+    for hot_job in 1..=4 {
+        let mut view = View::fitted_to(&small_jobs(), 4);
+        (view.stored, view.limit_rows) = (large_job(8000), Some(800_000));
+        // Spreading one of these jobs copies its rows, and so makes the fullest cell fuller.
+        view.stored[1] = vec![(0..4800).map(|row| 1 + row % 12).collect()];
+        view.run(10, None);
+        assert_eq!(view.moves.len(), 1, "{:?}", view.moves);
+        let large = CellLoad {
+            stored_rows: view.fullest(),
+            ..CellLoad::default()
+        };
+        (view.loads, view.limit_rows) = (vec![large; 4], Some(2_000_000));
+        let hot = rows(0, 2000, (0..8000).map(|machine| (machine, hot_job)));
+        view.run(10, Some(&hot));
+        assert!(view.most_in_a_cell(&hot) < 4500, "{:?}", view.moves);
+    }
 }

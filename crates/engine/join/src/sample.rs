@@ -1,16 +1,23 @@
 //! An even sample of a cell's stored rows, from which the planner learns where a plan would put them.
 
+use std::collections::BTreeMap;
+
 use skewproof_hypercube::StoredRows;
 use skewproof_query::Value;
 
-use crate::{Cell, routed_by};
+use crate::{Cell, routed_by, word::is_plain};
+
+/// A sample is thinned until its part of the cell's text is about this large, since that is hashed.
+const MAX_TEXT_BYTES: usize = 16 << 20;
 
 impl Cell {
-    /// About `wanted` of the stored rows. It takes time for those rows alone, however large the cell is.
+    /// About `wanted` of the stored rows, or fewer if they are very wide. It takes time for those
+    /// rows alone, however large the cell is.
     pub fn sample(&self, wanted: usize) -> StoredRows {
         let aliases = 0..self.program.view.aliases.len();
         let slots = |alias| self.table(alias).rows.len() as usize;
         let step = (aliases.clone().map(slots).sum::<usize>() / wanted.max(1)).max(1);
+        let step = step.max(self.dictionary.bytes() / MAX_TEXT_BYTES);
         StoredRows {
             step: step as u64,
             aliases: aliases.map(|it| self.sample_alias(it, step)).collect(),
@@ -30,12 +37,19 @@ impl Cell {
         let width = relation.layout.width();
         rows.retain(|row| !row.after(relation.place).first(width).is_zero());
         let fingerprints = |variable| {
-            let column = input.keys.binary_search(&variable).ok();
-            let value = |words: &[u64]| match column {
-                Some(at) => self.dictionary.boxes().value(words[at], input.types[at]),
-                None => Value::Null,
+            let Ok(at) = input.keys.binary_search(&variable) else {
+                return vec![Value::Null.fingerprint(&view.seed); rows.len()];
             };
-            Vec::from_iter((rows.iter()).map(|row| value(row.words).fingerprint(&view.seed)))
+            let value = |word| self.dictionary.boxes().value(word, input.types[at]);
+            // Many rows may share one long value, which is hashed only once.
+            let mut hashed = BTreeMap::new();
+            let fingerprint = |word| match is_plain(word) {
+                true => value(word).fingerprint(&view.seed),
+                false => {
+                    *(hashed.entry(word)).or_insert_with(|| value(word).fingerprint(&view.seed))
+                }
+            };
+            Vec::from_iter(rows.iter().map(|row| row.words[at]).map(fingerprint))
         };
         routed_by(view, alias).map(fingerprints).collect()
     }

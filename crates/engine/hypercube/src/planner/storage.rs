@@ -12,7 +12,7 @@
 //! **Why plans do not flap.** Stored rows cause a move only at the memory limit, and only to a
 //! clearly emptier cell. Traffic never causes a move that is predicted to come near that limit. In
 //! case that prediction is wrong, traffic may not fill the fullest cell at all for a while after a
-//! move for memory.
+//! move for memory, except to relieve a hot value well below the limit.
 
 use super::{
     Planner, Proposal, Situation,
@@ -36,6 +36,8 @@ const USABLE_ROOM: f64 = 0.8;
 const MIN_GAIN: f64 = 1.1;
 /// After a move for memory, traffic may not make the fullest cell fuller for this long.
 const CAUTION_MS: u64 = 600_000;
+/// Even then, a relief may fill the fullest cell up to this part of its capacity.
+const AMPLE_CAPACITY: f64 = 0.75;
 /// The time before a search that found no plan is repeated.
 const RETRY_MS: u64 = 2000;
 /// The least time between two moves for memory, unless the number of workers changes. It doubles
@@ -197,9 +199,10 @@ impl Planner {
     }
 
     /// The same for a relief. A hot value must be spread even if that copies many of its rows, so
-    /// only the memory limit counts.
+    /// only the memory limit counts. Caution does not hold it back far from that limit.
     pub(super) fn has_room_for_relief(&self, plan: &Plan) -> bool {
-        self.stays_within(plan, f64::INFINITY)
+        let is_ample = |it: &Storage| self.fullest(it, plan) <= it.capacity * AMPLE_CAPACITY;
+        self.stays_within(plan, f64::INFINITY) || self.storage.as_ref().is_some_and(is_ample)
     }
 
     fn stays_within(&self, plan: &Plan, growth: f64) -> bool {

@@ -217,3 +217,12 @@ fn keys_with_one_hash_stay_apart() {
             .all(|&a| count(&grouped, 1, &[Value::Int(a)]) == 2)
     );
 }
+
+#[test]
+fn a_sample_of_very_wide_rows_is_thinner() {
+    let mut cell = cell("SELECT t, COUNT(*) FROM s0 GROUP BY t");
+    let wide = |a| (a, format!("{a}{}", "x".repeat(1 << 20)));
+    insert(&mut cell, 0, (0..64).map(wide));
+    let sample = cell.sample(128);
+    assert_eq!((sample.step, sample.aliases[0][0].len()), (4, 16));
+}
