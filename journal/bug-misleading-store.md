@@ -12,6 +12,7 @@ A blob counted as lost if two of its objects were missing or wrong in two reads,
 - The leader [brings the marker up to date](../crates/cluster/coordinator/src/marker.rs) only in a store that was given the archives, and some kept checkpoint of every view that has a verified one. So a store that has lost
   only its last writes is accepted, and the checkpoint before them is used.
 - The marker does not go back when checkpoints are discarded. At first it did, and seed 22 of the simulator's `expiry` waited for ever for a lost one.
+- A store on several servers is as recent as its oldest marker, and has none if one server's is not intact. At first their bytes were compared, so an error page that sorted after the marker's text went unnoticed.
 - The same two objects must be lost in nine reads, between two reads of the marker.
 
 ## The test

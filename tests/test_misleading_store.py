@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, eventually, patiently
-from test_checkpoints import QUICK, Counts, checkpoints, coordinator_output, objects
+from test_checkpoints import QUICK, Counts, checkpoints, content, coordinator_output, objects
 
 
 @pytest.mark.parametrize("fault", ["an old snapshot", "one answer for every object"])
@@ -20,19 +20,24 @@ def test_nothing_is_given_up_while_the_store_misleads_a_recovery(tmp_path, fault
         shutil.copytree(own, wrong)
         if fault == "an old snapshot":
             cluster.start()
-            counts.await_checkpoints(6)
+            # The janitor renews the marker. Once it has verified newer checkpoints, the snapshot's are dropped.
+            for _ in range(3):
+                marker = content(own / "cluster")
+                counts.await_checkpoints(2)
+                eventually(lambda: content(own / "cluster") != marker)
             cluster.crash()
         else:
             for path in wrong.iterdir():
                 path.write_text("<html>Down for maintenance</html>")
         own.rename(right)
-        wrong.rename(own)
+        # A link is replaced in one step, so no node can make a new folder in between.
+        own.symlink_to(wrong)
+        (tmp_path / "link").symlink_to(right)
         said_before = len(coordinator_output(cluster))
         with ThreadPoolExecutor() as pool:
             starting = pool.submit(cluster.start)
             verdict = eventually(lambda: re.search("is this |beyond repair", coordinator_output(cluster)[said_before:]))
-            own.rename(wrong)
-            right.rename(own)
+            (tmp_path / "link").replace(own)
             starting.result()
         assert verdict[0] == "is this "
         counts.check()

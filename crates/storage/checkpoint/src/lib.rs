@@ -34,4 +34,5 @@ pub use format::Blob;
 pub use listing::Listing;
 pub use objects::{MemoryObjects, Objects, Unavailable};
 pub use reservation::{BlobName, Reservation};
+pub use spread::Spread;
 pub use store::{Error, Store};

@@ -8,7 +8,6 @@ pub(crate) const MARKER: &str = "cluster";
 const FIRST_LINE: &str = "This folder holds the checkpoints of one Skewproof cluster.\n";
 const SECOND_LINE: &str = "It has been given all of them up to version ";
 
-/// The number is padded, so that an older marker sorts before a newer one.
 pub(crate) fn text(version: u64) -> String {
     format!("{FIRST_LINE}{SECOND_LINE}{version:020}\n")
 }

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use crate::marker::MARKER;
+use crate::marker::{self, MARKER};
 use crate::{Objects, Unavailable};
 
 /// Two or more servers, in an order that must never change.
@@ -52,8 +52,9 @@ impl Objects for Spread {
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable> {
         let copies = self.copies(key);
         let found = try_join_all(copies.iter().map(|(server, key)| server.get(key))).await?;
-        // The store is only as recent as its oldest marker.
-        Ok(found.into_iter().min().flatten())
+        // The store is only as recent as its oldest marker, and one that is not intact is oldest.
+        let version = |bytes: &Option<Bytes>| bytes.as_deref().and_then(marker::version);
+        Ok(found.into_iter().min_by_key(version).flatten())
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {

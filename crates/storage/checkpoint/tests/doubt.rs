@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use skewproof_checkpoint::{Error, MemoryObjects, Objects, Store, Unavailable};
+use skewproof_checkpoint::{Error, MemoryObjects, Objects, Spread, Store, Unavailable};
 
 const MARKER: &str = "default/cluster";
 
@@ -29,6 +29,23 @@ async fn a_loss_is_believed_only_of_a_marker_that_is_intact_and_as_recent_as_the
     let first_line = text.split(|byte| *byte == b'\n').next().unwrap();
     (objects.put(MARKER, text.slice_ref(first_line)).await).unwrap();
     assert!(is_lost().await);
+}
+
+#[tokio::test]
+async fn one_server_of_several_that_answers_wrongly_proves_nothing_lost() {
+    let servers = [(); 2].map(|()| Arc::new(MemoryObjects::default()));
+    let spread = Spread(servers.iter().map(|it| it.clone() as _).collect());
+    let store = Store::new(Arc::new(spread)).with_shard_bytes(64);
+    let blob = store.put(1, 1, Vec::from_iter(0..4000_u32)).await.unwrap();
+    store.mark(1).await.unwrap();
+    // One sorts before a marker's text, and the other after it.
+    for answer in ["<html>", "upstream is down"] {
+        for object in servers[1].contents().values_mut() {
+            *object = answer.into();
+        }
+        let read = store.get::<Vec<u32>>(blob).await;
+        assert!(matches!(read, Err(Error::Unavailable(_))), "{answer}");
+    }
 }
 
 /// Finds a shard in only one read of five.
