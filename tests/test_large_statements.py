@@ -68,7 +68,7 @@ def test_changes_of_many_narrow_rows_each_enter_one_version(cluster):
 
 def test_a_statement_that_is_too_large_is_refused_and_saves_nothing(cluster):
     write(cluster, "CREATE STREAM vast (t TEXT)", "CREATE MATERIALIZED VIEW extent AS SELECT count(*) AS n FROM vast")
-    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="nothing was saved.*256 MiB"):
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="nothing was saved.*256 MiB.*DELETE with a WHERE"):
         with cluster.connect() as connection, connection.cursor().copy("COPY vast FROM STDIN") as copy:
             for _ in range(2700):
                 copy.write("x" * 100_000 + "\n")

@@ -61,7 +61,8 @@ impl Writer {
         }
         if self.bytes > MAX_TOGETHER_BYTES {
             let message = format!(
-                "nothing was saved: a statement may write at most {} MiB, so divide the rows among several",
+                "nothing was saved: a statement may write at most {} MiB, so divide the rows among several \
+                 (to empty a large table, DELETE with a WHERE clause, a part at a time)",
                 MAX_TOGETHER_BYTES >> 20
             );
             return Err(SqlError::new("54000", message));
