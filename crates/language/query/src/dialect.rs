@@ -4,6 +4,7 @@
 //! - `-a ^ b` is read as `(-a) ^ b`, and `~a + b` as `~(a + b)`.
 //! - `~` and the other pattern operators bind as tightly as `||`, and not as loosely as `=`.
 //! - `NOT EXISTS (...) IS NULL` is read as `NOT (EXISTS (...) IS NULL)`.
+//! - An `IN` list may start with a subquery. What follows `ESCAPE` must be a bare constant.
 //! - `a ISNULL` is a test, and not a column with an alias.
 //! - `a = b = c`, `a IS DISTINCT FROM b IS NULL` and `a NOT NULL` are errors.
 //! - `COLLATE` may follow a cast, and `ARRAY` after one is not an alias.
@@ -21,6 +22,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
+use crate::SqlError;
+use crate::contain::abandon;
 use crate::limits::{self, Budget};
 use crate::tokens::{is_word, parse_word};
 
@@ -132,6 +135,48 @@ fn may_follow(left: &Expr, parser: &Parser) -> bool {
     !is_chained && !is_not_null
 }
 
+/// Whether `[NOT] IN ((...)` comes next, and then a comma or an operator. The parser would take a
+/// subquery in those inner brackets for all that there is.
+fn is_list_of_brackets(parser: &Parser) -> bool {
+    let tokens = (parser.index()..).map(|at| parser.token_at(at));
+    let mut tokens = tokens
+        .take_while(|it| it.token != Token::EOF)
+        .filter(|it| !matches!(it.token, Token::Whitespace(_)))
+        .peekable();
+    tokens.next_if(|it| is_word(it, "not"));
+    if !tokens.next().is_some_and(|it| is_word(it, "in")) {
+        return false;
+    }
+    let mut tokens = tokens.map(|it| &it.token);
+    if !tokens.by_ref().take(2).eq([&Token::LParen; 2]) {
+        return false;
+    }
+    let mut open = 1;
+    while open > 0 {
+        match tokens.next() {
+            Some(Token::LParen) => open += 1,
+            Some(Token::RParen) => open -= 1,
+            Some(_) => {}
+            None => return false,
+        }
+    }
+    !matches!(tokens.next(), None | Some(Token::RParen | Token::Word(_)))
+}
+
+/// `[NOT] IN (...)`, read as a list.
+fn in_list(parser: &mut Parser, left: &Expr) -> Result<Expr, ParserError> {
+    let negated = parser.parse_keyword(Keyword::NOT);
+    parser.expect_keyword_is(Keyword::IN)?;
+    parser.expect_token(&Token::LParen)?;
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::InList {
+        expr: Box::new(left.clone()),
+        list,
+        negated,
+    })
+}
+
 /// The rest of `TRIM([side] [[characters] FROM] text [, characters])`.
 fn trim(parser: &mut Parser) -> Result<Expr, ParserError> {
     use Keyword::{BOTH, FROM, LEADING, TRAILING};
@@ -223,6 +268,19 @@ impl Dialect for Corrected {
         self.budget.measure(left);
         if !may_follow(left, parser) {
             return Some(parser.expected_ref("the end of the expression", parser.peek_token_ref()));
+        }
+        if let Expr::Like { escape_char, .. } | Expr::ILike { escape_char, .. } = left
+            && escape_char.is_some()
+            && !is_word(parser.peek_token_ref(), "collate")
+            && precedence > self.prec_value(Precedence::Like)
+        {
+            // The parser would apply this operator to the whole LIKE.
+            abandon(SqlError::unsupported(
+                "a cast or an expression after ESCAPE",
+            ));
+        }
+        if is_list_of_brackets(parser) {
+            return Some(in_list(parser, left));
         }
         if let Some(keyword) = parser.parse_one_of_keywords(&[AND, OR]) {
             return Some(self.connectives(parser, left, keyword, precedence));

@@ -117,15 +117,31 @@ fn qualify(
     })
 }
 
+/// Whether `whole` is at least `bound`, which may have more digits than a double.
+fn is_reached(bound: &ast::Expr, whole: i64) -> bool {
+    let test = ast::Expr::BinaryOp {
+        left: Box::new(ast::Expr::value(ast::Value::Number(
+            whole.max(0).to_string(),
+            false,
+        ))),
+        op: BinaryOperator::GtEq,
+        right: Box::new(bound.clone()),
+    };
+    matches!(
+        Binder::constant(&test, Type::Boolean, "WHERE"),
+        Ok(Value::Boolean(true))
+    )
+}
+
 /// A number that the rank does not exceed wherever `condition` is true.
 fn greatest(condition: &ast::Expr, is_rank: &dyn Fn(&ast::Expr) -> bool) -> Option<i64> {
     use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, Or};
     // The greatest whole number that is at most, or that is less than, a constant.
     let below = |expr, is_strict| match Binder::constant(expr, Type::Double, "WHERE") {
-        Ok(Value::Double(bound)) if bound.abs() < 1e15 && is_strict => {
-            Some(bound.ceil() as i64 - 1)
+        Ok(Value::Double(bound)) if bound.abs() < 1e15 => {
+            let whole = bound.floor() as i64;
+            Some(whole - i64::from(is_strict && is_reached(expr, whole)))
         }
-        Ok(Value::Double(bound)) if bound.abs() < 1e15 => Some(bound.floor() as i64),
         _ => None,
     };
     match syntax::unnested(condition) {

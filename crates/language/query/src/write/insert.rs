@@ -10,7 +10,7 @@ use super::batches::checked_batch;
 use super::{Write, parser, type_for};
 use crate::bind::{Binder, bind_query};
 use crate::catalog::Names;
-use crate::{Catalog, Column, SqlError, Stream, Value, contain, syntax, to_array};
+use crate::{Catalog, Column, SqlError, Stream, Type, Value, contain, syntax, to_array};
 
 /// A few calls of `repeat` could otherwise fill the memory. No statement has this much as written.
 const MAX_TEXT_BYTES: usize = 20 << 20;
@@ -97,7 +97,7 @@ pub(super) fn query(
             for (place, column) in columns.iter().enumerate() {
                 let varies = (written.windows(2)).any(|it| it[0].get(place) != it[1].get(place));
                 for value in (values.rows.iter_mut()).filter_map(|row| row.content.get_mut(place)) {
-                    if !type_for(column, value)? && varies {
+                    if !type_for(column, value)? && varies && !mixes_exactly(column, value) {
                         convert_for(column, value)?;
                     }
                 }
@@ -135,6 +135,28 @@ fn star_width(catalog: &Catalog, query: &ast::Query, index: usize) -> Option<usi
         only.from.clone_from(&select.from);
     }
     Some(bind_query(&Names::new(catalog), &star).ok()?.columns.len())
+}
+
+/// Whether `value` is written with a type that spoils neither it nor the values that have been
+/// converted for `column`. A long VALUES would be too large if each of its constants were converted.
+fn mixes_exactly(column: &Column, value: &ast::Expr) -> bool {
+    let ty = match syntax::unnested(value) {
+        ast::Expr::Value(constant) => match constant.value {
+            ast::Value::Number(..) => Type::Numeric,
+            ast::Value::Boolean(_) => Type::Boolean,
+            _ => return false,
+        },
+        ast::Expr::UnaryOp {
+            op: ast::UnaryOperator::Minus,
+            expr,
+        } => return column.ty.is_number() && mixes_exactly(column, expr),
+        ast::Expr::Cast { data_type, .. } if let Ok(ty) = syntax::data_type(data_type) => ty,
+        _ => return false,
+    };
+    match column.ty.is_string() {
+        true => ty == Type::Text,
+        false => ty == column.ty || (ty.is_exact() && column.ty.is_number()),
+    }
 }
 
 /// Converts one of several rows' values for its column. As a query, VALUES would first bring them all

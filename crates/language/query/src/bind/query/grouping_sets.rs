@@ -8,9 +8,9 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, Expr, Ident, SelectItem, SetExpr, VisitMut, VisitorMut};
 
-use super::Planner;
 use super::aggregates::is_aggregate;
 use super::expressions::positional;
+use super::{Block, Planner};
 use crate::bind::{Binder, Scope};
 use crate::plan::Environment;
 use crate::{SqlError, position_or_push, syntax};
@@ -67,7 +67,12 @@ impl Planner<'_> {
             keys: Vec::new(),
             measures: Vec::new(),
             subqueries: 0,
+            moved: Vec::new(),
         };
+        syntax::refuse([(
+            parts.respells_merged_column(select, order),
+            "with grouping sets, a FULL JOIN's USING column beside a coalesce of its two sides",
+        )])?;
         let outputs = named_outputs(select)?;
         let mut sets = vec![Vec::new()];
         for term in syntax::group_by(select)? {
@@ -106,6 +111,10 @@ impl Planner<'_> {
                 parts.lift(term)?;
             }
         }
+        syntax::refuse([(
+            parts.moved.iter().any(|it| self.reads_scope(it, &scope)),
+            "a subquery that reads the keys of grouping sets",
+        )])?;
         let operands = sets.iter().map(|set| parts.operand(select, set));
         let union = syntax::union_all(operands)?;
         let SetExpr::Select(all) = *syntax::select_all(syntax::query_of(union))?.body else {
@@ -113,6 +122,32 @@ impl Planner<'_> {
         };
         (outer.from, outer.group_by) = (all.from, all.group_by);
         Ok((outer, order))
+    }
+
+    /// Whether `subquery` names a column of `scope`. Its errors are left to whoever binds it in earnest.
+    fn reads_scope(&mut self, subquery: &ast::Query, scope: &Scope) -> bool {
+        let block_of = |scope: &Scope| Block {
+            scope: scope.clone(),
+            ..Block::default()
+        };
+        let around = self.enclosing.iter().chain([&self.block]);
+        let mut trial = Planner {
+            block: block_of(scope),
+            enclosing: Vec::from_iter(around.map(|block| block_of(&block.scope))),
+            with: self.with.clone(),
+            computed: self.computed.clone(),
+            next_column: self.next_column,
+            depth: self.depth,
+            work: self.work,
+            ..Planner::new(self.environment)
+        };
+        let place = trial.enclosing.len();
+        trial.block.scope.references.set(0);
+        let _ = trial.query(subquery);
+        self.work = trial.work;
+        // An error leaves the trial inside the subquery.
+        let block = trial.enclosing.get(place).unwrap_or(&trial.block);
+        block.scope.references.get() > 0
     }
 }
 
@@ -124,6 +159,8 @@ struct Parts<'a> {
     measures: Vec<Measure>,
     /// How many subqueries enclose the expression that is being visited.
     subqueries: usize,
+    /// The subqueries that move to the query over the union, where FROM's names are not in view.
+    moved: Vec<ast::Query>,
 }
 
 #[derive(PartialEq)]
@@ -214,9 +251,43 @@ impl Parts<'_> {
         let (read, bound) = (columns(one), |expr| {
             Binder::new(self.scope).scalar(expr).ok()
         });
+        // Binding simplifies, and yet `+a` is another key than `a`.
+        let steps = |expr: &Expr| {
+            let mut steps = 0;
+            let _ = ast::visit_expressions(expr, |part| {
+                steps += usize::from(!matches!(part, Expr::Nested(_) | Expr::Cast { .. }));
+                ControlFlow::<()>::Continue(())
+            });
+            steps
+        };
         !read.is_empty()
             && read == columns(other)
+            && steps(one) == steps(other)
             && bound(one).is_some_and(|it| Some(it) == bound(other))
+    }
+
+    /// Whether the query has both a FULL JOIN's merged column and a `coalesce` of its sides. PostgreSQL
+    /// takes those for one key in some places, and for two in others.
+    fn respells_merged_column(&self, select: &ast::Select, order: &[ast::OrderByExpr]) -> bool {
+        let (mut merged, mut coalesced) = (Vec::new(), Vec::new());
+        let mut note = |part: &Expr| {
+            if let Some((None, name)) = self.column(part) {
+                merged.push(name);
+            } else if let Some((function, call)) = called(part)
+                && function == "coalesce"
+                && let Ok([left, right]) = arguments(call).as_deref()
+                && let (Some((_, name)), Some((_, other))) = (self.column(left), self.column(right))
+                && name == other
+            {
+                coalesced.push(name);
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = ast::visit_expressions(select, &mut note);
+        for term in order {
+            let _ = ast::visit_expressions(term, &mut note);
+        }
+        coalesced.iter().any(|name| merged.contains(name))
     }
 
     /// The same for expressions that differ only in parentheses, and in how they spell a name.
@@ -315,7 +386,10 @@ impl Parts<'_> {
 impl VisitorMut for Parts<'_> {
     type Break = SqlError;
 
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<SqlError> {
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<SqlError> {
+        if self.subqueries == 0 {
+            self.moved.push(query.clone());
+        }
         self.subqueries += 1;
         ControlFlow::Continue(())
     }
