@@ -9,4 +9,4 @@ Refusing the definition that makes the state too large would have changed what e
 
 **The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_housekeeping.py`](../tests/test_housekeeping.py) waits for the trim, and then restarts every node.
 
-**The cost.** The control log has a new kind of entry. Earlier logs are read as before, but an earlier build cannot read a log that holds a piece. Every node that follows the log reads every snapshot, however large.
+**The cost.** The control log has a new kind of entry. The stored format is 25. Every node that follows the log reads every snapshot, however large.

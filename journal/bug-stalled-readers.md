@@ -8,6 +8,9 @@ copies. A subscriber over HTTP also took a copy of each update that it was sent,
 **The fix.** A gateway [counts the backlogs](../crates/engine/serve/src/gateway/backlogs.rs), with the update that each reader has half written out. Leaving out the largest, those of readers that have taken nothing
 for five versions may take 64 MiB, and all together 1 GiB. Past either, the subscriptions with the largest are ended with `53200`, and their memory is freed at once. Subscribers over HTTP share their updates, and readers that have missed the same few share their sum.
 
-**The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, and that every version which any is sent is exact.
+**Checked again.** That limit also ended healthy subscribers: two of three that read a first version of 400,000 rows, at 25,000 a second. A full socket takes nothing for a third of a second
+at that rate, which is many versions. So a reader whose backlog is mostly the update that it is writing out counts as stopped only after 30 s.
 
-**The cost.** A subscriber that is far behind, among many, may have to subscribe again. The error can come in the middle of a version, which is then never closed.
+**The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, nor those that pause in a large first version, and that every version which any is sent is exact.
+
+**The cost.** A subscriber that is far behind, among many, may have to subscribe again. So may one of a few that each miss over 64 MiB of changes, though it reads on slowly. The error can come in the middle of a version, which is then never closed.

@@ -7,10 +7,10 @@ import threading
 from contextlib import ExitStack, suppress
 
 import pytest
-from confluent_kafka import Consumer, Producer, TopicPartition
+from confluent_kafka import Producer
 
-from harness import PATIENCE, Cluster, Kafka, eventually, ndjson
-from test_kafka_changes import VIEW, OneCopy, OwnTopics
+from harness import Cluster, Kafka
+from test_kafka_changes import OneCopy
 from test_kafka_topics import COUNTS, PROGRESS, Topic, once_each
 
 

@@ -7,7 +7,7 @@ from urllib.parse import quote, urlsplit
 
 import psycopg
 
-from harness import CSV, PATIENCE, Cluster
+from harness import CSV, PATIENCE, Cluster, eventually
 from stalls import csv, memory_mib
 
 GROUPS = 50_000
@@ -33,9 +33,9 @@ def assert_memory_stays_low(cluster):
         assert memory_mib(cluster, "gateway-0") - before < BUDGET_MIB
 
 
-def subscribe(cluster, stack):
+def subscribe(cluster, stack, query="SELECT * FROM v"):
     connection = stack.enter_context(contextlib.closing(cluster.connect()))
-    connection.pgconn.send_query(b"COPY (SUBSCRIBE (SELECT * FROM v)) TO STDOUT")
+    connection.pgconn.send_query(f"COPY (SUBSCRIBE ({query})) TO STDOUT".encode())
     return connection.pgconn
 
 
@@ -49,6 +49,7 @@ def wake(reader, last_cpu):
         if diff != b"0":
             rows[tuple(row)] += int(diff)
             continue
+        assert not -rows
         rows = +rows
         [(cpu, count)] = {(int(cpu), int(count)) for _, cpu, count in rows}
         assert (count, len(rows), rows.total()) == (cpu + 1, GROUPS, GROUPS)
@@ -87,3 +88,23 @@ def test_a_few_that_stop_reading_get_merged_versions_when_they_go_on(tmp_path):
         for cpu in range(1, 12):
             raise_every_row(cluster, cpu)
         assert [wake(reader, 11) for reader in readers] == [None, None]
+
+
+def test_readers_that_pause_in_a_large_first_version_are_not_taken_to_have_stopped(tmp_path):
+    rows = 1000
+    with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM s (k INT, t TEXT)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT k, t, count(*) FROM s GROUP BY k, t")
+        for first in range(0, rows, 100):
+            cluster.produce("s", "p", first, csv("k,t", (f"{k},{'x' * 16_000}" for k in range(first, first + 100))), CSV)
+        cluster.await_rows("SELECT count(*) FROM v", [(rows,)])
+        # Each has a result of its own. Together they take more than readers that have stopped may.
+        readers = [subscribe(cluster, stack, f"SELECT * FROM v WHERE k < {rows + n}") for n in range(7)]
+        for reader in readers:
+            reader.nonblocking = 0
+            reader.get_result()
+            assert reader.get_copy_data(0)[0] > 0
+        [(paused_at,)] = cluster.sql("SELECT current_version()")
+        eventually(lambda: cluster.sql("SELECT current_version()")[0][0] > paused_at + 10)
+        for reader in readers:
+            assert all(reader.get_copy_data(0)[0] > 0 for _ in range(rows))

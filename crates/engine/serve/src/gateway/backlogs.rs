@@ -27,7 +27,7 @@ pub struct Backlogs {
 pub(super) struct Backlog {
     pub inbox: Weak<Inbox>,
     pub bytes: usize,
-    /// Whether its reader has taken nothing for several versions.
+    /// Whether its reader has taken nothing for several versions, and is not just pausing in a large update.
     pub has_stopped: bool,
 }
 

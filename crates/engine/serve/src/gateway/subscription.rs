@@ -11,9 +11,11 @@
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 
 use skewproof_query::{Row, Selection, SqlError};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::gateway::backlogs::{Backlog, Backlogs};
 use crate::gateway::changes::{Bag, Changes};
@@ -21,6 +23,8 @@ use crate::gateway::updates::{SharedUpdate, Step, Update};
 
 /// The updates that wait in an inbox as they are, for the reader itself to merge.
 const MAX_UNMERGED: usize = 4;
+/// A socket takes megabytes at a time, so a client that reads a large update steadily still leaves long pauses.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -35,8 +39,8 @@ struct Unread {
     last: Option<Arc<SharedUpdate>>,
     /// Whether the backlog has been counted since the reader last took it.
     is_counted: bool,
-    /// The update that the reader is writing out, while it waits for its client.
-    set_aside: Option<Arc<SharedUpdate>>,
+    /// The update that the reader is writing out, while it waits for its client, and since when.
+    set_aside: Option<(Arc<SharedUpdate>, Instant)>,
     /// How many updates have come since the reader last took anything.
     ignored: usize,
     /// Whether the inbox has been emptied for good, to free its memory.
@@ -45,8 +49,8 @@ struct Unread {
 }
 
 impl Unread {
-    /// Returns the memory that the backlog takes, if the reader is behind.
-    fn add(&mut self, update: Arc<SharedUpdate>) -> Option<usize> {
+    /// If the reader is behind, returns the memory that the backlog takes, and whether the reader has stopped.
+    fn add(&mut self, update: Arc<SharedUpdate>) -> Option<(usize, bool)> {
         if self.is_discarded {
             return None;
         }
@@ -58,17 +62,21 @@ impl Unread {
         {
             self.merged.apply(oldest.changes());
         }
-        self.is_counted |= self.has_stopped() || !self.merged.is_empty();
-        self.is_counted.then(|| {
-            let set_aside =
-                (self.set_aside.iter()).map(|it| it.step.share() / Arc::strong_count(it));
-            let shares: usize = self.earlier.iter().map(Step::share).chain(set_aside).sum();
-            self.merged.bytes() + shares
-        })
+        self.is_counted |= self.ignored > MAX_UNMERGED || !self.merged.is_empty();
+        self.is_counted.then(|| self.measure())
     }
 
-    fn has_stopped(&self) -> bool {
-        self.ignored > MAX_UNMERGED
+    /// A reader whose backlog is mostly the update that it is writing out has missed little, and is given time.
+    fn measure(&self) -> (usize, bool) {
+        let missed = self.merged.bytes() + self.earlier.iter().map(Step::share).sum::<usize>();
+        let (writing, pause) = (self.set_aside.as_ref())
+            .map(|(it, since)| (it.step.share() / Arc::strong_count(it), since.elapsed()))
+            .unwrap_or_default();
+        let is_given_time = missed < writing && pause < LONGEST_PAUSE;
+        (
+            missed + writing,
+            self.ignored > MAX_UNMERGED && !is_given_time,
+        )
     }
 }
 
@@ -84,11 +92,11 @@ impl Inbox {
     fn add(self: &Arc<Self>, update: Arc<SharedUpdate>) {
         let mut unread = lock(&self.unread);
         let ended = match unread.add(update).zip(self.counted.as_ref()) {
-            Some((bytes, (backlogs, id))) => {
+            Some(((bytes, has_stopped), (backlogs, id))) => {
                 let backlog = Backlog {
                     inbox: Arc::downgrade(self),
                     bytes,
-                    has_stopped: unread.has_stopped(),
+                    has_stopped,
                 };
                 backlogs.note(*id, backlog)
             }
@@ -175,7 +183,7 @@ impl Subscription {
     pub fn set_aside(&mut self, update: Arc<SharedUpdate>) {
         let mut unread = lock(&self.inbox.unread);
         if !unread.is_discarded {
-            unread.set_aside = Some(update);
+            unread.set_aside = Some((update, Instant::now()));
         }
     }
 
@@ -184,7 +192,8 @@ impl Subscription {
         let mut unread = lock(&self.inbox.unread);
         unread.ignored = 0;
         let nothing = || SqlError::internal("no update was set aside");
-        (unread.set_aside.take()).ok_or_else(|| unread.end.clone().unwrap_or_else(nothing))
+        let update = unread.set_aside.take().map(|(update, _)| update);
+        update.ok_or_else(|| unread.end.clone().unwrap_or_else(nothing))
     }
 
     fn take(&self) -> Result<Option<Arc<SharedUpdate>>, SqlError> {
