@@ -6,12 +6,19 @@ from collections import Counter
 from urllib.parse import quote, urlsplit
 
 import psycopg
+import pytest
 
 from harness import CSV, PATIENCE, Cluster, eventually
 from stalls import csv, memory_mib
 
 GROUPS = 50_000
 BUDGET_MIB = 256
+
+
+@pytest.fixture(autouse=True)
+def freed_memory_is_given_back(monkeypatch):
+    """Otherwise a gateway keeps it for a minute, and even a single subscriber seems to take most of the budget."""
+    monkeypatch.setenv("MIMALLOC_PURGE_DELAY", "0")
 
 
 def create_view(cluster):
