@@ -22,6 +22,8 @@ pub enum Logical {
     Days,
     /// A time since 1970, in units of this many nanoseconds.
     Time(i64),
+    /// A time with no schema, which may be microseconds since 1970 or, for a `TIMESTAMP(3)`, milliseconds.
+    UnclearTime,
     /// The digits in base 64, with this many after the point.
     Decimal(i32),
     /// An object with a `scale`, and the digits in base 64 as its `value`.
@@ -91,6 +93,9 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
     let is_integer = json.parse::<i64>().is_ok();
     match ty {
         Type::Date if is_integer => Some(Logical::Days),
+        Type::Timestamp | Type::TimestampTz if json.parse().is_ok_and(may_be_millis) => {
+            Some(Logical::UnclearTime)
+        }
         Type::Timestamp | Type::TimestampTz if is_integer => Some(Logical::Time(1000)),
         Type::Jsonb if json.starts_with('"') => Some(Logical::Json),
         Type::Decimal { .. } | Type::Numeric | Type::Double if json.starts_with('{') => {
@@ -102,6 +107,11 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
         }
         _ => None,
     }
+}
+
+/// As milliseconds, these reach the year 5138. As microseconds, they lie between 1966 and 1973.
+fn may_be_millis(time: i64) -> bool {
+    (1..100_000_000_000_000).contains(&time.unsigned_abs())
 }
 
 impl Logical {
@@ -118,8 +128,11 @@ impl Logical {
             Self::Json if ty != Type::Jsonb => Some(json.into()),
             Self::Json => {
                 let document = serde_json::from_str::<String>(json).ok()?;
-                Some(Value::parse(&document, ty).ok()?.to_string().into())
+                let document = Value::parse(&document, ty).ok()?.to_string();
+                // A record has no way to tell JSON's null from NULL.
+                (document != "null").then(|| document.into())
             }
+            Self::UnclearTime => None,
             Self::Days => quoted(Value::Date(json.parse().ok()?)),
             Self::Time(unit) => {
                 let nanos = i128::from(json.parse::<i64>().ok()?) * i128::from(unit);
@@ -148,7 +161,10 @@ impl fmt::Display for Logical {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Days => "a number of days",
-            Self::Json => "a string that holds JSON",
+            Self::Json => "a string that holds JSON other than null",
+            Self::UnclearTime => {
+                "a time, since only a schema would say whether it is in milliseconds"
+            }
             Self::Time(_) => "a whole number of microseconds",
             Self::Decimal(_) | Self::VariableDecimal => "a decimal in base 64",
         })

@@ -26,8 +26,27 @@ use self::logical::{LogicalTypes, Schemas};
 const SOURCE_PREFIX: &str = "__source_";
 /// What Debezium's flattening transform adds to a deleted row.
 const FLATTENED_DELETION: &str = "__deleted";
-/// What Debezium sends for a large value that an update did not change.
-const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";
+/// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
+/// an hstore, and bytes in base 64.
+const UNAVAILABLE: [&str; 4] = [
+    r#""__debezium_unavailable_value""#,
+    r#"["__debezium_unavailable_value"]"#,
+    r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
+    r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
+];
+/// In an array of integers, it sends these bytes.
+const UNAVAILABLE_BYTES: &[u8] = b"__debezium_unavailable_value";
+/// What Debezium puts in the other columns of a deleted row, if the source gives it only the key.
+const FILLERS: [&str; 8] = [
+    "null",
+    "0",
+    "0.0",
+    "false",
+    r#""""#,
+    r#""AA==""#,
+    r#""1970-01-01T00:00:00Z""#,
+    r#""1970-01-01T00:00:00.000000Z""#,
+];
 
 type Object<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -125,6 +144,13 @@ impl<'a> Record<'a> {
             _ => return Err("expected a Debezium event whose op is c, r, u or d".into()),
         };
         match part(name) {
+            Some(row) if is_deletion && self.lacks_version(&row) => {
+                return Err(
+                    "Debezium left out the deleted row's version; give the source table \
+                    REPLICA IDENTITY FULL, or use __source_lsn as the version column"
+                        .into(),
+                );
+            }
             Some(row) => self.fill(&row, types, true, |_| true)?,
             None if is_deletion => {}
             None => return Err("expected a Debezium event with a row in \"after\"".into()),
@@ -136,6 +162,19 @@ impl<'a> Record<'a> {
             self.fill(&source.collect(), None, false, |_| true)?;
         }
         Ok(is_deletion)
+    }
+
+    /// Whether the table takes its version from the row, and this deleted one has only fillers beside
+    /// its key. Such a deletion would lose to the row that it is meant to delete.
+    fn lacks_version(&self, deleted: &Object) -> bool {
+        let Some(table) = &self.stream.table else {
+            return false;
+        };
+        let is_named = |at: usize, name: &str| table.columns[at].name.eq_ignore_ascii_case(name);
+        let is_key = |name: &str| table.key.iter().any(|&at| is_named(at, name));
+        let mut others = deleted.iter().filter(|(name, _)| !is_key(name));
+        (table.version).is_some_and(|at| others.clone().any(|(name, _)| is_named(at, name)))
+            && others.all(|(_, value)| FILLERS.contains(&value.get()))
     }
 
     /// Returns whether the row is marked as deleted.
@@ -224,7 +263,7 @@ impl<'a> Record<'a> {
         let mut fields = Vec::new();
         for (column, value) in self.stream.columns.iter().zip(&self.values) {
             let Some(value) = value else { continue };
-            if value == UNAVAILABLE {
+            if is_unavailable(value) {
                 return Err(format!(
                     "column \"{}\": Debezium left out its value; \
                      give the source table REPLICA IDENTITY FULL",
@@ -238,6 +277,11 @@ impl<'a> Record<'a> {
         }
         Ok(format!("{{{}}}", fields.join(",")).into_bytes())
     }
+}
+
+fn is_unavailable(json: &str) -> bool {
+    let numbers = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|it| it == UNAVAILABLE_BYTES);
+    UNAVAILABLE.contains(&json) || (json.starts_with("[95,") && numbers())
 }
 
 fn object(json: &[u8]) -> Option<Object<'_>> {
