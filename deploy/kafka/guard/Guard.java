@@ -90,6 +90,7 @@ public final class Guard {
         proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
         brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers), new Handover(disk, peers));
         Elections.install();
+        Patience.install();
         Fetches.install(disk.skewproofPartitions());
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
@@ -103,7 +104,8 @@ public final class Guard {
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
         server.createContext("/", this::answer);
-        server.setExecutor(Executors.newFixedThreadPool(8));
+        // Each other guard's offer of notes holds a thread until that guard has answered in turn.
+        server.setExecutor(Executors.newFixedThreadPool(8 + others.size()));
         server.start();
     }
 
@@ -143,6 +145,9 @@ public final class Guard {
         startDaemon(reach::watch, "skewproof-reach");
         startDaemon(slowDisk::measure, "skewproof-fsync-trials");
         startDaemon(slowDisk::watch, "skewproof-slow-disk");
+        if (voters.contains(self)) {
+            startDaemon(new Patience(others.stream().filter(voters::contains).toList(), peers, slowDisk)::watch, "skewproof-patience");
+        }
         startDaemon(scrubber::run, "skewproof-scrubber");
         node.awaitShutdown();
     }
