@@ -32,4 +32,4 @@ may be sound. Guards have two more requests, `/batches` and `/copy`, so both nod
   `recover` it cannot hear the missing node's, but that takes a lost disk and an old one.
 - **`recover` with an old survivor** likewise takes two bad disks, now that nothing else calls for `recover` while all three nodes are there.
 - **Other topics on the same brokers** are compared only by where they end, and their leaders make no notes. A message there has not been
-  acknowledged by Skewproof until it is in the log. A stream [notices a lost tail](bug-lost-tail.md) as far as it can.
+  acknowledged by Skewproof until it is in the log. A stream [notices a lost tail](bug-lost-tail.md) as far as it can. [That loss is open](bug-old-disk-of-another-topic.md).

@@ -22,6 +22,11 @@ LABEL = re.compile(rb"<<[\w -]+>>")
 QUIET = {"log_level": 0, "reconnect.backoff.max.ms": 500}
 
 
+def full_name(topic):
+    """The guard takes a topic for Skewproof's by its ending. One named `source` stands for any other."""
+    return topic if topic == "source" else f"{topic}-input"
+
+
 class Brokers(Kafka):
     """Remembers what was acknowledged. Each topic has one partition, and is named here without its ending."""
 
@@ -40,7 +45,7 @@ class Brokers(Kafka):
         return self.directory / f"broker-{node}/data"
 
     def folder(self, node, topic):
-        return self.data(node) / f"{topic}-input-0"
+        return self.data(node) / f"{full_name(topic)}-0"
 
     def segments(self, node, topic):
         return sorted(self.folder(node, topic).glob("*.log"))
@@ -68,7 +73,7 @@ class Brokers(Kafka):
         def exists(topic, replicas):
             settings = {"segment.bytes": SEGMENT_BYTES, "flush.messages": 1, "retention.ms": -1}
             settings["min.insync.replicas"] = len(replicas) - 1
-            wanted = NewTopic(f"{topic}-input", 1, replica_assignment=[list(replicas)], config=settings)
+            wanted = NewTopic(full_name(topic), 1, replica_assignment=[list(replicas)], config=settings)
             with contextlib.suppress(KafkaException):
                 admin.create_topics([wanted])[wanted.topic].result()
                 return True
@@ -96,7 +101,7 @@ class Brokers(Kafka):
                 self.acknowledged[topic][message.offset()] = message.value().rstrip(b".")
 
         for topic in list(self.acknowledged) * ROUND:
-            producer.produce(f"{topic}-input", self.record(topic), partition=0, on_delivery=note)
+            producer.produce(full_name(topic), self.record(topic), partition=0, on_delivery=note)
         assert producer.flush(PATIENCE) == 0 and not failures
 
     def trim(self, topic, offset):
@@ -104,7 +109,7 @@ class Brokers(Kafka):
 
         def is_trimmed():
             with contextlib.suppress(KafkaException):
-                (done,) = admin.delete_records([TopicPartition(f"{topic}-input", 0, offset)]).values()
+                (done,) = admin.delete_records([TopicPartition(full_name(topic), 0, offset)]).values()
                 return done.result().low_watermark >= offset
 
         eventually(is_trimmed)
@@ -174,7 +179,7 @@ class Brokers(Kafka):
                     return [message.offset()]
 
         with contextlib.closing(consumer):
-            consumer.assign([TopicPartition(f"{topic}-input", 0, min(self.acknowledged[topic], default=0))])
+            consumer.assign([TopicPartition(full_name(topic), 0, min(self.acknowledged[topic], default=0))])
             return found, eventually(reach_end)[0]
 
     def assert_whole(self, topic, nodes=NODES):
