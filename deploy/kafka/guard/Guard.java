@@ -90,8 +90,8 @@ public final class Guard {
         proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
         brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers), new Handover(disk, peers));
         Elections.install();
-        Patience.install();
         Fetches.install(disk.skewproofPartitions());
+        Patience.install();
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
