@@ -93,6 +93,7 @@ public final class Guard {
         Elections.install();
         TopicSettings.install();
         Fetches.install(disk.skewproofPartitions());
+        Patience.install();
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
@@ -105,7 +106,8 @@ public final class Guard {
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
         server.createContext("/", this::answer);
-        server.setExecutor(Executors.newFixedThreadPool(8));
+        // Each other guard's offer of notes holds a thread until that guard has answered in turn.
+        server.setExecutor(Executors.newFixedThreadPool(8 + others.size()));
         server.start();
     }
 
@@ -145,6 +147,9 @@ public final class Guard {
         startDaemon(reach::watch, "skewproof-reach");
         startDaemon(slowDisk::measure, "skewproof-fsync-trials");
         startDaemon(slowDisk::watch, "skewproof-slow-disk");
+        if (voters.contains(self)) {
+            startDaemon(new Patience(others.stream().filter(voters::contains).toList(), peers, slowDisk)::watch, "skewproof-patience");
+        }
         startDaemon(scrubber::run, "skewproof-scrubber");
         node.awaitShutdown();
     }
