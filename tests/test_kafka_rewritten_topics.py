@@ -17,7 +17,16 @@ from test_kafka_changes import OneCopy
 from test_kafka_topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
 
-def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path):
+@pytest.fixture(scope="module")
+def own_kafka(tmp_path_factory):
+    """Brokers that these tests may restart."""
+    with Kafka(tmp_path_factory.mktemp("kafka")) as brokers:
+        yield brokers
+
+
+def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path, own_kafka):
+    kafka = own_kafka
+
     def copy_disks(source, target):
         kafka.script("kill")
         for broker in kafka.directory.glob("broker-*"):
@@ -26,7 +35,7 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
         kafka.script("start")
         topic.producer = Producer({**topic.connection, "enable.idempotence": True})
 
-    with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
+    with Cluster(tmp_path, workers=2) as cluster:
         topic = Topic(kafka, partitions=1)
         topic.write(range(10))
         copy_disks("data", "backup")
@@ -56,9 +65,9 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
         assert cluster.sql(REJECTED) == []
 
 
-def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp_path):
-    with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "up", workers=2) as cluster:
-        topic = OneCopy(kafka)
+def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp_path, own_kafka):
+    with Cluster(tmp_path, workers=2) as cluster:
+        topic = OneCopy(own_kafka)
         topic.write(range(10))
         size = topic.segment().stat().st_size
         topic.write(range(10, 30))
@@ -72,7 +81,7 @@ def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp
         assert cluster.sql(COUNTS) == once_each(range(35))
 
 
-def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
+def copy_a_topic_that_is_rewritten_within_an_epoch(directory, kafka, millis_later):
     def write(target, numbers, millis):
         for n in numbers:
             target.producer.produce(target.name, json.dumps({"n": n}), timestamp=millis)
@@ -87,7 +96,7 @@ def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
         epochs = {header[12:16] for it in (topic, other) for header in batch_headers(kafka, it.name)}
         return len(epochs) == 1 and (topic, other)
 
-    with Kafka(directory / "kafka") as kafka, Cluster(directory / "up", workers=2) as cluster:
+    with Cluster(directory, workers=2) as cluster:
         topic, other = eventually(two_histories)
         topic.read_into(cluster)
         cluster.await_rows(PROGRESS, [(20, "")])
@@ -99,17 +108,16 @@ def copy_a_topic_that_is_rewritten_within_an_epoch(directory, millis_later):
         cluster.await_rows("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'", [(10,)])
 
 
-def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path):
-    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, millis_later=1)
+def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path, own_kafka):
+    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=1)
 
 
 class Relays(ExitStack):
-    """Other addresses for the brokers. In one of their answers, `intact` is changed to `damaged`."""
+    """Other addresses for the brokers. Every message passes through `change`."""
 
-    def __init__(self, kafka, intact, damaged):
+    def __init__(self, kafka, change):
         super().__init__()
-        self.intact, self.damaged, self.has_struck = intact, damaged, False
-        self.ports = {}
+        self.change, self.ports = change, {}
         for address in kafka.bootstrap.split(","):
             listener, port = self.enter_context(socket.create_server(("127.0.0.1", 0))), int(address.split(":")[1])
             self.callback(listener.shutdown, socket.SHUT_RDWR)
@@ -130,9 +138,18 @@ class Relays(ExitStack):
                 message = incoming.read(int.from_bytes(length, "big"))
                 for ports in self.ports.items():
                     message = message.replace(*(b"127.0.0.1" + struct.pack("!i", port) for port in ports))
-                if not self.has_struck and self.intact in message:
-                    message, self.has_struck = message.replace(self.intact, self.damaged), True
-                target.sendall(length + message)
+                target.sendall(length + self.change(message))
+
+
+class Damage:
+    """Changes `intact` to `damaged` in one message only, even if two come at once."""
+
+    def __init__(self, intact, damaged):
+        self.intact, self.damaged, self.struck = intact, damaged, threading.Lock()
+
+    def __call__(self, message):
+        is_first = self.intact in message and self.struck.acquire(blocking=False)
+        return message.replace(self.intact, self.damaged) if is_first else message
 
 
 def batch_headers(kafka, topic):
@@ -155,9 +172,26 @@ def test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing(t
     topic.write([0])
     topic.write(range(1, 40))
     header = batch_headers(kafka, topic.name)[batch]
-    with Relays(kafka, header, flipped(header, byte, bit)) as relays, Cluster(tmp_path, workers=2) as cluster:
+    damage = Damage(header, flipped(header, byte, bit))
+    with Relays(kafka, damage) as relays, Cluster(tmp_path, workers=2) as cluster:
         topic.connection = {"bootstrap.servers": relays.bootstrap}
         topic.read_into(cluster)
         cluster.await_rows(PROGRESS, [(40, "")])
-        assert relays.has_struck
+        assert damage.struck.locked()
         assert cluster.sql(COUNTS) == once_each(range(40))
+
+
+def test_a_topic_is_copied_over_a_link_on_which_each_fetch_takes_seconds(tmp_path, kafka):
+    def slowly(message):
+        if b'{"n": ' in message:
+            time.sleep(2.6)
+        return message
+
+    # Every broker leads a partition, and each partition takes several fetches.
+    topic, padding = Topic(kafka, partitions=3), "x" * 600_000
+    for n in range(9):
+        topic.write([json.dumps({"n": n, "unused": padding})], partition=n % 3)
+    with Relays(kafka, slowly) as relays, Cluster(tmp_path, workers=2) as cluster:
+        topic.connection = {"bootstrap.servers": relays.bootstrap}
+        topic.read_into(cluster)
+        cluster.await_rows(COUNTS, once_each(range(9)))

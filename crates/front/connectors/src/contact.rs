@@ -10,11 +10,21 @@ use std::time::{Duration, Instant, SystemTime};
 
 use skewproof_net::lock;
 
-pub const CONTACT_INTERVAL: Duration = Duration::from_millis(400);
-const LONGEST_SILENCE: Duration = Duration::from_millis(2500);
+use crate::topics::BROKER_TIMEOUT;
 
-/// When the last question that the brokers answered was asked. `None` after too long a silence.
-pub struct Contact(Mutex<Option<Moment>>);
+pub const CONTACT_INTERVAL: Duration = Duration::from_millis(400);
+/// The longest that this process may stand still.
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(2500);
+/// The longest time between the brokers' answers. An answer may queue behind a fetch, so with any
+/// less a copier on a slow link would start again for ever.
+pub const LONGEST_SILENCE: Duration = BROKER_TIMEOUT.saturating_add(CONTACT_INTERVAL);
+
+/// Something that must happen again and again, with no long gap.
+pub struct Contact {
+    longest_gap: Duration,
+    /// When it last happened. `None` after too long a gap.
+    last: Mutex<Option<Moment>>,
+}
 
 /// Only the second clock runs while the machine is suspended.
 #[derive(Clone, Copy)]
@@ -25,26 +35,26 @@ impl Moment {
         Self(Instant::now(), SystemTime::now())
     }
 
-    fn is_recent(self) -> bool {
-        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < LONGEST_SILENCE
+    fn is_within(self, limit: Duration) -> bool {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < limit
     }
 }
 
 impl Contact {
-    pub fn starting_now() -> Self {
-        Self(Mutex::new(Some(Moment::now())))
-    }
-
-    /// Asks the brokers something. Call it every [`CONTACT_INTERVAL`].
-    pub fn renew(&self, is_answered: impl FnOnce() -> bool) {
-        let asked = Moment::now();
-        if is_answered() {
-            let mut last = lock(&self.0);
-            *last = last.filter(|it| it.is_recent()).and(Some(asked));
+    pub fn starting_now(longest_gap: Duration) -> Self {
+        Self {
+            longest_gap,
+            last: Mutex::new(Some(Moment::now())),
         }
     }
 
+    /// Notes that it has happened.
+    pub fn renew(&self) {
+        let (now, mut last) = (Moment::now(), lock(&self.last));
+        *last = (last.filter(|it| it.is_within(self.longest_gap))).and(Some(now));
+    }
+
     pub fn is_unbroken(&self) -> bool {
-        lock(&self.0).is_some_and(Moment::is_recent)
+        lock(&self.last).is_some_and(|it| it.is_within(self.longest_gap))
     }
 }

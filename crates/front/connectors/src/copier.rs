@@ -28,7 +28,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::changes::Changes;
-use crate::contact::{CONTACT_INTERVAL, Contact};
+use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
 use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
@@ -175,11 +175,15 @@ impl Copier {
         let describe = &|| describe(readers.any().client(), &self.topic.name, BROKER_TIMEOUT);
         let description = describe()?;
         let progress = self.progress(description)?;
-        let (contact, saved) = (&Contact::starting_now(), &watch::Sender::default());
+        let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
+        let saved = &watch::Sender::default();
         let mut lag = Lag::new(readers.any(), &self.topic.name, description.partitions);
         std::thread::scope(|scope| {
-            let _renewing = repeat(scope, "contact", CONTACT_INTERVAL, || {
-                contact.renew(|| describe().is_ok());
+            let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
+            let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {
+                if describe().is_ok() {
+                    answered.renew();
+                }
             })?;
             let (partitions, reading) = self.resume(readers, description, &progress, distance)?;
             saved.send_replace(starts(&partitions));
@@ -188,7 +192,8 @@ impl Copier {
             let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
                 self.report(lag.measure(|| saved.borrow().clone()));
             })?;
-            let is_unchanged = || Ok(describe()? == description && contact.is_unbroken());
+            let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
+            let is_unchanged = || Ok(describe()? == description && is_in_contact());
             self.copy(reading, partitions, is_unchanged, saved, stop)
         })
     }
