@@ -17,7 +17,9 @@ another message is there, or the partition ends before it, the epoch's messages 
 (`history.rs`). A message that compaction or retention removed proves nothing, so neither can make anything count twice.
 
 Two more things were needed. A copier waits until all that was saved is in a version before it reads its progress. And it starts again after
-2.5 s without an answer from the brokers, since a consumer would otherwise read on into the other history (`contact.rs`).
+5.4 s without an answer from the brokers, or a pause of its own of 2.5 s, since a consumer would otherwise read on into the other history
+(`contact.rs`). The brokers first had 2.5 s too. But their answers queue behind fetches, so on a slow link the copier started again for
+ever, and copied nothing: see `test_a_topic_is_copied_over_a_link_on_which_each_fetch_takes_seconds`.
 
 The same fingerprints show when a partition was rewritten *within* an epoch. A generation then forks at the first message whose timestamp
 is later than all that were copied, or at the last copied offset, and a row in the rejects says so.
@@ -28,7 +30,7 @@ Within an epoch, new messages before that fork are missed if their timestamps ar
 no epochs, or that resume from an image of their memory. Fingerprints at a few offsets only narrow down where the histories part. One for
 every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/test_known_issues_topics.py` shows it.
 
-A copier also overlooks a rewrite that keeps the epoch if some broker answered it throughout. And if a restored partition's retention has
+A copier also overlooks a rewrite that keeps the epoch if some broker answered it throughout, or all were back within about 5 s. And if a restored partition's retention has
 deleted the fingerprinted offsets before any copier returns, what is left of that epoch is taken for the old one.
 
 ## The test

@@ -13,14 +13,19 @@ whatever seems to come before the offset that it asked for, so a lowered batch a
 ## The fix
 
 A copier reads its topic with two consumers, and believes a message once both have given it at the same offset and epoch (`agreement.rs`).
-If they differ, it starts again. It also asks both where a partition starts and ends.
+If they differ, it starts again. It also asks both where a partition starts and ends. In a backlog the two may fetch different partitions
+first, so each may be millions of messages ahead of the other. A first limit of half a million made a healthy topic fail again and again.
 
 The log's own entries need not be read twice, because we write them. Each has a header that names its producer and counts that producer's
 entries. A reader fetches again only where those counts do not carry on, or where it has no earlier count and the entries do not end at
 the partition's end (`serials.rs`).
 
-The offset in an acknowledgement is still unchecked. From reading the code, a wrong one loses nothing: a low one lets a write return
-before it is visible, and a high one makes that gateway refuse input until it is restarted.
+## What is left
+
+The offset in an acknowledgement is still unchecked. A wrong one loses nothing. A high one makes that gateway refuse input until it is
+restarted, as `tests/test_known_issues_topics.py` shows. From reading the code, a low one lets a write return before it is visible.
+No cure was built. Other gateways append to the same partition, so a producer cannot tell which offset to expect, and only reading
+each entry back would show it.
 
 ## The test
 
@@ -29,6 +34,7 @@ before it is visible, and a high one makes that gateway refuse input until it is
 
 ## The cost
 
-A source topic is fetched and decompressed twice, and a copier has four consumers in place of one. An entry of the log is 24 bytes longer.
+A source topic is fetched and decompressed twice, and a copier has four consumers in place of one. On a busy machine, a backlog of six
+million tiny messages took about 22 s in place of 13 s. An entry of the log is 24 bytes longer.
 A reader that starts far behind, or meets a failed append, fetches once more, which takes about 0.2 s. Entries from earlier builds have
 no header, and are not checked.

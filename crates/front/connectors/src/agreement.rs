@@ -8,6 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
 
+/// A consumer that is this many messages ahead is read only if the other is as far ahead. That is
+/// common in a backlog, since each may fetch different partitions first.
+const FAR_AHEAD: usize = 1 << 19;
+/// Bounds the memory that fingerprints take when both are ahead.
+const MAX_LEAD: usize = 1 << 23;
+/// A partition keeps room for this many fingerprints once the consumers are level.
+const KEPT_ROOM: usize = 1024;
+
 /// What tells a message from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
@@ -25,13 +33,23 @@ pub struct Fingerprint {
 pub struct Agreement {
     /// For each partition, the consumer that is ahead, and by what.
     waiting: BTreeMap<i32, (usize, VecDeque<Fingerprint>)>,
+    /// How many messages each consumer has given that the other has not.
     leads: [usize; 2],
 }
 
 impl Agreement {
-    /// How many messages this consumer has given that the other has not.
-    pub fn lead(&self, consumer: usize) -> usize {
-        self.leads[consumer]
+    /// The consumer that must be read next.
+    pub fn behind(&self) -> Result<usize> {
+        let behind = usize::from(self.leads[0] > self.leads[1]);
+        ensure!(
+            self.leads[behind] < MAX_LEAD,
+            "two readings of the topic have drifted apart"
+        );
+        Ok(behind)
+    }
+
+    pub fn is_far_ahead(&self, consumer: usize) -> bool {
+        self.leads[consumer] >= FAR_AHEAD
     }
 
     /// Notes a consumer's next message, and says whether the other has given it too.
@@ -47,6 +65,9 @@ impl Agreement {
         {
             ensure!(other == message, differ(partition, other.offset));
             self.leads[*ahead] -= 1;
+            if waiting.is_empty() {
+                waiting.shrink_to(KEPT_ROOM);
+            }
             return Ok(true);
         }
         *ahead = consumer;
@@ -92,10 +113,27 @@ mod tests {
         assert!(!agreement.confirms(1, 0, message(1, 8))?);
         assert!(!agreement.confirms(0, 1, message(0, 7))?);
         assert!(agreement.confirms(0, 0, message(0, 7))?);
-        assert_eq!([0, 1].map(|it| agreement.lead(it)), [1, 1]);
+        assert_eq!(agreement.leads, [1, 1]);
         assert_eq!(agreement.position(0, [1, 2])?, 1);
         assert!(agreement.position(0, [2, 2]).is_err());
         assert!(agreement.confirms(0, 0, message(1, 9)).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn reading_goes_on_when_each_consumer_starts_with_another_partitions_backlog() -> Result<()> {
+        const BACKLOG: u64 = 600_000;
+        let (mut agreement, mut given, mut confirmed) = (Agreement::default(), [0, 0], 0);
+        while confirmed < 2 * BACKLOG {
+            let behind = agreement.behind()?;
+            let has_ended = given[behind] == 2 * BACKLOG;
+            let consumer = if has_ended { 1 - behind } else { behind };
+            let partition = i32::from(given[consumer] >= BACKLOG) ^ i32::from(consumer == 1);
+            let next = message(given[consumer] % BACKLOG, 0);
+            confirmed += u64::from(agreement.confirms(consumer, partition, next)?);
+            given[consumer] += 1;
+        }
+        assert_eq!(agreement.leads, [0, 0]);
         Ok(())
     }
 }

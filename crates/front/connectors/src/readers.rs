@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
@@ -21,8 +21,6 @@ use crate::topics::BROKER_TIMEOUT;
 
 /// How long one consumer is waited for before the other is looked at.
 const TURN: Duration = Duration::from_millis(10);
-/// A consumer that is this many messages ahead waits for the other.
-const MAX_LEAD: usize = 1 << 19;
 
 /// Two consumers of one topic.
 pub struct Readers {
@@ -102,14 +100,10 @@ impl<'a> Reading<'a> {
 
     /// A message from either consumer, but rather from the one that is behind.
     fn poll(&self, wait: Duration) -> Result<Option<(usize, BorrowedMessage<'a>)>> {
-        let behind = usize::from(self.agreement.lead(0) > self.agreement.lead(1));
-        ensure!(
-            self.agreement.lead(behind) < MAX_LEAD,
-            "two readings of the topic have drifted apart"
-        );
+        let behind = self.agreement.behind()?;
         let turns = [behind, 1 - behind].map(|consumer| (consumer, Duration::ZERO));
         for (consumer, wait) in turns.into_iter().chain([(behind, wait)]) {
-            if self.agreement.lead(consumer) < MAX_LEAD {
+            if consumer == behind || !self.agreement.is_far_ahead(consumer) {
                 match self.consumers[consumer].poll(wait) {
                     Some(Ok(message)) => return Ok(Some((consumer, message))),
                     Some(Err(error)) if !is_transient(&error) => return Err(error.into()),
