@@ -354,3 +354,7 @@ fn judge(
             .then_some(LagChange::CaughtUp)
     }
 }
+
+#[cfg(test)]
+#[path = "lag_tests.rs"]
+mod tests;

@@ -41,6 +41,16 @@ pub fn hangup(last: &[u8]) -> Option<Bytes> {
     }))
 }
 
+/// Makes a [`Body::Pong`] in the name of the node that is sending the message which starts with `head`.
+pub(crate) fn sign_of_life(head: &[u8]) -> Option<Bytes> {
+    let (cluster, from) = MESSAGES.decode(head).ok()?;
+    Some(MESSAGES.encode(&Envelope {
+        cluster,
+        from,
+        body: Body::Pong,
+    }))
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Body {
     Notice(Notice),

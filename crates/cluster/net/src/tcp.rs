@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::message::sign_of_life;
 use crate::{hangup, lock};
 
 /// Opens every connection. No HTTP request starts like this, so a web page cannot speak to a node.
@@ -240,7 +241,15 @@ async fn receive(
         // Memory grows only as bytes arrive, whatever the length claims.
         let mut message = BytesMut::with_capacity(length.min(1 << 20));
         let mut body = (&mut stream).take(length as u64);
+        let mut heard_at = Instant::now();
         while message.len() < length {
+            // The sender's pongs wait behind a long message, so its link would seem to be broken.
+            if !message.is_empty() && heard_at.elapsed() >= timing::LINK_ROUND {
+                heard_at = Instant::now();
+                if let Some(pong) = sign_of_life(&message) {
+                    inbox.send(pong).await.map_err(io::Error::other)?;
+                }
+            }
             if body.read_buf(&mut message).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
@@ -251,5 +260,46 @@ async fn receive(
         let message = message.freeze();
         note(&message);
         inbox.send(message).await.map_err(io::Error::other)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error;
+
+    use super::*;
+    use crate::Reply;
+    use crate::message::{Body, Envelope, MESSAGES};
+
+    #[tokio::test]
+    async fn the_sender_of_a_long_message_is_heard_while_it_arrives() -> Result<(), Box<dyn Error>>
+    {
+        let listener = Listener::from(tokio::net::TcpListener::bind("127.0.0.1:0").await?);
+        let mut stream = connect(&listener.address()?.to_string(), None).await?;
+        let (sender, mut inbox) = mpsc::channel(1024);
+        tokio::spawn(listen(listener, sender, false));
+        let message = MESSAGES.encode(&Envelope {
+            cluster: None,
+            from: "worker:1".into(),
+            body: Body::Reply(1, Reply::Refused("x".repeat(10_000))),
+        });
+        stream.write_u32_le(message.len() as u32).await?;
+        stream.write_u32_le(crc32fast::hash(&message)).await?;
+        let mut rest = &message[..];
+        while inbox.is_empty() && !rest.is_empty() {
+            let piece;
+            (piece, rest) = rest.split_at(rest.len().min(20));
+            stream.write_all(piece).await?;
+            sleep(timing::LINK_ROUND / 5).await;
+        }
+        stream.write_all(rest).await?;
+        let mut pongs = 0;
+        while let Some(other) = inbox.recv().await.filter(|it| *it != message) {
+            let Envelope { from, body, .. } = MESSAGES.decode(&other)?;
+            assert!(matches!((&*from, body), ("worker:1", Body::Pong)));
+            pongs += 1;
+        }
+        assert!(pongs > 0);
+        Ok(())
     }
 }

@@ -1,0 +1,121 @@
+//! What becomes of a view that is behind, from made-up heartbeats.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{
+    Change, Command, ControlState, Entry, Lag, LagChange, Member, Node, Role, STORED, Version,
+    timing,
+};
+use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
+
+use super::LagMonitor;
+use crate::Policy;
+use crate::liveness::Liveness;
+
+fn node(role: Role) -> Node {
+    Node {
+        name: role.name().into(),
+        incarnation: 1,
+        role,
+        address: role.name().into(),
+    }
+}
+
+/// One view, and one worker.
+fn cluster() -> ControlState {
+    let mut state = ControlState::default();
+    let commands = [
+        Command::Seed(Default::default()),
+        Command::Define("CREATE STREAM s (k INT)".into(), None),
+        Command::Define(
+            "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s".into(),
+            None,
+        ),
+    ];
+    for (id, command) in (0..).zip(commands) {
+        let entry = Entry::Command { id, command };
+        let bytes = STORED.encode(&entry);
+        state.apply(entry, &bytes);
+    }
+    let member = Member {
+        node: node(Role::Worker),
+        joined: 0,
+        draining: false,
+    };
+    Arc::make_mut(&mut state.layout).workers.insert(1, member);
+    state
+}
+
+/// The fate of a view whose next version has long been waiting. `heard` says, for each review,
+/// whether the worker awaits the rows of version 1, and the oldest version that the router owes it.
+fn fate(was_detached: bool, heard: impl Fn(u64) -> (bool, Option<Version>)) -> &'static str {
+    let mut state = cluster();
+    let view = state.catalog.view("v").expect("it was defined").id;
+    if was_detached {
+        let lag = Lag {
+            reason: String::new(),
+            detached_at: Some(0),
+        };
+        Arc::make_mut(&mut state.lagging).insert(view, lag);
+    }
+    let policy = Policy {
+        suspend_after: Duration::from_secs(2),
+        ..Policy::default()
+    };
+    let (mut monitor, mut liveness) = (LagMonitor::default(), Liveness::default());
+    for beat in 0..200 {
+        liveness.now += timing::LAG_REVIEW_INTERVAL;
+        let (awaits_rows, deferred) = heard(beat);
+        let work = ViewWork {
+            view,
+            cells: 1,
+            waited: policy.suspend_after + liveness.now,
+            awaits_rows,
+            ..ViewWork::default()
+        };
+        let of_worker = NodeReport {
+            member: Some(1),
+            views: vec![work],
+            views_epoch: state.layout.epoch,
+            ..NodeReport::default()
+        };
+        let of_router = NodeReport {
+            deferred: deferred.into_iter().map(|it| (view, it)).collect(),
+            ..NodeReport::default()
+        };
+        for (role, report) in [(Role::Worker, of_worker), (Role::Router, of_router)] {
+            liveness.hear(Heartbeat {
+                node: node(role),
+                beat,
+                usage: Usage::default(),
+                report,
+            });
+        }
+        for change in monitor.changes(&state, &liveness, &policy) {
+            match change {
+                Change::Lag(_, LagChange::Suspend(_)) => return "suspended",
+                Change::Lag(_, LagChange::Detach(_)) => return "rebuilt",
+                _ => {}
+            }
+        }
+    }
+    "left behind"
+}
+
+#[test]
+fn a_view_whose_rows_were_lost_is_rebuilt_once_before_it_is_suspended() {
+    assert_eq!(fate(false, |_| (true, None)), "rebuilt");
+    assert_eq!(fate(false, |_| (true, Some(2))), "rebuilt");
+    assert_eq!(fate(true, |_| (true, None)), "suspended");
+}
+
+#[test]
+fn a_view_that_is_slow_on_a_worker_or_a_router_is_suspended() {
+    assert_eq!(fate(false, |_| (false, None)), "suspended");
+    assert_eq!(fate(false, |_| (true, Some(1))), "suspended");
+    // The router's report is mostly newer than the worker's, so the rows seem to be lost.
+    let is_level = |beat: u64| beat.is_multiple_of(20);
+    let skewed = |beat| (true, Some(if is_level(beat) { 1 } else { 2 }));
+    assert_eq!(fate(false, skewed), "suspended");
+}
