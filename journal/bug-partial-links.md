@@ -17,15 +17,18 @@ Nodes did not report which peers they failed to reach, so nothing said which end
 **The fix.** A node [watches](../crates/cluster/net/src/peers.rs) a peer while it waits for something from it, and names it in its heartbeats if it stays silent.
 The leader has both ends ping each other, and some other nodes. It calls the link [broken](../crates/cluster/coordinator/src/links.rs) once one end has heard nothing at all for eight more steps of 250 ms.
 A step passes only when *both* ends have read all their messages. So a peer that is paused, dead, restarting or starved breaks no link, and nor does a link that is merely slow.
+A peer counts as heard while a long message of its own [is still arriving](../crates/cluster/net/src/tcp.rs). Without that, one read of 15 MB at 20 Mbit/s got a healthy worker evicted.
 
 The leader then [chooses](../crates/cluster/coordinator/src/cover.rs) whom to do without: the node with most bad links, and among equals a router before a worker before a gateway. It keeps the last router,
-the last gateway and half of the workers, and chooses again if a spare dies. A gateway that is left with a broken link answers `/readyz` with 503. The ends go on pinging, and a node comes back when
+the last gateway and half of the workers, and chooses again if a spare dies. It keeps all its workers while one holds over half of its `--memory-limit-mib`: without that, a gateway's bad link got a view suspended.
+A gateway that is left with a broken link answers `/readyz` with 503. The ends go on pinging, and a node comes back when
 its links have worked for 2 s. That doubles with each failure, up to 64 s.
 
 An idle cluster also cuts versions quickly for a moment after a draining worker's cells have moved. Releasing them took over 3 s, which made the `drain` case take 11 s.
 
 **The test.** The four cases of [`test_partial_links.py`](../tests/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
 [`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs) for the nodes that must *not* be left out.
+The test in `tcp.rs` sends a message slowly.
 
 **The cost.** Messages have format 16, so all nodes must be upgraded together. Nothing stored has changed. A broken link stalls what depends on it for 3 to 5 s. A worker that is evicted for a link is
 lost like a dead one: its cells are rebuilt on the others, which need the memory for them, and transactions that read them fail. That happens even if the link's other end was at fault.
@@ -42,4 +45,5 @@ No fix has been run. Two were considered and rejected:
 
 What should work is for nodes to tell the brokers that they do reach which one they cannot connect to, and for that one's guard to stand aside for as long as they say so.
 
-**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. A link that loses most packets but lets a message through every few seconds counts as working.
+**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full.
+A router that loses at most half of the workers can still get those evicted once, for falling behind, just before its links are judged. A link that loses most packets but lets a message through every few seconds counts as working.

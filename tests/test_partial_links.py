@@ -8,8 +8,11 @@ import pytest
 
 from faults.partial import STALLED
 
+# The leader's own pauses take 8 of this case's 12 seconds.
+DRAIN = pytest.param("drain", marks=pytest.mark.alone)
 
-@pytest.mark.parametrize("case", ["router", "gateway", "worker", "drain"])
+
+@pytest.mark.parametrize("case", ["router", "gateway", "worker", DRAIN])
 def test_the_cluster_goes_on_beside_a_bad_link(tmp_path, case):
     command = [sys.executable, "-m", "faults.partial", case, tmp_path]
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode

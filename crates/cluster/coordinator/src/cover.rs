@@ -5,6 +5,9 @@
 //! and nor are more than half of the workers. If a node cannot be spared, the peers that it has lost
 //! are left out instead. If they cannot all be spared either, none of them is, since that would not help.
 //!
+//! No working worker is left out while one is half full. The others might lack room for its cells,
+//! and that would get a view suspended, which can cost the view for good.
+//!
 //! The choice is made afresh at every review. So a node comes back at once if its spare dies.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +26,7 @@ pub struct Candidate {
     /// Whether it could take over from another node of its role.
     pub is_spare: bool,
     pub is_draining: bool,
+    pub is_half_full: bool,
 }
 
 #[derive(Default)]
@@ -37,9 +41,13 @@ pub fn choose(mut candidates: BTreeMap<Node, Candidate>) -> Cover {
     let is_counted = |it: &Candidate| !it.is_draining && (it.is_spare || !it.broken.is_empty());
     let workers =
         (candidates.iter()).filter(|(node, it)| node.role == Role::Worker && is_counted(it));
-    let workers_needed = workers.count().div_ceil(2).max(1);
+    let mut workers_needed = workers.count().div_ceil(2).max(1);
     let spares = candidates.iter().filter(|(_, it)| it.is_spare);
     let mut spares = BTreeSet::from_iter(spares.map(|(node, _)| node.clone()));
+    if (candidates.values()).any(|it| it.is_spare && it.is_half_full) {
+        let working = spares.iter().filter(|node| node.role == Role::Worker);
+        workers_needed = workers_needed.max(working.count());
+    }
     while let Some((worst, peers)) = worst(&candidates) {
         let can_spare = |leaving: &BTreeSet<Node>| {
             let roles = BTreeSet::from_iter(leaving.iter().map(|node| node.role));

@@ -150,6 +150,7 @@ impl Links {
                 is_out: !is_working || self.cover.left_out.contains(*node),
                 is_spare: is_working && !is_draining,
                 is_draining,
+                is_half_full: liveness.report(node).is_some_and(|it| it.is_half_full),
                 ..Candidate::default()
             };
             (Node::clone(node), candidate)

@@ -20,6 +20,7 @@ struct Cluster {
     busy: Vec<&'static str>,
     /// Whether the silent peers are in fact heard now and then.
     trickles: bool,
+    half_full: Vec<&'static str>,
 }
 
 impl Cluster {
@@ -64,6 +65,7 @@ impl Cluster {
                 let report = NodeReport {
                     round: self.round * u64::from(!self.busy.contains(&&*node.name)),
                     silent_peers: silent.collect(),
+                    is_half_full: self.half_full.contains(&&*node.name),
                     ..NodeReport::default()
                 };
                 self.liveness.hear(Heartbeat {
@@ -103,6 +105,29 @@ fn the_last_of_a_role_and_half_of_the_workers_stay() {
         Cluster::new("g1 r1 w1", &[("w1", "r1"), ("g1", "w1")]).run(40),
         ""
     );
+}
+
+#[test]
+fn no_worker_goes_while_another_may_lack_room_for_its_cells() {
+    let left_out = |silent| {
+        let mut cluster = Cluster::new(ALL, silent);
+        cluster.half_full = vec!["w3"];
+        cluster.run(40)
+    };
+    assert_eq!(left_out(&[("g1", "w1")]), "g1");
+    assert_eq!(left_out(&[("w1", "r1")]), "r1");
+    assert_eq!(left_out(&[("g1", "w1"), ("g2", "w1")]), "");
+    assert_eq!(left_out(&[("w1", "w2")]), "");
+}
+
+#[test]
+fn a_worker_stays_out_when_its_cells_have_filled_another_by_half() {
+    let mut cluster = Cluster::new(ALL, &[("g1", "w1")]);
+    assert_eq!(cluster.run(40), "w1");
+    let layout = std::sync::Arc::make_mut(&mut cluster.state.layout);
+    layout.workers.retain(|_, it| &*it.node.name != "w1");
+    cluster.half_full = vec!["w3"];
+    assert!((0..40).all(|_| cluster.run(1) == "w1"));
 }
 
 #[test]

@@ -342,6 +342,8 @@ pub struct NodeReport {
     pub round: u64,
     /// The peers from which the node has been waiting in vain to hear, as of that round.
     pub silent_peers: Vec<SilentPeer>,
+    /// Whether a worker holds over half of its memory limit, and so may lack room for a peer's cells.
+    pub is_half_full: bool,
     /// The membership that a worker's `version` belongs to.
     pub member: Option<WorkerId>,
     /// The newest layout that a worker has.
