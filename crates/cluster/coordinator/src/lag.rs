@@ -367,3 +367,7 @@ fn judge(
             .then_some(LagChange::CaughtUp)
     }
 }
+
+#[cfg(test)]
+#[path = "lag_tests.rs"]
+mod tests;

@@ -41,6 +41,16 @@ pub fn hangup(last: &[u8]) -> Option<Bytes> {
     }))
 }
 
+/// Makes a [`Body::Pong`] in the name of the node that is sending the message which starts with `head`.
+pub(crate) fn sign_of_life(head: &[u8]) -> Option<Bytes> {
+    let (cluster, from) = MESSAGES.decode(head).ok()?;
+    Some(MESSAGES.encode(&Envelope {
+        cluster,
+        from,
+        body: Body::Pong,
+    }))
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Body {
     Notice(Notice),
@@ -353,6 +363,8 @@ pub struct NodeReport {
     pub round: u64,
     /// The peers from which the node has been waiting in vain to hear, as of that round.
     pub silent_peers: Vec<SilentPeer>,
+    /// Whether a worker holds over half of its memory limit, and so may lack room for a peer's cells.
+    pub is_half_full: bool,
     /// The membership that a worker's `version` belongs to.
     pub member: Option<WorkerId>,
     /// The newest layout that a worker has.
