@@ -55,3 +55,27 @@ Nothing was found in the eras of a table's deletions, which were only read, nor 
 ## What this does not show
 
 The known bugs of brokers' disks, clocks, copied logs and stalled subscribers were not provoked again, apart from those in the table. No power was cut, and the largest cluster had eight workers.
+
+## Once more, after the fixes
+
+Someone else who had written none of the engine repeated the shorter runs on a build with the fixes for the bugs above. **They broke no promise.** The host's load average was 52 to 119.
+
+| What was recorded | Log | Seed | Records | Faults | Answers compared | Violations |
+|---|---|---|---|---|---|---|
+| Streams, ranges, a topic and subscriptions. Healthy p99 staleness was 1.15 s. | Kafka | 73519 | 306,042 | 5 | 41,064 | None |
+| Tables and their views, with ever-changing plans | embedded | 73520 | 25,170 | 6 | 2,541 | None |
+| The same with trimmed input and cut links | embedded | 73529 | 33,100 | 18 | 3,006 | None |
+| The history checker's workload at 10,000 records a second. Healthy p99 staleness was 0.43 s. | embedded | 73521 | 766,415 | 6 | 17,887 | None |
+| All | | | 1,130,727 | 35 | 64,498 | None |
+
+Nothing differed either in 1,875 comparisons of drawn views under 2 faults, in 1,797 of shared views and kept reads, or in 10 views of changing tables. The run at 100,000 records a second was not repeated.
+
+About 200 statements with odd clauses, 60 odd requests and 11 tables that followed a real Debezium were aimed at the code that reads input. They found these.
+
+| Bug | What it costs | Promises |
+|---|---|---|
+| [Some of Debezium's events are misread](bug-misread-changes.md) | Deletions, and wrong values | K8, I9 |
+| [COPY drops what follows a binary file's end](bug-copy-ends.md) | Rows that are not saved | K5, I9 |
+| [INSERT ignores some clauses](bug-ignored-insert-clauses.md) | Wrong values | K5 |
+| [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md) | Wrong values | I9, I12 |
+| [A literal of type CHAR is cut to one character](bug-char-literal.md) | Wrong answers | V3 |

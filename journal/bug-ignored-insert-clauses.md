@@ -1,0 +1,9 @@
+# INSERT ignores some clauses
+
+**How it showed.** `INSERT INTO t (a) PARTITION (b = 5) VALUES (1)` stores NULL in `b`. `INSERT INTO t WITH w AS (DELETE ...) VALUES (1)` succeeds and deletes nothing. PostgreSQL refuses both.
+
+**The cause.** [Neither the partition nor the clauses around plain `VALUES` are looked at](../crates/language/query/src/write/insert.rs), as once [in `TRUNCATE`](bug-ignored-clauses.md).
+
+**The fix.** None has been tried. Each should be refused.
+
+**The test.** `test_an_insert_refuses_a_clause_that_it_would_ignore` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.

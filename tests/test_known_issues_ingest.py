@@ -1,0 +1,88 @@
+"""Input that is changed or dropped without an error. Each test passes if its input is stored rightly, or refused."""
+
+import contextlib
+import json
+import uuid
+
+import psycopg
+import pyarrow as pa
+import pytest
+
+from harness import arrow
+from test_change_capture import create
+from test_kafka_topics import Topic
+
+REFUSALS = (psycopg.NotSupportedError, psycopg.ProgrammingError, psycopg.DataError)
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, strict=False)
+
+
+def new_table(cluster, columns):
+    name = f"t_{uuid.uuid4().hex}"
+    create(cluster, f"CREATE TABLE {name} {columns}")
+    return name
+
+
+@known("a literal of type CHAR is cut to one character")
+def test_a_char_literal_keeps_its_length(cluster):
+    with contextlib.suppress(psycopg.NotSupportedError):
+        assert cluster.sql("SELECT char 'abc'") == [("abc",)]
+
+
+@known("INSERT does not look at these clauses")
+@pytest.mark.parametrize("rest", ["(a) PARTITION (b = 5) VALUES (1)", "WITH w AS (DELETE FROM {t} RETURNING a) VALUES (1)"])
+def test_an_insert_refuses_a_clause_that_it_would_ignore(cluster, rest):
+    table = new_table(cluster, "(a INT, b INT)")
+    with pytest.raises(REFUSALS):
+        cluster.sql(f"INSERT INTO {table} {rest.format(t=table)}")
+
+
+@known("Arrow's dates and times are not checked against the calendar")
+@pytest.mark.parametrize("column, kind, value", [("d", pa.date32(), 10**8), ("ts", pa.timestamp("us"), 85 * 10**17)])
+def test_an_arrow_time_beyond_the_calendar_is_refused(cluster, column, kind, value):
+    table = new_table(cluster, "(d DATE, ts TIMESTAMP)")
+    body = arrow(pa.table({column: pa.array([value], kind)}))
+    status, answer = cluster.post(table, "p", 0, body, "application/vnd.apache.arrow.stream")
+    assert status == 400, answer
+
+
+BINARY_FILE = b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"\0\1\0\0\0\1a\xff\xff"
+
+
+@known("COPY drops what follows a binary file's end, and an escaped carriage return that ends a line")
+@pytest.mark.parametrize("form, data, rows", [("binary", BINARY_FILE * 2, [("a",), ("a",)]), ("text", b"a\\\r\n", [("a\r",)])], ids=["binary", "text"])
+def test_copy_drops_none_of_its_data(cluster, form, data, rows):
+    table = new_table(cluster, "(s TEXT)")
+    with contextlib.suppress(*REFUSALS), cluster.connect() as connection:
+        with connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT {form})") as copy:
+            copy.write(data)
+        assert cluster.sql(f"SELECT * FROM {table}") == rows
+
+
+def put(value, op="c"):
+    return {"op": op, "before": None, "after": {"id": 1, "v": value}}
+
+
+# The type of v, more options, the events as Debezium writes them for PostgreSQL, and the source's v as text.
+CAPTURED = {
+    "deletion": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0}, "after": None}], []),
+    "milliseconds": ("TIMESTAMP", "", [put(1714557600123)], [("2024-05-01 10:00:00.123",)]),
+    "large-array": ("JSONB", "", [put(["a"]), put(["__debezium_unavailable_value"], "u")], [('["a"]',)]),
+    "large-bytes": ("TEXT", "", [put("AQ=="), put("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "u")], [("AQ==",)]),
+    "json-null": ("JSONB", "", [put("null")], [("null",)]),
+}
+
+
+@known("these events of Debezium's are misread")
+@pytest.mark.parametrize("case", CAPTURED)
+def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
+    (kind, options, events, rows), topic = CAPTURED[case], Topic(kafka, partitions=1)
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', format = 'debezium'"
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
+    topic.write([*map(json.dumps, events), "the end"])
+    cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(events) + 1,)])
+    cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
+    is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
+    assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
