@@ -4,6 +4,8 @@
 
 **The cause.** [The conversion](../crates/front/http/src/decode/convert.rs) checks only that the number fits its 32 or 64 bits.
 
-**The fix.** None has been tried. Such a value should get 400.
+**The fix.** Such a value gets 400.
 
-**The test.** `test_an_arrow_time_beyond_the_calendar_is_refused` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.
+**The test.** `test_an_arrow_time_beyond_the_calendar_is_refused` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** The least and the greatest value of each column of times are found.

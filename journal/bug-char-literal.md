@@ -4,6 +4,8 @@
 
 **The cause.** [A typed literal is bound as a cast](../crates/language/query/src/bind/forms.rs).
 
-**The fix.** None has been tried. The literal should have its text's length, or be refused.
+**The fix.** Such a literal is refused by name.
 
-**The test.** `test_a_char_literal_keeps_its_length` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.
+**The test.** `test_a_char_literal_keeps_its_length` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** That refusal. Write `'abc'::char(3)`.

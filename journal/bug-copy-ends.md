@@ -4,6 +4,8 @@
 
 **The cause.** [The reader](../crates/front/postgres/src/wire/copy_rows.rs) ignores data after the end marker in every format, and strips a line's ending without looking for a backslash before it.
 
-**The fix.** None has been tried.
+**The fix.** Data after a binary file's end is an error, and an escaped carriage return is kept.
 
-**The test.** `test_copy_drops_none_of_its_data` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.
+**The test.** `test_copy_drops_none_of_its_data` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** None.

@@ -4,6 +4,8 @@
 
 **The cause.** [Neither the partition nor the clauses around plain `VALUES` are looked at](../crates/language/query/src/write/insert.rs), as once [in `TRUNCATE`](bug-ignored-clauses.md).
 
-**The fix.** None has been tried. Each should be refused.
+**The fix.** `PARTITION` and other dialects' clauses are refused. `VALUES` with a `WITH` or an `ORDER BY` runs as a query, which checks them.
 
-**The test.** `test_an_insert_refuses_a_clause_that_it_would_ignore` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.
+**The test.** `test_an_insert_refuses_a_clause_that_it_would_ignore` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** None.

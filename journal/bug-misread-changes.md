@@ -11,6 +11,8 @@
 
 Two more differences came with and without schemas, and seem to arise before the topic: a NULL in a column that has a default became that default, and a `NUMERIC`'s NaN became NULL.
 
-**The fix.** None has been tried. Each event should be read rightly, or rejected. Without a schema, nothing but its size tells a time's unit.
+**The fix.** Each of the four is rejected, with the remedy where there is one. Without a schema, nothing but its size tells a time's unit.
 
-**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_known_issues_ingest.py`](../tests/test_known_issues_ingest.py), expected to fail.
+**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** Without a schema, true times between 1966 and 1973 are rejected. So is a row that holds the document `null`, and the deletion of one whose version and other columns really are all zero or empty.

@@ -1,4 +1,4 @@
-"""Input that is changed or dropped without an error. Each test passes if its input is stored rightly, or refused."""
+"""Input that was once changed or dropped without an error. Each test passes if its input is stored rightly, or refused."""
 
 import contextlib
 import json
@@ -15,23 +15,17 @@ from test_kafka_topics import Topic
 REFUSALS = (psycopg.NotSupportedError, psycopg.ProgrammingError, psycopg.DataError)
 
 
-def known(reason):
-    return pytest.mark.xfail(reason=reason, strict=False)
-
-
 def new_table(cluster, columns):
     name = f"t_{uuid.uuid4().hex}"
     create(cluster, f"CREATE TABLE {name} {columns}")
     return name
 
 
-@known("a literal of type CHAR is cut to one character")
 def test_a_char_literal_keeps_its_length(cluster):
     with contextlib.suppress(psycopg.NotSupportedError):
         assert cluster.sql("SELECT char 'abc'") == [("abc",)]
 
 
-@known("INSERT does not look at these clauses")
 @pytest.mark.parametrize("rest", ["(a) PARTITION (b = 5) VALUES (1)", "WITH w AS (DELETE FROM {t} RETURNING a) VALUES (1)"])
 def test_an_insert_refuses_a_clause_that_it_would_ignore(cluster, rest):
     table = new_table(cluster, "(a INT, b INT)")
@@ -39,7 +33,6 @@ def test_an_insert_refuses_a_clause_that_it_would_ignore(cluster, rest):
         cluster.sql(f"INSERT INTO {table} {rest.format(t=table)}")
 
 
-@known("Arrow's dates and times are not checked against the calendar")
 @pytest.mark.parametrize("column, kind, value", [("d", pa.date32(), 10**8), ("ts", pa.timestamp("us"), 85 * 10**17)])
 def test_an_arrow_time_beyond_the_calendar_is_refused(cluster, column, kind, value):
     table = new_table(cluster, "(d DATE, ts TIMESTAMP)")
@@ -51,7 +44,6 @@ def test_an_arrow_time_beyond_the_calendar_is_refused(cluster, column, kind, val
 BINARY_FILE = b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"\0\1\0\0\0\1a\xff\xff"
 
 
-@known("COPY drops what follows a binary file's end, and an escaped carriage return that ends a line")
 @pytest.mark.parametrize("form, data, rows", [("binary", BINARY_FILE * 2, [("a",), ("a",)]), ("text", b"a\\\r\n", [("a\r",)])], ids=["binary", "text"])
 def test_copy_drops_none_of_its_data(cluster, form, data, rows):
     table = new_table(cluster, "(s TEXT)")
@@ -75,7 +67,6 @@ CAPTURED = {
 }
 
 
-@known("these events of Debezium's are misread")
 @pytest.mark.parametrize("case", CAPTURED)
 def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     (kind, options, events, rows), topic = CAPTURED[case], Topic(kafka, partitions=1)
