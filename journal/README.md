@@ -87,6 +87,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
 - [Checking the list of promises](checking-the-list.md): 134 promises against recorded histories, and the bugs where two features meet.
 - [Checking the fixes](checking-the-fixes.md): the outside reproductions before and after, and what full runs of the tests found.
+- [Checking the list again](checking-the-list-again.md): random faults found nothing, and reading the code found sixteen more bugs.
+- [Why data of format 24 is refused](format-25.md).
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
@@ -117,31 +119,23 @@ Each page says how a bug showed, its cause, its fix, its test and what the fix c
 
 These are open, at least in part, in the order of the [known issues](../README.md#known-issues):
 
-- [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
-- [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
-- [Settings weakened on a running log went unnoticed](bug-weakened-topics.md)
-- [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
-- [A topic's lost tail counted twice when it came back](bug-returned-tail.md)
-- [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
-- [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
-- [A large statement is seen in parts](bug-statement-in-parts.md)
-- [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
-- [Times that changed on their way in](bug-time-parameters.md)
-- [A few values printed otherwise than in PostgreSQL](bug-printed-corners.md)
-- [Open: a CREATE that fails because of a suspension leaves its view](bug-suspended-create-stays.md)
+- [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
+- [A view of a recent range is dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
+- [Open: three rare forms of input are misread](bug-rare-input.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
-- [A change of plan can gather a large, quiet key on one worker](bug-collapsed-key.md)
-- [Subscribers that stop reading can exhaust a gateway's memory](bug-stalled-readers.md)
-- [A router that keeps dying stops all checkpoints](bug-failing-router.md)
-- [Long definitions stop the control log from being trimmed](bug-large-snapshot.md)
-- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
+- [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
 - [A subscription to a large `COUNT(DISTINCT)` falls far behind](bug-distinct-watch.md)
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
+- [One wrong clock expired data](bug-one-clock.md)
+- [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
+- [A large statement was seen in parts](bug-statement-in-parts.md)
+- [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
 
 These are fixed:
 
@@ -149,15 +143,25 @@ These are fixed:
 - [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
 - [A view answered under the `on_error` that its source used to have](bug-altered-source.md)
 - [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
+- [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
 - [A write that said it had failed took effect](bug-cancelled-writes.md)
+- [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
+- [A literal of type CHAR is cut to one character](bug-char-literal.md)
+- [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
 - [A gzip or zstd batch could not be read](bug-compressed-topics.md)
+- [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
 - [A copy of the log made the original answer wrongly](bug-copied-log.md)
+- [COPY drops what follows a binary file's end](bug-copy-ends.md)
+- [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
+- [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
+- [A key that failed on two streams' values was left out silently](bug-failing-key-across.md)
 - [One listed value that failed broke every read](bug-failing-keys.md)
+- [A router that kept dying stopped all checkpoints](bug-failing-router.md)
 - [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
@@ -168,36 +172,61 @@ These are fixed:
 - [Small views held up all input](bug-held-input.md)
 - [One view of long texts stopped all checkpoints](bug-huge-text.md)
 - [Idle transactions stopped all input](bug-idle-transactions.md)
+- [TRUNCATE of one partition deleted every row](bug-ignored-clauses.md)
+- [INSERT ignores some clauses](bug-ignored-insert-clauses.md)
+- [An INSERT stored other values than it was given](bug-insert-types.md)
 - [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
 - [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
 - [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
+- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
 - [A late drop removed somebody else's view](bug-late-drop.md)
 - [A guard that was paused could elect a copy that was behind](bug-late-election.md)
+- [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
+- [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
 - [A long `IN` stalled every view](bug-long-list.md)
+- [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
+- [A store that was out of date for a moment cost every view](bug-misleading-store.md)
+- [Some of Debezium's events are misread](bug-misread-changes.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
-- [One wrong clock expired data](bug-one-clock.md)
+- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [One old disk can lose messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
+- [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
 - [Another account could plant a note, or a link in its place](bug-planted-note.md)
 - [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
+- [A few values printed otherwise than in PostgreSQL](bug-printed-corners.md)
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
+- [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
+- [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
 - [One broker's bad disk erased the two good copies](bug-returning-disk.md)
+- [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)
+- [Rewriting a view's subquery changed its rows](bug-rewritten-subqueries.md)
+- [Two keys of a ROLLUP that had the same value were taken for one](bug-rollup-keys.md)
+- [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
+- [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
 - [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
+- [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
 - [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
 - [A prepared statement misread a replaced view](bug-stale-statement.md)
+- [Subscribers that stopped reading exhausted a gateway's memory](bug-stalled-readers.md)
 - [Readers starved a recovery](bug-starved-recovery.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
+- [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
 - [One short statement made values without bound](bug-swollen-values.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
+- [Times that changed on their way in](bug-time-parameters.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
+- [Settings weakened on a running log lost records](bug-weakened-topics.md)
+- [A view that sorts by a window function was refused](bug-window-in-order-by.md)
 
 ## Older words
 

@@ -34,4 +34,4 @@ after 250 MB to admit that some rows were saved. It now requires that none is.
   a write and a read of another stream once took 3 s together, on a loaded machine.
 - While large statements keep coming, any view that cannot keep up is suspended later.
 - The pieces of a gateway that died stay in its partition's router and checkpoints for the next 4,096 entries.
-- Messages have a new format. Stored data keeps its format's number and is read as before, but an older build cannot read a log that holds pieces.
+- Messages have format 16. The log has a new kind of entry, and the stored format is 25.

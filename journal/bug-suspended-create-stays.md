@@ -11,3 +11,5 @@ someone has resumed the view or built on it, the error is 08007. A `CREATE ... I
 **The test.** [`tests/test_failed_statements.py`](../tests/test_failed_statements.py).
 
 **The cost.** After such a failure, run `CREATE` again with a higher limit, and not `ALTER` and `RESUME`. The reason is in the error, and no longer in `skewproof.views`. No format has changed.
+
+**What remains.** From reading the code: if the creating gateway stalls while its view goes live, is used and is then suspended, it still drops that view, even if input has been trimmed meanwhile. This has not been reproduced.
