@@ -77,3 +77,16 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
     is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
     assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
+
+
+def test_a_header_is_not_loaded_as_a_row(cluster):
+    table = new_table(cluster, "(s TEXT)")
+    with contextlib.suppress(*REFUSALS), cluster.connect() as connection:
+        with connection.cursor().copy(f"COPY {table} FROM STDIN CSV HEADER CSV") as copy:
+            copy.write(b"s\na\n")
+        assert cluster.sql(f"SELECT * FROM {table}") == [("a",)]
+
+
+def test_a_double_that_is_too_small_is_refused(cluster):
+    table = new_table(cluster, "(x DOUBLE PRECISION)")
+    assert cluster.post(table, "p", 0, b'{"x": 1e-400}\n')[0] == 400

@@ -1,5 +1,7 @@
 //! Sorts parsed statements into the commands that a session runs, and refuses the rest.
 
+use std::collections::HashSet;
+
 use skewproof_query::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
 use skewproof_query::{Explained, SqlError, Statement, Write, relation_name};
 use skewproof_security::{Action, Rights};
@@ -391,12 +393,22 @@ fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>, SqlError> {
     }
 }
 
+fn has_repeats<T>(options: &[T]) -> bool {
+    let mut seen = HashSet::new();
+    !options
+        .iter()
+        .all(|option| seen.insert(std::mem::discriminant(option)))
+}
+
 fn copy_format(
     options: Vec<CopyOption>,
     legacy_options: Vec<CopyLegacyOption>,
 ) -> Result<CopyFormat, SqlError> {
     let refuse =
         |option: &dyn std::fmt::Display| SqlError::unsupported(format!("COPY with {option}"));
+    if has_repeats(&options) || has_repeats(&legacy_options) {
+        return Err(SqlError::new("42601", "conflicting or redundant options"));
+    }
     let mut format = CopyFormat::default();
     for option in options {
         match option {

@@ -216,5 +216,10 @@ fn date(text: &str) -> Option<i32> {
 /// Infinity must be spelled out: digits that overflow to it are refused.
 fn double(text: &str) -> Option<f64> {
     let value: f64 = text.parse().ok()?;
-    (value.is_finite() || !text.contains(|c: char| c.is_ascii_digit())).then_some(value)
+    let mut mantissa = text
+        .bytes()
+        .take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+    let is_too_small = value == 0.0 && mantissa.any(|byte| matches!(byte, b'1'..=b'9'));
+    let is_too_large = !value.is_finite() && text.contains(|c: char| c.is_ascii_digit());
+    (!is_too_small && !is_too_large).then_some(value)
 }
