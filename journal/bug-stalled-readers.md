@@ -12,6 +12,6 @@ for five versions may take 64 MiB, and all together 1 GiB. Past either, the subs
 at that rate, which is many versions. So a reader whose backlog is mostly the update that it is writing out counts as stopped only after 30 s.
 
 **The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, nor those that pause in a large first version, and that every version which any is sent is exact.
-Its gateway gives freed memory back at once. With the usual delay of a minute, one subscriber alone seemed to take 199 MiB of the 256 allowed, and 80 took from 164 to 279. Without it they take from 113 to 188.
+Its gateway gives freed memory back at once. With the usual delay of a minute, one subscriber alone seemed to take 199 MiB of the 256 allowed, and 80 took from 164 to 279. Without it they take from 113 to 188, and up to 205 on crowded cores, so those tests run alone.
 
 **The cost.** A subscriber that is far behind, among many, may have to subscribe again. So may one of a few that each miss over 64 MiB of changes, though it reads on slowly. The error can come in the middle of a version, which is then never closed.

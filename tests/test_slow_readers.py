@@ -65,6 +65,7 @@ def wake(reader, last_cpu):
     return reader.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE).decode()
 
 
+@pytest.mark.alone
 def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
         create_view(cluster)
@@ -73,6 +74,7 @@ def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path
         assert any(wake(reader, 29) == "53200" for reader in readers)
 
 
+@pytest.mark.alone
 def test_so_do_subscribers_to_events(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
         create_view(cluster)
