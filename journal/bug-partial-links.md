@@ -45,5 +45,5 @@ No fix has been run. Two were considered and rejected:
 
 What should work is for nodes to tell the brokers that they do reach which one they cannot connect to, and for that one's guard to stand aside for as long as they say so.
 
-**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full.
+**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full, which the same file of tests shows. The leader would have to know that the cells fit.
 A router that loses at most half of the workers can still get those evicted once, for falling behind, just before its links are judged. A link that loses most packets but lets a message through every few seconds counts as working.

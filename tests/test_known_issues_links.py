@@ -1,4 +1,4 @@
-"""A broker that only the other brokers can reach stalls the cluster. See journal/bug-partial-links.md."""
+"""The bad links that still stall the cluster. See journal/bug-partial-links.md."""
 
 import subprocess
 import sys
@@ -9,11 +9,20 @@ from harness import ROOT
 from stalls import known_issue
 
 
+def assert_goes_on(case, directory):
+    command = [sys.executable, "-m", "faults.partial", case, directory]
+    code = subprocess.run(command, cwd=Path(__file__).parent).returncode
+    assert code != STALLED, "it stalled for as long as the links were cut"
+    assert code == 0, "the case could not be set up"
+
+
 @known_issue("Kafka keeps a leader that its followers can reach")
 def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path):
     # Other tests share the download, so it must not be killed if this one is cut short.
     assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
-    command = [sys.executable, "-m", "faults.partial", "broker", tmp_path]
-    code = subprocess.run(command, cwd=Path(__file__).parent).returncode
-    assert code != STALLED, "it stalled for as long as the links were cut"
-    assert code == 0, "the case could not be set up"
+    assert_goes_on("broker", tmp_path)
+
+
+@known_issue("no worker is evicted for a link while its cells might not fit on the others")
+def test_a_half_full_cluster_goes_on_beside_a_worker_that_reaches_no_gateway(tmp_path):
+    assert_goes_on("half_full", tmp_path)

@@ -19,6 +19,7 @@ STALLED = 3
 # Several times what it takes to replace a node that has died.
 SECONDS_TO_GO_ON = 12
 PRODUCERS = 24
+MEMORY_MIB = 20
 
 
 class Client(Cluster):
@@ -58,6 +59,18 @@ def worker(rig, client):
     return rig.named("worker-1").cut_off("from connections out", only=rig.all("gateway")), client.write_and_read
 
 
+def half_full(rig, client):
+    """The same, while the workers hold over half of their memory limit."""
+    client.sql("CREATE STREAM t (k INT, x TEXT)")
+    client.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x FROM t")
+    rows = 0
+    while client.sql("SELECT max(state_bytes) FROM skewproof.workers")[0][0] < (MEMORY_MIB << 20) * 0.6:
+        client.produce("t", "p", rows, ndjson({"k": rows + k, "x": os.urandom(1500).hex()} for k in range(500)))
+        rows += 500
+        client.await_rows("SELECT count(*) FROM big", [(rows,)])
+    return worker(rig, client)
+
+
 def drain(rig, client):
     """No other worker reaches one worker, and a third is drained."""
 
@@ -73,7 +86,7 @@ def broker(rig, client):
     return rig.named("broker-1").cut_off(only=rig.nodes), client.write_and_read
 
 
-CASES = {case.__name__: case for case in (router, gateway, worker, drain, broker)}
+CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, broker)}
 
 
 def ends_within(seconds, action):
@@ -98,7 +111,7 @@ def ends_within(seconds, action):
 def goes_on(case, directory):
     rig = Rig(directory, kafka=case is broker)
     for host in rig.hosts:
-        host.start()
+        host.start(*(["--memory-limit-mib", MEMORY_MIB] if case is half_full and host.role == "worker" else []))
     rig.await_brokers()
     client = Client(rig)
     members = [host.name for host in rig.nodes if host.role != "log"]
