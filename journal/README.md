@@ -122,8 +122,9 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
+- [One old disk can lose messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
 - [A view of a recent range is dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
-- [Open: three rare forms of input are misread](bug-rare-input.md)
+- [Three rare forms of input were misread, and one still is](bug-rare-input.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
 - [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
@@ -133,9 +134,9 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
 - [One wrong clock expired data](bug-one-clock.md)
-- [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
 - [A large statement was seen in parts](bug-statement-in-parts.md)
 - [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
+- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
 
 These are fixed:
 
@@ -178,9 +179,9 @@ These are fixed:
 - [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
 - [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
 - [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
-- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
 - [A late drop removed somebody else's view](bug-late-drop.md)
 - [A guard that was paused could elect a copy that was behind](bug-late-election.md)
+- [A test went on before its node had stopped](bug-late-pause.md)
 - [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
 - [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
 - [A long `IN` stalled every view](bug-long-list.md)
@@ -191,7 +192,6 @@ These are fixed:
 - [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [New views kept the log from being trimmed](bug-new-views-keep-log.md)
-- [One old disk can lose messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
 - [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
 - [Another account could plant a note, or a link in its place](bug-planted-note.md)
 - [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
@@ -221,6 +221,7 @@ These are fixed:
 - [One short statement made values without bound](bug-swollen-values.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
 - [Times that changed on their way in](bug-time-parameters.md)
+- [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)

@@ -10,3 +10,5 @@ Refusing the definition that makes the state too large would have changed what e
 **The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_housekeeping.py`](../tests/test_housekeeping.py) waits for the trim, and then restarts every node.
 
 **The cost.** The control log has a new kind of entry. The stored format is 25. Every node that follows the log reads every snapshot, however large.
+
+**What remains.** From reading the code, a snapshot that is still being logged after 2,048 more entries is given up for the next, and the log is not trimmed meanwhile.

@@ -27,6 +27,8 @@ restarted, as `tests/test_known_issues_topics.py` shows. From reading the code, 
 No cure was built. Other gateways append to the same partition, so a producer cannot tell which offset to expect, and only reading
 each entry back would show it.
 
+The header has a checksum of its own. Without one, a broker that damaged those bytes was not reported, as `test_a_damaged_leader_is_read_round_and_named_until_it_is_replaced` showed.
+
 ## The test
 
 `test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing` in `tests/test_kafka_rewritten_topics.py`, and
@@ -35,6 +37,6 @@ each entry back would show it.
 ## The cost
 
 A source topic is fetched and decompressed twice, and a copier has four consumers in place of one. On a busy machine, a backlog of six
-million tiny messages took about 22 s in place of 13 s. An entry of the log is 24 bytes longer.
+million tiny messages took about 22 s in place of 13 s. An entry of the log is 28 bytes longer.
 A reader that starts far behind, or meets a failed append, fetches once more, which takes about 0.2 s. Entries from earlier builds have
 no header, and are not checked.

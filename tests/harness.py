@@ -63,6 +63,21 @@ def has_ended(node):
     return has_lost_its_pid(node) or (not is_running(node["pid"]) and threads(node["pid"]) <= 1)
 
 
+def has_stopped(pid):
+    """One thread takes SIGSTOP, and until that one has had its turn on a core, all the others run on."""
+
+    def runs(task):
+        try:
+            return (task / "stat").read_text().rpartition(")")[2].split()[0] not in "TtZX"
+        except OSError:
+            return False
+
+    try:
+        return not any(map(runs, list(Path(f"/proc/{pid}/task").iterdir())))
+    except OSError:
+        return True
+
+
 def threads(pid):
     try:
         return len(os.listdir(f"/proc/{pid}/task"))
@@ -183,13 +198,15 @@ class Cluster:
         return next(node for node in self.nodes() if node["id"] == name)
 
     def kill(self, name, number=signal.SIGKILL):
-        """Signals a node, and after SIGKILL waits for it to end. Returns its process id."""
+        """Signals a node, and waits until SIGKILL or SIGSTOP has taken effect. Returns its process id."""
         node = self.node(name)
         if has_lost_its_pid(node):
             raise ProcessLookupError(f"{name} has ended")
         os.kill(node["pid"], number)
         if number == signal.SIGKILL:
             eventually(lambda: has_ended(node))
+        if number == signal.SIGSTOP:
+            eventually(lambda: has_stopped(node["pid"]))
         return node["pid"]
 
     def revive(self, name):

@@ -88,7 +88,8 @@ def test_a_wait_and_an_insert_last_as_long_as_no_version_holds_their_records(tmp
             posting = pool.submit(post, cluster, "s", "producer=p&sequence=0&wait=visible", [{"n": 1}])
             inserting = pool.submit(cluster.sql, "INSERT INTO s VALUES (1)")
             # Longer than a gateway waits for the log.
-            assert not wait([posting, inserting], timeout=17).done
+            done = wait([posting, inserting], timeout=17).done
+            assert not done, [each.result() for each in done]
         finally:
             cluster.kill("router-0", signal.SIGCONT)
         assert posting.result()[0] == 200 and inserting.result() is None

@@ -33,7 +33,8 @@ import scala.Option;
 /**
  * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
+ * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link Patience},
+ * {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
  * Kafka is upgraded.
  */
 final class Node {

@@ -18,7 +18,7 @@ use rdkafka::{
     message::{BorrowedMessage, Header, OwnedHeaders},
 };
 
-use super::fetched::header;
+use super::{checksum, fetched::header};
 
 const HEADER: &CStr = c"serial";
 /// A reader that has met this many producers forgets them all.
@@ -33,7 +33,9 @@ pub struct Serial {
 
 impl Serial {
     pub fn headers(self) -> OwnedHeaders {
-        let value = (u128::from(self.producer) << 64 | u128::from(self.count)).to_le_bytes();
+        let serial = (u128::from(self.producer) << 64 | u128::from(self.count)).to_le_bytes();
+        // The entry's own checksum leaves this out, and damage to it must be reported too.
+        let value = [&serial[..], &checksum(&serial)].concat();
         OwnedHeaders::new_with_capacity(1).insert(Header {
             key: &HEADER.to_string_lossy(),
             value: Some(&value),
@@ -42,10 +44,15 @@ impl Serial {
 
     /// `None` for an entry from a build that gave none. Fails if the message is damaged.
     pub fn of(message: &BorrowedMessage) -> Result<Option<Self>, RDKafkaErrorCode> {
-        let value = header(message, HEADER)?.and_then(|value| value.try_into().ok());
-        Ok(value.map(u128::from_le_bytes).map(|value| Self {
-            producer: (value >> 64) as u64,
-            count: value as u64,
+        let Some(value) = header(message, HEADER)? else {
+            return Ok(None);
+        };
+        let checked =
+            (value.split_first_chunk()).filter(|(serial, sum)| **sum == checksum(*serial));
+        let serial = u128::from_le_bytes(*checked.ok_or(RDKafkaErrorCode::BadMessage)?.0);
+        Ok(Some(Self {
+            producer: (serial >> 64) as u64,
+            count: serial as u64,
         }))
     }
 }
