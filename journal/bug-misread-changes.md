@@ -15,4 +15,6 @@ Two more differences came with and without schemas, and seem to arise before the
 
 **The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
 
+A unit test had expected 1500 to be read as microseconds. It now expects that of a present-day time, and a rejection of 1500.
+
 **The cost.** Without a schema, true times between 1966 and 1973 are rejected. So is a row that holds the document `null`, and the deletion of one whose version and other columns really are all zero or empty.

@@ -95,9 +95,14 @@ fn logical_types_follow_the_schema_or_else_debeziums_defaults() {
     let table = "(d DATE PRIMARY KEY, t TIMESTAMP, p DECIMAL(8,2), f DOUBLE PRECISION) WITH (kafka_topic = 't')";
     let event = r#"{"op": "c", "after": {"d": -1, "t": 1500, "p": "z8c=", "f": {"scale": 1, "value": "GQ=="}}}"#;
     assert_eq!(
-        read(table, None, Some(event)),
-        "1969-12-31|1970-01-01 00:00:00.0015|-123.45|2.5|"
+        read(
+            table,
+            None,
+            Some(&event.replace("1500", "1714557600001500"))
+        ),
+        "1969-12-31|2024-05-01 10:00:00.0015|-123.45|2.5|"
     );
+    assert!(read(table, None, Some(event)).contains("whether it is in milliseconds"));
 
     let schema = r#"{"fields": [{"field": "after", "fields": [
         {"field": "d", "name": "io.debezium.time.Date"},
