@@ -57,12 +57,15 @@ def put(value, op="c"):
     return {"op": op, "before": None, "after": {"id": 1, "v": value}}
 
 
+NO_HSTORE = '{"__debezium_unavailable_value":"__debezium_unavailable_value"}'
 # The type of v, more options, the events as Debezium writes them for PostgreSQL, and the source's v as text.
 CAPTURED = {
     "deletion": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0}, "after": None}], []),
     "milliseconds": ("TIMESTAMP", "", [put(1714557600123)], [("2024-05-01 10:00:00.123",)]),
     "large-array": ("JSONB", "", [put(["a"]), put(["__debezium_unavailable_value"], "u")], [('["a"]',)]),
     "large-bytes": ("TEXT", "", [put("AQ=="), put("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "u")], [("AQ==",)]),
+    "large-hstore": ("JSONB", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a": "b"}',)]),
+    "large-hstore-as-text": ("TEXT", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a":"b"}',)]),
     "json-null": ("JSONB", "", [put("null")], [("null",)]),
 }
 
@@ -77,6 +80,20 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
     is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
     assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
+
+
+def test_a_deletion_is_not_rejected_for_a_value_that_it_does_not_need(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB, born TIMESTAMP) WITH ({source})")
+    # With REPLICA IDENTITY FULL, a deletion carries the whole row.
+    olds = [{"id": 1, "v": "null"}, {"id": 2, "born": 31_536_000_000_000}]
+    deletions = [{"op": "d", "before": old, "after": None} for old in olds]
+    schema = {"type": "struct", "fields": [{"field": "v", "type": "string", "name": "io.debezium.data.Json"}]}
+    flattened = {"schema": schema, "payload": {"id": 3, "v": "null", "__deleted": "true"}}
+    topic.write([*map(json.dumps, [{"id": 1}, {"id": 2}, {"id": 3}, *deletions, flattened, {"id": 4}])])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(4,)])
+    assert cluster.sql(f"SELECT id FROM {table}") == [(4,)]
 
 
 def test_a_header_is_not_loaded_as_a_row(cluster):

@@ -27,11 +27,13 @@ const SOURCE_PREFIX: &str = "__source_";
 /// What Debezium's flattening transform adds to a deleted row.
 const FLATTENED_DELETION: &str = "__deleted";
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
-/// an hstore, and bytes in base 64.
-const UNAVAILABLE: [&str; 4] = [
+/// an hstore (as a map, a string of JSON, and that string once it is read), and bytes in base 64.
+const UNAVAILABLE: [&str; 6] = [
     r#""__debezium_unavailable_value""#,
     r#"["__debezium_unavailable_value"]"#,
     r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
+    r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
+    r#"{"__debezium_unavailable_value": "__debezium_unavailable_value"}"#,
     r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
 ];
 /// In an array of integers, it sends these bytes.
@@ -151,7 +153,7 @@ impl<'a> Record<'a> {
                         .into(),
                 );
             }
-            Some(row) => self.fill(&row, types, true, |_| true)?,
+            Some(row) => self.fill(&row, types, true, needed(self.stream, is_deletion))?,
             None if is_deletion => {}
             None => return Err("expected a Debezium event with a row in \"after\"".into()),
         }
@@ -183,12 +185,14 @@ impl<'a> Record<'a> {
         row: &Object<'a>,
         types: Option<&LogicalTypes>,
     ) -> Result<bool, String> {
-        self.fill(row, types, false, |_| true)?;
         let is_set = |name| {
             row.get(name)
                 .is_some_and(|it| it.get().trim_matches('"') == "true")
         };
-        Ok(is_set(FLATTENED_DELETION) || row.get(DELETED).is_some_and(|it| it.get() == "true"))
+        let is_deletion =
+            is_set(FLATTENED_DELETION) || row.get(DELETED).is_some_and(|it| it.get() == "true");
+        self.fill(row, types, false, needed(self.stream, is_deletion))?;
+        Ok(is_deletion)
     }
 
     /// Fills the key's columns that the value has left out. A key of one column may be a bare value.
@@ -277,6 +281,11 @@ impl<'a> Record<'a> {
         }
         Ok(format!("{{{}}}", fields.join(",")).into_bytes())
     }
+}
+
+/// The columns to read from a row. A deletion must not fail for a value that it has no use for.
+fn needed(stream: &Stream, is_deletion: bool) -> impl Fn(usize) -> bool {
+    move |at| !is_deletion || (stream.table.as_ref()).is_some_and(|it| it.is_needed_to_delete(at))
 }
 
 fn is_unavailable(json: &str) -> bool {
