@@ -125,6 +125,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [One old disk can lose messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
 - [A view of a recent range is dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
+- [Some of Debezium's events are misread](bug-misread-changes.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
 - [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
@@ -187,7 +188,6 @@ These are fixed:
 - [A long `IN` stalled every view](bug-long-list.md)
 - [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
 - [A store that was out of date for a moment cost every view](bug-misleading-store.md)
-- [Some of Debezium's events are misread](bug-misread-changes.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
