@@ -41,3 +41,15 @@ One of the 26 had to be adapted. It pauses a guard at its last check before an e
 
 At 9e4c734 the reproductions gave the same verdicts, except that one of the two for a quiet key held. No change explains that, so it counts as chance.
 [The check of the promises](checking-the-list.md) was repeated there on new seeds, in four runs with 1,198,989 records and 42 faults, and found no violation.
+
+## What tests of the later fixes found
+
+The second set of fixes was attacked in the same way. Merging them broke these tests.
+
+| Failure | Cause |
+|---|---|
+| `test_a_damaged_leader_is_read_round_and_named_until_it_is_replaced` | A new header of each entry [had no checksum](bug-shifted-batch.md), so damage to it was not reported. |
+| `test_a_wait_and_an_insert_last_as_long_as_no_version_holds_their_records`, once | The test [went on before its router had stopped](bug-late-pause.md). |
+| `logical_types_follow_the_schema_or_else_debeziums_defaults` | It expected [the guess that was the bug](bug-misread-changes.md). |
+| `test_peaks_over_a_range...`, once, at a load average of 280 | Input was about 8 s behind the clock. Whether the feed or the engine lagged is not known. `scripts/test` runs it alone. |
+| `a_broker_with_a_slow_disk_stands_aside...`, once, at a load average of 150 | [A real stall of the controllers](bug-slow-controller.md). |
