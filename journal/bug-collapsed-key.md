@@ -18,7 +18,7 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
 - While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/width.rs) is widened for it,
   and no view is narrowed to fewer workers than have memory for it.
 - A new view's first plan is a guess, which could put a quiet key of its history on one worker. Its cells are now sampled once they take a quarter of the limit. If they fill a worker, the backfill
-  starts again under an emptier plan. If the view is suspended instead, `RESUME` builds it under a plan that suits the samples.
+  starts again under an emptier plan. If the view is suspended, `RESUME` builds it under a plan that suits the samples.
 - A worker at twice its limit took no history at all, so no migration could have relieved it. The cells that a migration replaces [no longer count](../crates/cluster/worker/src/limits.rs) for that rule.
 
 **The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a new view take one worker to twice its limit,
@@ -30,7 +30,22 @@ A sample hashes each long value once, and has fewer rows if they would hold over
 A coordinator that has just started makes no plan for a large view for up to 4 s, or 10 s if samples are lost. A shape that suits the traffic is now refused if it would copy too many stored rows,
 so such a view may copy more of its traffic than before.
 
-**What remains.** No plan can divide rows that agree on every variable of the join. A view that can be suspended is still suspended when it fills a worker, and is spread only by `RESUME`.
-So a new one whose history has a quiet key too large for one worker is suspended at once, or its `CREATE` fails. Created as critical, it is spread.
-[`test_known_issues_stored_rows.py`](../tests/test_known_issues_stored_rows.py) shows this, and is expected to fail.
+## An ordinary view was suspended although a plan would have fitted
+
+**How it showed.** A new view whose history had a quiet key too large for one worker was suspended at once, or its `CREATE` failed. Created as critical, it was spread.
+
+**The cause.** A worker at its limit drops the cells of a view that can be suspended, and the leader always suspended that view. Only `RESUME` used the samples.
+
+**The fix.** The leader [asks the planner first](../crates/cluster/coordinator/src/overflows.rs). If the samples show a plan, on all the workers, that fits and makes the fullest cell a fifth smaller, the view is detached and built again under it.
+That holds for old views too, and at most three times in ten minutes. A cell cannot be sampled during a task. So a worker that is under 32 MiB over its limit waits up to a second for a cell's first sample,
+and the leader waits as long for it to arrive.
+
+**The tests.** [`test_overflows.py`](../tests/test_overflows.py) has such a view, and one that fits under no plan.
+
+**The cost.** A view that is too large may be built up to four times before it is suspended, and the suspension may come 2 s later. While a view that has been live is built again, it is lagging,
+so its streams' input is refused if they have no other view. No format has changed.
+
+## What remains
+
+No plan can divide rows that agree on every variable of the join. A view whose history has many large keys, one after another, may use up its three attempts, and then needs `RESUME` or another `CREATE`.
 A value that is split for its stored rows alone is listed for a few seconds as a heavy hitter named `(unknown)`.

@@ -12,4 +12,17 @@ someone has resumed the view or built on it, the error is 08007. A `CREATE ... I
 
 **The cost.** After such a failure, run `CREATE` again with a higher limit, and not `ALTER` and `RESUME`. The reason is in the error, and no longer in `skewproof.views`. No format has changed.
 
-**What remains.** From reading the code: if the creating gateway stalls while its view goes live, is used and is then suspended, it still drops that view, even if input has been trimmed meanwhile. This has not been reproduced.
+## A gateway that had stalled dropped a view that was in use
+
+**How it showed.** A gateway heard nothing from the log for a second after it had logged a `CREATE`. The view went live, was read through another gateway, and was suspended. The first gateway then dropped it, as if with `FORCE`.
+
+**The cause.** A statement waits for the newest state, and so can miss any number of earlier ones. A suspended view looks the same whether or not it was ever live.
+
+**The fix.** The follower sees every entry, and now [notes which views have been built](../crates/cluster/follower/src/new_views.rs). If the new view ever was, its `CREATE` succeeds.
+If the follower has had to skip to a snapshot, and so cannot tell, the view stays and the error is 08007.
+
+**The test.** [`test_dropping.py`](../tests/test_dropping.py) holds back the log's replies to the gateway.
+
+**The cost.** Each follower keeps the ids of the views that it has seen created. No format has changed.
+
+**What remains.** A clean-up that is [itself delayed](bug-delayed-drop.md) drops a view that has since been resumed and suspended again.

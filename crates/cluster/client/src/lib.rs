@@ -21,6 +21,7 @@ mod backlog;
 mod backoff;
 mod connections;
 mod copies;
+mod dropping;
 mod errors;
 mod hedging;
 mod ingest;
@@ -310,7 +311,7 @@ impl Client {
         if let Some(author) = &author {
             (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
         }
-        (tried.unforced.iter()).try_for_each(|view| state.check_rebuildable(view))?;
+        self.check_droppable(&state, &tried.unforced).await?;
         self.check_topic(&tried).await?;
         submission.begin();
         let answer = self.command(Command::Define(sql.into(), author)).await;
@@ -362,20 +363,26 @@ impl Client {
     }
 
     /// Waits until `view` can be read, or fails with the reason why it will not be. If the caller has
-    /// just created it, it is dropped again, or else the error says that the outcome is unknown.
+    /// just created it and nobody can have read it, it is dropped again, or else the error says that
+    /// the outcome is unknown.
     async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
         let settled = |state: &ControlState| {
-            state.provider(view.id).is_none_or(|d| {
-                !d.lifecycle.is_active()
-                    || state.layout.suspended_source(d).is_some()
-                    || (d.grid_at(state.head())).is_some_and(|it| !it.is_interrupted())
-            })
+            let has_stopped = state.provider(view.id).is_none_or(|d| {
+                !d.lifecycle.is_active() || state.layout.suspended_source(d).is_some()
+            });
+            has_stopped || state.is_built(view.id)
         };
         let state = self.until_logged(settled).await?;
         let (Some(_), Err(mut refusal)) = (state.provider(view.id), readable(&state, view)) else {
             return Ok(());
         };
         if is_new {
+            // A gateway that has stalled sees only the newest state, and may have missed the success.
+            match self.0.control.has_been_built(view.id) {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => return Err(outcome_unknown(refusal)),
+            }
             (self.command(Command::Discard(view.id)).await).map_err(outcome_unknown)?;
             if self.catalog().views().any(|it| it.id == view.id) {
                 return Err(outcome_unknown(refusal));

@@ -144,6 +144,11 @@ impl Cut {
         )
     }
 
+    /// Whether `dependent` is so far behind at this cut that it is interrupted.
+    pub fn outruns(&self, dependent: &Deployment) -> bool {
+        (self.derived_through(dependent)).is_some_and(|it| it + MAX_DEPENDENT_LAG < self.version)
+    }
+
     /// Adds to the hold what the dependents in `layout` need.
     pub(crate) fn hold_for_dependents(&mut self, layout: &Layout) {
         let mut views = BTreeMap::<ViewId, Version>::new();
@@ -185,8 +190,7 @@ impl ControlState {
             });
             let mut needed =
                 (self.derived_through(id).into_iter()).chain(dependent.awaited_snapshot());
-            let is_behind =
-                (self.derived_through(id)).is_some_and(|it| it + MAX_DEPENDENT_LAG < self.head());
+            let is_behind = (self.cuts.back()).is_some_and(|cut| cut.outruns(dependent));
             // A build without a snapshot leaves the whole view interrupted.
             let is_mixed = dependent.lifecycle.build().is_some_and(|build| {
                 build.grid.is_interrupted() && dependent.grids.iter().any(|it| !it.is_interrupted())

@@ -116,6 +116,12 @@ impl ControlState {
         is_ready.then_some(Ok(()))
     }
 
+    /// Whether the view with this id has cells that answer for the newest version.
+    pub fn is_built(&self, view: ViewId) -> bool {
+        let grid = self.provider(view).and_then(|it| it.grid_at(self.head()));
+        grid.is_some_and(|it| !it.is_interrupted())
+    }
+
     /// The statement that drops the view with this id, if that view is broken, has failed, is
     /// suspended or reads one that is, and nobody is replacing it. Ids are never reused, so however
     /// late this is asked, it cannot name another view.
@@ -132,13 +138,25 @@ impl ControlState {
         Some(format!("DROP MATERIALIZED VIEW {name} FORCE"))
     }
 
-    /// Fails if `view` holds something that would be lost with it, because some of its input has
-    /// been trimmed. A range that lies within its stream's retention needs none of that.
-    pub fn check_rebuildable(&self, view: &View) -> Result<(), SqlError> {
+    /// Whether `view` holds something, and the log no longer starts before its streams did.
+    fn predates_log(&self, view: &View) -> bool {
         let has_contents = self.provider(view.id).is_some_and(|it| {
             it.serving().is_some() || self.checkpoints.newest(Subject::View(it.view.id)).is_some()
         });
-        if !has_contents || self.starts_after(view, self.retention.origin_for(None)) {
+        has_contents && !self.starts_after(view, self.retention.origin_for(None))
+    }
+
+    /// Whether `view` holds records that are no longer in the log. Only the checkpoint store can tell
+    /// whether they are archived, or have all left the view's range.
+    pub fn may_be_only_record(&self, view: &View) -> bool {
+        self.predates_log(view)
+            && (view.logged_streams()).any(|it| self.retention.has_passed(it.id))
+    }
+
+    /// Fails if this state alone shows that `view` holds something that would be lost with it. It cannot
+    /// show that of a range within its stream's retention: see [`Self::may_be_only_record`].
+    pub fn check_rebuildable(&self, view: &View) -> Result<(), SqlError> {
+        if !self.predates_log(view) {
             return Ok(());
         }
         for (stream, retention) in outlived_inputs(view) {

@@ -115,6 +115,11 @@ pub const STORED_SAMPLE_INTERVAL: Duration = Duration::from_secs(4);
 pub const MIN_STORED_SAMPLE_SPACING: Duration = Duration::from_millis(500);
 /// New plans for a large view wait at most this long for the samples of its cells.
 pub const STORED_SAMPLES_AWAITED_FOR: Duration = Duration::from_secs(10);
+/// A worker that is just over its memory limit waits this long for a cell's first sample before it drops
+/// that cell. The leader then waits as long for the sample to arrive.
+pub const LAST_SAMPLE_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// For this long, overfilling a worker counts against a view's chances of being built again.
+pub const OVERFLOWS_COUNTED_FOR: Duration = Duration::from_secs(600);
 /// A coordinator keeps a sample that is not repeated for at least this long.
 pub const STORED_SAMPLE_KEPT_FOR: Duration = Duration::from_secs(60);
 /// A message of history that a cell has not confirmed in this time is sent again. The time doubles
@@ -259,6 +264,10 @@ pub const FRAME_INQUIRY_INTERVAL: Duration = Duration::from_millis(300);
 pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
 /// A statement fails if the control log has not answered in this time.
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
+/// A router that has not found out in this time whether a view could be built again is asked anew.
+pub const REBUILD_CHECK_DEADLINE: Duration = Duration::from_secs(5);
+/// A `DROP` fails if no router has said so in this time.
+pub const DROP_CHECK_DEADLINE: Duration = Duration::from_secs(30);
 /// The list of connections leaves out a gateway that has not answered in this time.
 pub const GATEWAY_CALL_DEADLINE: Duration = Duration::from_secs(2);
 /// The least time between the markers by which a gateway confirms records' streams. It bounds the

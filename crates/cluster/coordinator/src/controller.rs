@@ -12,7 +12,9 @@
 
 use std::time::Duration;
 
-use skewproof_control::{Build, Change, ControlState, Deployment, Grid, Lifecycle, ViewId, timing};
+use skewproof_control::{
+    Build, Change, ControlState, Deployment, Grid, Layout, Lifecycle, ViewId, timing,
+};
 use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 use skewproof_join::join_graph;
 use skewproof_net::PlanStatus;
@@ -22,6 +24,7 @@ use crate::builds::Extent;
 use crate::gauges::Gauges;
 use crate::laggards::Laggards;
 use crate::liveness::Liveness;
+use crate::overflows::{Overflows, Remedy};
 use crate::placement::CellCounts;
 use crate::reshape_delay::ReshapeDelay;
 use crate::stored::StoredSamples;
@@ -63,6 +66,7 @@ pub struct ViewController {
     gauges: Gauges,
     pub stored: StoredSamples,
     laggards: Laggards,
+    overflows: Overflows,
     reshape_delay: ReshapeDelay,
     width: Width,
 }
@@ -82,6 +86,7 @@ impl ViewController {
             gauges: Gauges::default(),
             stored: StoredSamples::default(),
             laggards: Laggards::default(),
+            overflows: Overflows::default(),
             reshape_delay: ReshapeDelay::default(),
             width: Width::default(),
         }
@@ -129,6 +134,25 @@ impl ViewController {
                 _,
             ) => Vec::new(),
         }
+    }
+
+    /// What to do about the view's cells, which the worker named `full` has dropped for want of memory.
+    pub fn remedy(&mut self, layout: &Layout, liveness: &Liveness, full: &str) -> Option<Remedy> {
+        let deployment = layout.views.get(&self.view)?;
+        let grid = deployment.serving().or(deployment.all_grids().next())?;
+        let is_full = |id| (layout.workers.get(&id)).is_some_and(|it| *it.node.name == *full);
+        let mut dropped = grid.cells.iter().filter(|cell| is_full(cell.worker));
+        let is_sampled = dropped.any(|cell| self.stored.has(cell.id));
+        let workers = CellCounts::new(layout, &Suspects::new(layout, liveness)).workers();
+        let fits = || {
+            self.stored.tell(&mut self.planner, grid);
+            workers > 1 && self.planner.would_fit_if_rebuilt(workers)
+        };
+        let remedy = (self.overflows).judge(grid.id, liveness.now, is_sampled, fits);
+        if remedy == Remedy::Rebuild {
+            self.width.widen(workers);
+        }
+        Some(remedy)
     }
 
     pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {

@@ -164,6 +164,8 @@ impl Decider {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
             self.last.cut = now;
+            // These come first, so that they undo nothing that the review has decided.
+            changes.splice(..0, self.lag.pardons(&self.state, &cut));
             changes.push(Change::Cut(cut));
         }
         // A leader that hears no router stays quiet, so that a better connected one can take over.
@@ -282,7 +284,13 @@ impl Decider {
             self.views
                 .changes(&self.state, &self.liveness, &self.policy, stability),
         );
-        changes.extend(self.lag.changes(&self.state, &self.liveness, &self.policy));
+        let (state, liveness) = (&self.state, &self.liveness);
+        let remedy = |view, full: &str| self.views.remedy(view, &state.layout, liveness, full);
+        changes.extend(self.lag.changes(state, liveness, &self.policy, remedy));
         changes
     }
 }
+
+#[cfg(test)]
+#[path = "decider_tests.rs"]
+mod tests;

@@ -1,17 +1,19 @@
 //! Decides, from the workers' heartbeats, which views are lagging, and which must be detached or
 //! suspended. The `control` crate's `lag.rs` says what each of those means.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Deployment, LagChange, Role, Version, ViewId, first_to_suspend, timing,
+    Change, ControlState, Cut, Deployment, LagChange, Role, Version, ViewId, first_to_suspend,
+    timing,
 };
 use skewproof_net::{Setback, ViewStatus};
 
 use crate::Policy;
 use crate::excuses::Excuses;
 use crate::liveness::Liveness;
+use crate::overflows::Remedy;
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
@@ -37,6 +39,8 @@ struct Reported<'a> {
     deferred: Option<Version>,
     /// Whether the cause of its backlog may be a large statement, and not the view itself.
     is_excused: bool,
+    /// What becomes of it, if it has overfilled a worker.
+    remedy: Remedy,
 }
 
 impl Reported<'_> {
@@ -141,6 +145,8 @@ pub struct LagMonitor {
     chances: BTreeMap<ViewId, Duration>,
     delivery: Delivery,
     excuses: Excuses,
+    /// The views that were excused at the last review.
+    excused: BTreeSet<ViewId>,
 }
 
 /// Whether versions are reaching the workers.
@@ -174,12 +180,14 @@ impl Delivery {
 }
 
 impl LagMonitor {
-    /// What there is to log about views that cannot keep up.
+    /// What there is to log about views that cannot keep up. `remedy` is asked about each view that has
+    /// overfilled a worker, and is told that worker's name.
     pub fn changes(
         &mut self,
         state: &ControlState,
         liveness: &Liveness,
         policy: &Policy,
+        mut remedy: impl FnMut(ViewId, &str) -> Remedy,
     ) -> Vec<Change> {
         if liveness.now < self.next_review {
             return Vec::new();
@@ -192,9 +200,11 @@ impl LagMonitor {
         let fed = self.delivery.review(state, liveness);
         let newest = liveness.all().map(|(_, it)| it.report.large_statement);
         (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
+        self.excused.clear();
         let views = state.layout.views.values().zip(gather(state, liveness));
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
+            self.excused.extend(reported.is_excused.then_some(id));
             let (mut has_lost_rows, mut is_overdue) = (false, false);
             let mut chance = Duration::ZERO;
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
@@ -224,10 +234,18 @@ impl LagMonitor {
                 // It is not slow, but waiting for rows that were lost with a router.
                 is_overdue = false;
             }
+            if let Some((Setback::Memory(_), worker)) = reported.setback {
+                reported.remedy = remedy(id, worker);
+            }
             changes.extend(
                 judge(state, policy, view, &reported, (has_lost_rows, is_overdue))
                     .map(|it| Change::Lag(id, it)),
             );
+            // A first build that starts again is not behind, and must not have its streams' input refused.
+            let is_first_build = view.serving().is_none() && !state.lagging.contains_key(&id);
+            if reported.remedy == Remedy::Rebuild && is_first_build {
+                changes.push(Change::Lag(id, LagChange::CaughtUp));
+            }
             sizes.insert(id, reported.limited_bytes);
             if reported.scarce_bytes > 0 && state.layout.may_suspend(view) {
                 scarce.push((id, reported.scarce_bytes));
@@ -242,6 +260,22 @@ impl LagMonitor {
             changes.push(Change::Lag(view, LagChange::Suspend(why.into())));
         }
         changes
+    }
+
+    /// What must be logged with `cut`, so that it suspends no view that a large statement holds up.
+    ///
+    /// A cut that outruns a dependent counts as detaching it, and suspends one that has been detached
+    /// already. Logging that the view is only behind takes the earlier detachment off its record.
+    pub fn pardons(&self, state: &ControlState, cut: &Cut) -> Vec<Change> {
+        let detached = (state.lagging.iter()).filter(|(_, lag)| lag.detached_at.is_some());
+        let is_outrun = |id| {
+            let dependent = (state.layout.views.get(id)).filter(|it| it.view.reads_views());
+            dependent.is_some_and(|it| cut.outruns(it))
+        };
+        detached
+            .filter(|(id, _)| self.excused.contains(id) && is_outrun(*id))
+            .map(|(id, lag)| Change::Lag(*id, LagChange::Behind(lag.reason.clone())))
+            .collect()
     }
 }
 
@@ -322,9 +356,10 @@ fn judge(
     }
     let lost = "its routers could not keep up with it, or one was lost with input for it";
     let setback = match reported.setback {
+        Some((Setback::Memory(_), _)) if reported.remedy == Remedy::Wait => return None,
         Some((Setback::Memory(limit), node)) => Some((
             format!("it is large, and {node} reached its memory limit of {limit} bytes"),
-            true,
+            reported.remedy == Remedy::Suspend,
         )),
         Some((Setback::Backlog(bytes), node)) => Some((
             format!("it cannot keep up: {bytes} bytes of input were waiting for it on {node}"),

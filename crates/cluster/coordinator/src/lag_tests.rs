@@ -12,6 +12,7 @@ use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 use super::LagMonitor;
 use crate::Policy;
 use crate::liveness::Liveness;
+use crate::overflows::Remedy;
 
 fn node(role: Role) -> Node {
     Node {
@@ -92,7 +93,7 @@ fn fate(was_detached: bool, heard: impl Fn(u64) -> (bool, Option<Version>)) -> &
                 report,
             });
         }
-        for change in monitor.changes(&state, &liveness, &policy) {
+        for change in monitor.changes(&state, &liveness, &policy, |_, _| Remedy::Suspend) {
             match change {
                 Change::Lag(_, LagChange::Suspend(_)) => return "suspended",
                 Change::Lag(_, LagChange::Detach(_)) => return "rebuilt",

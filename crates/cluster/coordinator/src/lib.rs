@@ -31,10 +31,12 @@ mod links;
 mod liveness;
 mod marker;
 mod membership;
+mod overflows;
 mod overview;
 mod placement;
 mod reservations;
 mod reshape_delay;
+mod snapshots;
 mod starvation;
 mod stored;
 mod suspects;
@@ -51,9 +53,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
-use skewproof_control::{
-    ControlState, Layout, Position, Role, Subject, Version, snapshot_entries, timing,
-};
+use skewproof_control::{ControlState, Layout, Position, Role, Subject, Version, timing};
 use skewproof_follower::{Control, shortened_input};
 use skewproof_hypercube::{ByTraffic, Partitioning, Replanning};
 use skewproof_log::{Log, Partition, Topic};
@@ -66,6 +66,7 @@ use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
 use crate::reservations::Reservations;
+use crate::snapshots::Snapshots;
 use crate::writers::{Strangers, Writers};
 
 /// What an operator can choose about a cluster's decisions.
@@ -146,7 +147,7 @@ pub async fn run(
         jobs: Jobs::default(),
         awaiting: None,
         encoded_layout: Bytes::new(),
-        snapshot_offset: 0,
+        snapshots: Snapshots::default(),
         has_input: Rc::default(),
     };
     tokio::select! {
@@ -175,7 +176,7 @@ struct Coordinator {
     awaiting: Option<Duration>,
     /// The newest layout, encoded.
     encoded_layout: Bytes,
-    snapshot_offset: u64,
+    snapshots: Snapshots,
     /// Whether the input has been seen to reach the newest cut, since this node started or was halted.
     has_input: Rc<Cell<bool>>,
 }
@@ -319,8 +320,11 @@ impl Coordinator {
             self.trim_input(&state);
         }
         let interval = self.decider.policy.entries_between_snapshots;
-        if leads && state.mark.offset >= self.snapshot_offset + interval {
-            self.snapshot(&state);
+        if leads && let Some(saving) = self.snapshots.start(&state, interval, &self.log) {
+            self.jobs.start(Job::Snapshot, async {
+                saving.await;
+                None
+            });
         }
     }
 
@@ -437,26 +441,6 @@ impl Coordinator {
                 if let Err(error) = log.trim(partition, before).await {
                     tracing::warn!("{partition} stays untrimmed for now: {error}");
                 }
-            }
-            None
-        });
-    }
-
-    /// Logs a snapshot of the state, and then trims the control log up to the previous snapshot. A
-    /// snapshot is correct whoever logs it, so this needs no fencing.
-    fn snapshot(&mut self, state: &ControlState) {
-        let before = std::mem::replace(&mut self.snapshot_offset, state.mark.offset);
-        let (log, control) = (self.log.clone(), self.control.clone());
-        let state = state.clone();
-        self.jobs.start(Job::Snapshot, async move {
-            let trimming = async {
-                for entry in snapshot_entries(state) {
-                    control.append(&entry).await?;
-                }
-                log.trim(Partition::CONTROL, before).await
-            };
-            if let Err(error) = trimming.await {
-                tracing::warn!("the control log stays untrimmed for now: {error}");
             }
             None
         });

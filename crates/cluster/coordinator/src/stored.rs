@@ -82,7 +82,13 @@ impl StoredSamples {
         }
     }
 
-    fn tell(&mut self, planner: &mut Planner, grid: &Grid) {
+    /// Whether a sample of `cell` has come.
+    pub fn has(&self, cell: CellId) -> bool {
+        self.cells.contains_key(&cell)
+    }
+
+    /// Tells `planner` what is known of `grid` now.
+    pub fn tell(&mut self, planner: &mut Planner, grid: &Grid) {
         let known = grid.cells.iter().filter_map(|it| self.cells.get(&it.id));
         planner.observe_stored(&grid.plan, &Vec::from_iter(known.map(|(_, it)| it)));
         (self.passed_on, self.due) = (Some(grid.id), None);

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skewproof_control::{CellId, Change, ControlState, Deployment, Layout, ViewId};
+use skewproof_control::{CellId, Change, ControlState, Deployment, Layout, ViewId, is_kept};
 use skewproof_hypercube::{StoredCell, Traffic};
 use skewproof_net::PlanStatus;
 
 use crate::Policy;
 use crate::controller::{Review, Stability, ViewController};
 use crate::liveness::Liveness;
+use crate::overflows::Remedy;
 use crate::placement::CellCounts;
 use crate::suspects::Suspects;
 
@@ -65,6 +66,19 @@ impl Views {
         views
             .flat_map(|(controller, deployment)| controller.next(&mut review, deployment))
             .collect()
+    }
+
+    /// What to do about `view`, which has overfilled the worker named `full`. A kept view only saves
+    /// time, and is not worth another build.
+    pub fn remedy(
+        &mut self,
+        view: ViewId,
+        layout: &Layout,
+        liveness: &Liveness,
+        full: &str,
+    ) -> Remedy {
+        let controller = self.0.get_mut(&view).filter(|_| !is_kept(view));
+        (controller.and_then(|it| it.remedy(layout, liveness, full))).unwrap_or_default()
     }
 
     pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {

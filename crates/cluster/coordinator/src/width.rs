@@ -52,6 +52,11 @@ impl Width {
         *self.workers.get_or_insert(MIN_WORKERS)
     }
 
+    /// Has the view's next first cells use this many workers.
+    pub fn widen(&mut self, workers: usize) {
+        self.workers = Some(workers);
+    }
+
     /// The most workers that the view should use, given the loads of its cells.
     pub fn review(&mut self, cells: &[CellLoad], now: Duration) -> usize {
         let needed = needed(cells).max(self.for_memory);

@@ -199,6 +199,7 @@ impl Follower {
             Lacking::Input { .. } | Lacking::Snapshot | Lacking::Cluster(_) => None,
         }));
         let control = self.control.clone();
+        lock(&control.new_views).start_again();
         let (mut reader, backlog) = match self.open().await {
             Ok(Some(opened)) => opened,
             Ok(None) => return Ok(Interruption::NoSnapshot),
@@ -287,7 +288,9 @@ impl Follower {
             .decode(bytes)
             .with_context(|| format!("control entry {offset}"))?;
         self.reminders.note(offset, &entry);
+        let catalog = self.state.catalog.clone();
         let answer = self.state.apply(entry, bytes);
+        lock(&self.control.new_views).note(&catalog, &self.state);
         let mark = self.state.mark;
         if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
             self.catching_up = None;

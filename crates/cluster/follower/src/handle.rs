@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use skewproof_control::{
-    Answer, Command, ControlState, Entry, Lacking, Loss, Position, STORED, timing,
+    Answer, Command, ControlState, Entry, Lacking, Loss, Position, STORED, ViewId, timing,
 };
 use skewproof_log::{Log, LogError, Partition};
 use skewproof_net::{Endpoint, lock};
@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use crate::Follower;
 use crate::latest::Latest;
+use crate::new_views::NewViews;
 
 /// A handle on the control log. Its state moves only while the [`Follower`] runs.
 #[derive(Clone)]
@@ -26,6 +27,7 @@ pub struct Control {
     /// ended.
     pub(crate) first_chain: Arc<Mutex<Option<u32>>>,
     pub(crate) commands: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
+    pub(crate) new_views: Arc<Mutex<NewViews>>,
 }
 
 impl Control {
@@ -39,6 +41,7 @@ impl Control {
             latest,
             first_chain: Arc::default(),
             commands: Arc::default(),
+            new_views: Arc::default(),
         };
         (control.clone(), Follower::new(control))
     }
@@ -67,6 +70,12 @@ impl Control {
     /// before it acts.
     pub fn is_log_confirmed(&self, state: &ControlState) -> bool {
         state.mark.offset > 0 && lock(&self.first_chain).is_some_and(|first| first != state.chain)
+    }
+
+    /// Whether `view` could be read at any time since its creation. It is `None` if this node has
+    /// skipped some of the entries since then.
+    pub fn has_been_built(&self, view: ViewId) -> Option<bool> {
+        lock(&self.new_views).has_been_built(view)
     }
 
     /// Appends `entry` once. After an error, the entry may still appear in the log.

@@ -14,6 +14,7 @@ mod handle;
 mod high_water;
 mod input;
 mod latest;
+mod new_views;
 mod other_log;
 mod partition_state;
 

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(16);
+pub(crate) const MESSAGES: Format = Format(17);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -159,6 +159,13 @@ pub enum Call {
     Connections,
     /// Gateway to gateway: signal the SQL connection with this number.
     Signal(i32, Signal),
+    /// Gateway to router: would a new view like this one be refused for want of trimmed input?
+    Rebuildable {
+        /// The view that is about to be dropped.
+        view: ViewId,
+        /// The call waits until the router has read this many entries of the control log.
+        offset: u64,
+    },
 }
 
 /// What a gateway can ask a router about the input in one version.
@@ -198,6 +205,8 @@ pub enum Reply {
     Signalled(bool),
     /// The call failed for this reason, and may be tried again.
     Refused(String),
+    /// The answer to [`Call::Rebuildable`]: why a build would be refused, if it would.
+    Rebuildable(Result<(), String>),
 }
 
 /// One router's rows for one worker in one version.

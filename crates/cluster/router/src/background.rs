@@ -1,25 +1,30 @@
 //! A router's background jobs: sending history to new cells, saving its partitions for a
-//! checkpoint, archiving input, and logging a halt.
+//! checkpoint, archiving input, telling whether a view could be built again, and logging a halt.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::Either;
 use skewproof_control::{
-    CheckpointPart, ControlState, GridId, HistorySource, Layout, Position, Saved, Version, timing,
+    CheckpointPart, ControlState, GridId, HistorySource, Layout, Position, Saved, Version, ViewId,
+    timing,
 };
 use skewproof_derive::Slices;
 use skewproof_follower::Control;
 use skewproof_log::Log;
-use skewproof_net::{Endpoint, SourceReport};
+use skewproof_net::{Caller, Endpoint, Reply, SourceReport};
 use skewproof_transfer::{Blobs, Destinations, Jobs, Pace, StateSender};
 
 use crate::archiver::Archiver;
 use crate::derived::Snapshot;
 use crate::history::History;
+use crate::origin;
 use crate::partition_reader::PartitionReader;
 use crate::recent::Recent;
 use crate::turns::Queues;
+
+/// A check that is still running after this many more have been started is given up.
+const MAX_CHECKS: u64 = 64;
 
 pub struct Background {
     endpoint: Endpoint,
@@ -33,6 +38,8 @@ pub struct Background {
     jobs: Jobs<Job, bool>,
     /// The epoch of the last layout that was adopted.
     epoch: u64,
+    /// How many checks of views have been started.
+    checks: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +49,8 @@ enum Job {
     SavePartition(u32),
     /// The version at which the archiving began, and a partition.
     Archive(Version, u32),
+    /// The answering of a gateway, in one of [`MAX_CHECKS`] places.
+    Check(u64),
     Halt,
 }
 
@@ -57,6 +66,7 @@ impl Background {
             queues: Queues::default(),
             jobs: Jobs::default(),
             epoch: 0,
+            checks: 0,
         }
     }
 
@@ -201,6 +211,24 @@ impl Background {
                 }
             });
         }
+    }
+
+    /// Tells `caller` whether `view` could be built again, once `offset` control entries have been read.
+    pub fn check_rebuildable(&mut self, caller: Caller, view: ViewId, offset: u64) {
+        let (blobs, control) = (self.blobs.clone(), self.control.clone());
+        let endpoint = self.endpoint.clone();
+        let checking = async move {
+            let state = control.until(|state| state.mark.offset >= offset).await;
+            origin::check(&blobs, &state, view).await
+        };
+        self.checks += 1;
+        let job = Job::Check(self.checks % MAX_CHECKS);
+        self.jobs.start(job, async move {
+            let answer = tokio::time::timeout(timing::REBUILD_CHECK_DEADLINE, checking).await;
+            let late = |_| Reply::Refused("the checkpoint store does not answer".into());
+            endpoint.reply(&caller, answer.map_or_else(late, Reply::Rebuildable));
+            false
+        });
     }
 
     /// Logs a loss. See [`Control::halt`].

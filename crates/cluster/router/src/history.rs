@@ -25,6 +25,7 @@ use skewproof_net::Outcome;
 use skewproof_transfer::{Blobs, Pace, Routable, StateSender, Workload, owned_by};
 use tokio::time::Instant;
 
+use crate::origin;
 use crate::projection::project;
 use crate::recent::{Recent, Routed};
 use crate::turns::{Queue, TurnTaker};
@@ -260,32 +261,14 @@ impl History {
         index: Option<Blob>,
         era: i64,
     ) -> Result<PartitionState, Fault> {
-        let lost = |what: &str, why: &str| {
-            Fault::Trimmed(format!(
-                "the log has been trimmed, and its {what} is unreadable: {why}"
-            ))
-        };
-        let origin = self.blobs.read::<PartitionState>(origin).await;
-        let mut origin = origin.map_err(|why| lost("new start", &why))?;
-        let archive = match index {
-            Some(index) => (self.blobs.read(index).await).map_err(|why| lost("archive", &why))?,
-            None => Archive::default(),
-        };
-        archive.exclude_from(&mut origin.high_water);
         let view = self.program.view().clone();
-        if let Some(stream) = origin.high_water.needed_by(&view, self.time_micros) {
-            return Err(Fault::Trimmed(format!(
-                "it may need records of \"{stream}\" that have been trimmed from the log; \
-                 only a recent range within the stream's retention can do without them"
-            )));
-        }
+        let opened = origin::open(&self.blobs, (origin, index), &view, self.time_micros).await;
+        let (origin, archive) = opened.map_err(Fault::Trimmed)?;
+        let lost = |why: String| Fault::Trimmed(origin::unreadable("archive", &why));
         for stream in BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id)) {
-            if archive.damaged.contains(&stream) {
-                return Err(lost("archive", "an earlier index was beyond repair"));
-            }
             for segment in archive.of(stream) {
                 let entries = self.blobs.read::<ArchivedEntries>(segment.blob).await;
-                for entry in entries.map_err(|why| lost("archive", &why))? {
+                for entry in entries.map_err(lost)? {
                     let fresh = Archive::unpack(entry).map_err(unreadable)?;
                     self.carry_entries(vec![fresh], era).await?;
                 }

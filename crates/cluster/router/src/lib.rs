@@ -19,6 +19,7 @@ mod derived;
 mod frames;
 mod history;
 mod intake;
+mod origin;
 mod partition_reader;
 mod portions;
 mod projection;
@@ -442,6 +443,9 @@ impl Router {
                 self.parked
                     .push_back((caller, version, partition, question));
                 self.answer_parked();
+            }
+            Incoming::Call(caller, Call::Rebuildable { view, offset }) => {
+                self.background.check_rebuildable(caller, view, offset);
             }
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }

@@ -51,6 +51,8 @@ pub struct Cells {
     dropped: BTreeMap<CellId, Setback>,
     /// Whether there is no memory for more history.
     is_full: bool,
+    /// Since when a view has had to go for want of memory.
+    overfull_since: Option<Instant>,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -492,9 +494,18 @@ impl Cells {
         };
         let footprints = Vec::from_iter(self.views.values().zip(&work).map(footprint));
         self.is_full = !limits::has_room_for_history(&footprints, memory_limit);
+        let overfull_since = self.overfull_since.take().unwrap_or(now);
         let Some((view, setback)) = limits::setback(&footprints, memory_limit) else {
             return work;
         };
+        // Without a sample, the coordinator could not tell whether another plan would fit.
+        if matches!(setback, Setback::Memory(limit) if limits::is_barely_over(&footprints, limit))
+            && now < overfull_since + timing::LAST_SAMPLE_AWAITED_FOR
+            && (self.cells_of(&self.views[&view])).any(Hosted::owes_first_sample)
+        {
+            self.overfull_since = Some(overfull_since);
+            return work;
+        }
         self.drop_view(view, setback);
         self.work(now)
     }

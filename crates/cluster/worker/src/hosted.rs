@@ -484,7 +484,13 @@ impl Hosted {
         if let Some(contents) = &self.contents {
             self.sampling.take_from(&contents.cell);
         }
+        self.sampling.has_sent |= self.sampling.taken.is_some();
         self.sampling.taken.take()
+    }
+
+    /// Whether the cell has never been sampled, and cannot be until its task ends.
+    pub fn owes_first_sample(&self) -> bool {
+        !self.sampling.has_sent && self.task.is_some()
     }
 
     /// The size of the versions that are waiting, but for one with a large statement.

@@ -22,6 +22,8 @@ const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 const WORTH_SUSPENDING_DIVISOR: u64 = 10;
 /// The smallest views are spared refusals while together they hold at most one part in this many of the limit.
 const SPARED_DIVISOR: u64 = 4;
+/// A worker may pass its limit by this much while it waits to sample the cells that it is about to drop.
+const SAMPLING_SLACK_BYTES: u64 = 32 << 20;
 /// Old versions may take this much, and twice what the newest takes. That is enough for any one of them.
 const HELD_BASE_BYTES: u64 = 64 << 20;
 
@@ -56,6 +58,11 @@ pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setba
     let sizes = Vec::from_iter(candidates.map(|it| (it.view, it.state_bytes)));
     let view = skewproof_control::first_to_suspend(&sizes, limit / WORTH_SUSPENDING_DIVISOR)?;
     Some((view, Setback::Memory(limit)))
+}
+
+/// Whether the worker is so little over `limit` that dropping a view can wait for a moment.
+pub fn is_barely_over(views: &[Footprint], limit: u64) -> bool {
+    state_bytes(views).saturating_sub(limit) < SAMPLING_SLACK_BYTES
 }
 
 /// Those of these views, each with its size, whose input is refused when a worker is at `limit`.

@@ -27,6 +27,8 @@ pub struct Sampling {
     wanted: Option<usize>,
     /// The sample that has yet to be sent.
     pub taken: Option<StoredRows>,
+    /// Whether any has been.
+    pub has_sent: bool,
 }
 
 impl Sampling {

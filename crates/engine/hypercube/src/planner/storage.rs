@@ -2,12 +2,13 @@
 //!
 //! Plans are fitted to traffic, which says nothing of a large value that has gone quiet. So the
 //! planner also has a sample of the stored rows, and routes it through each candidate to predict the
-//! *fullest* cell. That has three uses:
+//! *fullest* cell. That has four uses:
 //!
 //! - A candidate that would make the fullest cell fuller gets splits for the values that crowd it.
 //! - A candidate that would still make it much fuller, or bring it near its worker's memory limit, is
 //!   not proposed. The exception is a plan for fewer workers, of which there must be one.
 //! - While a full worker has the view's input refused, a plan is sought from the stored rows alone.
+//! - A view that has lost its cells for filling a worker is built again if some plan would fit.
 //!
 //! **Why plans do not flap.** Stored rows cause a move only at the memory limit, and only to a
 //! clearly emptier cell. Traffic never causes a move that is predicted to come near that limit. In
@@ -34,6 +35,8 @@ const FEW_ROWS: f64 = 50_000.0;
 const USABLE_ROOM: f64 = 0.8;
 /// The factor by which a move for memory must empty the fullest cell, unless it adds cells.
 const MIN_GAIN: f64 = 1.1;
+/// The same for building a view anew, which costs far more.
+const MIN_REBUILD_GAIN: f64 = 1.25;
 /// After a move for memory, traffic may not make the fullest cell fuller for this long.
 const CAUTION_MS: u64 = 600_000;
 /// Even then, a relief may fill the fullest cell up to this part of its capacity.
@@ -176,6 +179,15 @@ impl Planner {
             plan.shape(&self.graph)
         );
         Some(Proposal { plan, reason })
+    }
+
+    /// Whether a view whose cells have overfilled a worker would fit under its next [guess](Self::guess).
+    pub fn would_fit_if_rebuilt(&mut self, workers: usize) -> bool {
+        let plan = self.guess(workers);
+        self.storage.as_ref().is_some_and(|storage| {
+            let (fullest, room) = (self.fullest(storage, &plan), storage.capacity / USABLE_ROOM);
+            fullest < room && fullest * MIN_REBUILD_GAIN <= storage.fullest
+        })
     }
 
     /// Adds to a plan that was fitted to traffic the splits that the stored rows need. The splits

@@ -1,0 +1,70 @@
+//! Refuses a `DROP` without `FORCE` if a view that it names could not be built again.
+//!
+//! The control state shows that for most views, and is checked again when the statement is logged. But a
+//! view of a recent range may need a trimmed record whose time lay in the future, and only routers
+//! read what is known of trimmed records. So one of them is asked before the statement is logged.
+
+use std::sync::Arc;
+
+use skewproof_control::{ControlState, timing};
+use skewproof_net::{Call, Reply};
+use skewproof_query::{SqlError, View};
+use tokio::time::Instant;
+
+use crate::backoff::Backoff;
+use crate::{Client, unavailable};
+
+impl Client {
+    /// Fails if one of `views`, which are in `state`, may be the only record of some input.
+    pub(crate) async fn check_droppable(
+        &self,
+        state: &ControlState,
+        views: &[Arc<View>],
+    ) -> Result<(), SqlError> {
+        (views.iter()).try_for_each(|view| state.check_rebuildable(view))?;
+        for view in views.iter().filter(|view| state.may_be_only_record(view)) {
+            if let Err(why) = self.ask_routers(view, state.mark.offset).await? {
+                let name = &view.name;
+                let message = format!(
+                    "view \"{name}\" could not be built again ({why}): \
+                     add FORCE to drop it all the same"
+                );
+                return Err(SqlError::new("55000", message));
+            }
+        }
+        Ok(())
+    }
+
+    /// The first answer that a router gives. They are tried in turn.
+    async fn ask_routers(&self, view: &View, offset: u64) -> Result<Result<(), String>, SqlError> {
+        let deadline = Instant::now() + timing::DROP_CHECK_DEADLINE;
+        let (mut backoff, mut turn) = (Backoff::default(), 0);
+        loop {
+            let state = self.0.control.state();
+            let routers = state.layout.assignment.iter().flatten();
+            let reply = match routers.cycle().nth(turn) {
+                Some(router) => {
+                    let call = Call::Rebuildable {
+                        view: view.id,
+                        offset,
+                    };
+                    let time_limit = 2 * timing::REBUILD_CHECK_DEADLINE;
+                    (self.0.endpoint.call(&router.address, call, time_limit)).await
+                }
+                None => Reply::Refused("no router is reading the input".into()),
+            };
+            match reply {
+                Reply::Rebuildable(answer) => return Ok(answer),
+                other if Instant::now() > deadline => {
+                    let (name, why) = (&view.name, other.into_error());
+                    return Err(unavailable(format!(
+                        "{why}, so it is not known whether view \"{name}\" could be built again: \
+                         add FORCE to drop it all the same"
+                    )));
+                }
+                _ => backoff.pause().await,
+            }
+            turn += 1;
+        }
+    }
+}

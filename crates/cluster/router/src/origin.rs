@@ -1,0 +1,59 @@
+//! Tells whether a view can be built from a log that has been trimmed.
+//!
+//! A build and the check before a `DROP` both ask here, so they cannot disagree.
+
+use std::collections::BTreeSet;
+
+use skewproof_control::{Blob, ControlState, ViewId};
+use skewproof_follower::{Archive, PartitionState};
+use skewproof_query::View;
+use skewproof_transfer::Blobs;
+
+/// Why a build cannot have a saved part of the log, which is damaged beyond repair.
+pub fn unreadable(what: &str, why: &str) -> String {
+    format!("the log has been trimmed, and its {what} is unreadable: {why}")
+}
+
+/// One partition's state at the origin, and its archive. Fails if `view` may need, at `time_micros`,
+/// records that are gone.
+pub async fn open(
+    blobs: &Blobs,
+    (origin, index): (Blob, Option<Blob>),
+    view: &View,
+    time_micros: i64,
+) -> Result<(PartitionState, Archive), String> {
+    let origin = blobs.read::<PartitionState>(origin).await;
+    let mut origin = origin.map_err(|why| unreadable("new start", &why))?;
+    let archive = match index {
+        Some(index) => (blobs.read(index).await).map_err(|why| unreadable("archive", &why))?,
+        None => Archive::default(),
+    };
+    archive.exclude_from(&mut origin.high_water);
+    if let Some(stream) = origin.high_water.needed_by(view, time_micros) {
+        return Err(format!(
+            "it may need records of \"{stream}\" that have been trimmed from the log; \
+             only a recent range within the stream's retention can do without them"
+        ));
+    }
+    let streams = BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id));
+    if !archive.damaged.is_disjoint(&streams) {
+        return Err(unreadable("archive", "an earlier index was beyond repair"));
+    }
+    Ok((origin, archive))
+}
+
+/// Fails if a view that is defined now, and is like the one with this id, would be refused.
+pub async fn check(blobs: &Blobs, state: &ControlState, id: ViewId) -> Result<(), String> {
+    let view = state.catalog.views().find(|view| view.id == id);
+    let Some((view, origin)) = view.zip(state.retention.origin_for(None)) else {
+        return Ok(());
+    };
+    let saved = (0..).zip(&origin.point.partitions);
+    let passed =
+        saved.filter(|(at, _)| origin.point.is_after(*at, state.before_streams(view, *at)));
+    let checks = passed.map(async |(partition, saved)| {
+        let blobs_of_partition = (*saved, origin.archives.get(partition as usize).copied());
+        (open(blobs, blobs_of_partition, view, state.time_micros()).await).map(drop)
+    });
+    futures::future::try_join_all(checks).await.map(drop)
+}
