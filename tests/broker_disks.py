@@ -23,8 +23,13 @@ QUIET = {"log_level": 0, "reconnect.backoff.max.ms": 500}
 
 
 def full_name(topic):
-    """The guard takes a topic for Skewproof's by its ending. One named `source` stands for any other."""
-    return topic if topic == "source" else f"{topic}-input"
+    """The guard takes a topic for Skewproof's by its ending. One whose name starts with `source` stands for any other."""
+    return topic if topic.startswith("source") else f"{topic}-input"
+
+
+def key_for(topic):
+    """A compacted topic refuses a record that has none."""
+    return "key" if topic.endswith("-compacted") else None
 
 
 class Brokers(Kafka):
@@ -73,6 +78,9 @@ class Brokers(Kafka):
         def exists(topic, replicas):
             settings = {"segment.bytes": SEGMENT_BYTES, "flush.messages": 1, "retention.ms": -1}
             settings["min.insync.replicas"] = len(replicas) - 1
+            if key_for(topic):
+                # Kafka's cleaner stays away, so that a test can choose where the gaps are.
+                settings |= {"cleanup.policy": "compact", "min.compaction.lag.ms": 86_400_000}
             wanted = NewTopic(full_name(topic), 1, replica_assignment=[list(replicas)], config=settings)
             with contextlib.suppress(KafkaException):
                 admin.create_topics([wanted])[wanted.topic].result()
@@ -101,7 +109,7 @@ class Brokers(Kafka):
                 self.acknowledged[topic][message.offset()] = message.value().rstrip(b".")
 
         for topic in list(self.acknowledged) * ROUND:
-            producer.produce(full_name(topic), self.record(topic), partition=0, on_delivery=note)
+            producer.produce(full_name(topic), self.record(topic), key_for(topic), partition=0, on_delivery=note)
         assert producer.flush(PATIENCE) == 0 and not failures
 
     def trim(self, topic, offset):

@@ -6,7 +6,7 @@ import struct
 
 from confluent_kafka import Producer
 
-from broker_disks import EPOCH_STARTS, EPOCHS, NODES, ROUND, Brokers, another_clusters_disk, batch_starts, full_name
+from broker_disks import EPOCH_STARTS, EPOCHS, NODES, ROUND, Brokers, another_clusters_disk, batch_starts, full_name, key_for
 from harness import eventually
 
 BAD, BETWEEN, GOOD = 3, 1, 2
@@ -19,7 +19,7 @@ def append_to_leader_alone(kafka, leader, topic):
     before = len(kafka.labels_on_disk(leader, topic))
 
     def has_three_more():
-        producer.produce(full_name(topic), kafka.record(topic), partition=0)
+        producer.produce(full_name(topic), kafka.record(topic), key_for(topic), partition=0)
         producer.flush(5)
         return len(kafka.labels_on_disk(leader, topic)) >= before + 3
 

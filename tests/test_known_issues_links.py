@@ -5,7 +5,6 @@ import sys
 from pathlib import Path
 
 from faults.partial import STALLED
-from harness import ROOT
 from stalls import known_issue
 
 
@@ -14,13 +13,6 @@ def assert_goes_on(case, directory):
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode
     assert code != STALLED, "it stalled for as long as the links were cut"
     assert code == 0, "the case could not be set up"
-
-
-@known_issue("Kafka keeps a leader that its followers can reach")
-def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path):
-    # Other tests share the download, so it must not be killed if this one is cut short.
-    assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
-    assert_goes_on("broker", tmp_path)
 
 
 @known_issue("no worker is evicted for a link while its cells might not fit on the others")

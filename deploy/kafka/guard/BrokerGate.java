@@ -140,9 +140,8 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
     private Map<Integer, Position> ranks(Report.Leaderless partition, Map<Integer, Position> positions) throws Hold {
         Set<EpochStarts.Note> notes = new HashSet<>();
         for (int id : positions.keySet()) {
-            notes.addAll(peers.epochStarts(id));
+            notes.addAll(peers.epochStarts(id, partition));
         }
-        notes.removeIf(note -> !note.isAbout(partition.topicId(), partition.index()));
         Map<Integer, Position> ranks = new HashMap<>(positions);
         for (int id : positions.keySet()) {
             for (EpochStarts.Note note : notes) {
@@ -155,10 +154,16 @@ record BrokerGate(int self, List<Integer> voters, Peers peers, Proof proof, Elec
         return ranks;
     }
 
-    /** Two copies with a batch of the same epoch at an offset are the same up to there. */
+    /**
+     * Two copies with a batch of the same epoch at an offset are the same up to there. Compaction may have removed or
+     * moved that batch, but it leaves the list of epochs as it was.
+     */
     private boolean holdsOrHasTrimmed(Report.Leaderless partition, int id, Position end) throws Hold {
         Segment.Mark mark = peers.mark(id, partition, end.offset() - 1);
-        return mark.equals(Segment.Mark.NONE) ? peers.start(id, partition) >= end.offset() : mark.epoch() == end.epoch();
+        if (!mark.equals(Segment.Mark.NONE)) {
+            return mark.epoch() == end.epoch();
+        }
+        return peers.listedEpoch(id, partition, end.offset() - 1) == end.epoch() || peers.start(id, partition) >= end.offset();
     }
 
     private boolean hasWhatAnotherLacks(Report.Leaderless partition, Map<Integer, Position> positions, int id, int other)

@@ -8,7 +8,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import javassist.CannotCompileException;
 import javassist.CtClass;
 import javassist.NotFoundException;
@@ -19,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets a leader commit nothing until two disks show its epoch.
+ * Lets a leader commit nothing until two disks show its epoch, in any topic that needs two replicas in sync.
  *
  * <p>Kafka commits a new leader's older entries without appending any. The copies that hold them then end in an earlier
  * epoch than that of a leader in between, whose entries were never committed, and which would win an election.
@@ -37,7 +36,6 @@ public final class Commits {
 
     private final int self;
     private final EpochStarts starts;
-    private final Predicate<String> isChecked;
     private final Node node;
     private final Peers peers;
     private final Reach reach;
@@ -47,10 +45,9 @@ public final class Commits {
     /** Wakes the thread that serves each other node. */
     private final Map<Integer, Semaphore> bells = new ConcurrentHashMap<>();
 
-    Commits(int self, EpochStarts starts, Predicate<String> partitions, Node node, Peers peers, Reach reach) {
+    Commits(int self, EpochStarts starts, Node node, Peers peers, Reach reach) {
         this.self = self;
         this.starts = starts;
-        this.isChecked = partitions;
         this.node = node;
         this.peers = peers;
         this.reach = reach;
@@ -72,8 +69,10 @@ public final class Commits {
         return !installed.applyTo(log) || (offset == own.startOffset() && installed.isShared(log, own));
     }
 
+    /** A topic that may commit on one disk alone would gain nothing, and must not be made to wait for a second. */
     private boolean applyTo(UnifiedLog log) {
-        return isChecked.test(log.dir().getName()) && !log.config().compact && log.config().minInSyncReplicas >= 2;
+        String topicId = log.topicId().orElse(Uuid.ZERO_UUID).toString();
+        return log.config().minInSyncReplicas >= 2 && node.replicas(topicId, log.topicPartition().partition()).size() != 1;
     }
 
     private boolean isShared(UnifiedLog log, EpochEntry own) {

@@ -99,7 +99,7 @@ record Disk(Path dir) {
         if (!checked.topicId().equals(topicId)) {
             return Optional.empty();
         }
-        return Optional.of(checkedCopies().contains(checked) ? checked : new Copy(folder, true));
+        return Optional.of(skewproofPartitions().test(name) ? checked : new Copy(folder, true));
     }
 
     /** See {@link Copy#batch}. */
@@ -118,6 +118,13 @@ record Disk(Path dir) {
     Segment.Mark mark(String name, String topicId, long offset) throws IOException {
         Copy copy = new Copy(dir.resolve(name), false);
         return copy.topicId().equals(topicId) ? copy.mark(offset) : Segment.Mark.NONE;
+    }
+
+    /** The epoch that a copy's list gives for an offset, if the copy may have gaps. Otherwise it is -1. */
+    int listedEpoch(String name, String topicId, long offset) throws IOException {
+        Optional<Copy> copy = partition(name, topicId).filter(Copy::hasGaps);
+        var listed = copy.isEmpty() ? null : Epochs.read(copy.get().folder(), true).byStart().floorEntry(offset);
+        return listed == null ? -1 : listed.getValue();
     }
 
     private Map<String, Long> offsets(String file) throws IOException {

@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 
 /**
@@ -65,33 +68,64 @@ final class EpochStarts {
         }
     }
 
+    /**
+     * The notes at one moment.
+     *
+     * @param edition drawn afresh at each change, so that another guard need not fetch the same notes twice
+     */
+    private record Saved(Map<String, Set<Note>> byPartition, String edition) {
+        Saved(Map<String, Set<Note>> byPartition) {
+            this(byPartition, UUID.randomUUID().toString());
+        }
+
+        List<Note> all() {
+            return byPartition.values().stream().flatMap(Set::stream).toList();
+        }
+    }
+
     private final Path file;
-    private volatile Set<Note> saved;
+    private volatile Saved saved;
 
     EpochStarts(Disk disk) throws IOException {
         file = disk.dir().resolve("skewproof-epoch-starts");
         List<String> lines = Files.exists(file) ? Files.readAllLines(file, ISO_8859_1) : List.of();
-        saved = lines.stream().flatMap(line -> Note.parse(line).stream()).collect(Collectors.toUnmodifiableSet());
+        saved = new Saved(byPartition(lines.stream().flatMap(line -> Note.parse(line).stream())));
     }
 
-    Set<Note> all() {
-        return saved;
+    List<Note> all() {
+        return saved.all();
+    }
+
+    Set<Note> about(String topicId, int index) {
+        return saved.byPartition().getOrDefault(key(topicId, index), Set.of());
+    }
+
+    String edition() {
+        return saved.edition();
     }
 
     /** Returns once each is on the disk, or one that replaces it is. */
     synchronized void add(Collection<Note> notes) throws IOException {
-        if (saved.containsAll(notes)) {
+        if (notes.stream().allMatch(note -> about(note.topicId(), note.index()).contains(note))) {
             return;
         }
-        Set<Note> known = new HashSet<>(saved);
-        known.addAll(notes);
-        Set<Note> kept = known.stream()
-                .filter(note -> known.stream().noneMatch(other -> other.replaces(note)))
-                .collect(Collectors.toUnmodifiableSet());
-        if (!kept.equals(saved)) {
-            String text = kept.stream().map(note -> note.line() + "\n").sorted().collect(Collectors.joining());
+        Map<String, Set<Note>> known = byPartition(Stream.concat(all().stream(), notes.stream()));
+        known.replaceAll((partition, its) -> its.stream()
+                .filter(note -> its.stream().noneMatch(other -> other.replaces(note)))
+                .collect(Collectors.toUnmodifiableSet()));
+        if (!known.equals(saved.byPartition())) {
+            Saved kept = new Saved(known);
+            String text = kept.all().stream().map(note -> note.line() + "\n").sorted().collect(Collectors.joining());
             Disk.replace(file, text.getBytes(ISO_8859_1));
             saved = kept;
         }
+    }
+
+    private static Map<String, Set<Note>> byPartition(Stream<Note> notes) {
+        return notes.collect(Collectors.groupingBy(note -> key(note.topicId(), note.index()), HashMap::new, Collectors.toSet()));
+    }
+
+    private static String key(String topicId, int index) {
+        return topicId + " " + index;
     }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import kafka.Kafka;
@@ -40,12 +41,16 @@ import org.slf4j.LoggerFactory;
  * GET  /copy/PARTITION/TOPIC_ID      its files, for a {@link Handover}
  * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
  * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
+ * GET  /listed-epoch/PARTITION/TOPIC_ID/N  see {@link Disk#listedEpoch}
  * GET  /in-sync/TOPIC_ID/INDEX       the brokers that were last {@link InSync}, if its controller is the active one
  * GET  /epoch-starts                 its disk's {@link EpochStarts}
+ * GET  /epoch-starts/TOPIC_ID/INDEX  those about one partition
+ * GET  /epoch-starts/edition         a word that changes when they do
  * POST /epoch-starts/ID              fetch that node's, and save them; answers whether that was done
  * GET  /ends                         where each of its broker's logs ends
  * GET  /batch/PARTITION/TOPIC_ID/N   the bytes of the batch at that offset, or none
  * GET  /reaches/ID                   whether that node's broker answers a request from here
+ * GET  /complaint/ID                 {@link Complaints#sinceLatestMs} against that broker, if its own is in service
  * GET  /fsyncs                       {@link SlowDisk.Times}, if its broker is in service
  * POST /recover/ID                   go on without that node; answers what is still awaited, or ""
  * </pre>
@@ -68,6 +73,9 @@ public final class Guard {
     private final Scrubber scrubber;
     private final EpochStarts epochStarts;
     private final Commits commits;
+    private final Complaints complaints;
+    /** The edition of each other node's notes that was last saved here. */
+    private final Map<Integer, String> takenEditions = new ConcurrentHashMap<>();
     /** Until then the disk may be cut short, so nobody is told how far it goes. */
     private volatile boolean isMended;
     private volatile Report.Stage stage = Report.Stage.HELD;
@@ -94,6 +102,7 @@ public final class Guard {
         TopicSettings.install();
         Fetches.install(disk.skewproofPartitions());
         Patience.install();
+        Complaints.install();
         node = new Node(self, settings);
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
@@ -101,7 +110,8 @@ public final class Guard {
         reach = new Reach(self, brokers, peers, node);
         slowDisk = new SlowDisk(disk, others, peers, node);
         epochStarts = new EpochStarts(disk);
-        commits = new Commits(self, epochStarts, disk.skewproofPartitions(), node, peers, reach);
+        commits = new Commits(self, epochStarts, node, peers, reach);
+        complaints = new Complaints(self, others, peers, node);
 
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
@@ -145,6 +155,7 @@ public final class Guard {
         stage = Report.Stage.SERVING;
         LOG.info("Serving");
         startDaemon(reach::watch, "skewproof-reach");
+        startDaemon(complaints::watch, "skewproof-complaints");
         startDaemon(slowDisk::measure, "skewproof-fsync-trials");
         startDaemon(slowDisk::watch, "skewproof-slow-disk");
         if (voters.contains(self)) {
@@ -215,11 +226,15 @@ public final class Guard {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.matches("GET /(position|extent|mark)/.*|.* /epoch-starts.*") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark|listed-epoch)/.*|.* /epoch-starts.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
             } else if (request.equals("GET /epoch-starts")) {
                 answer = epochStarts.all();
+            } else if (request.matches("GET /epoch-starts/[\\w-]+/\\d{1,9}")) {
+                answer = epochStarts.about(path[2], Integer.parseInt(path[3]));
+            } else if (request.equals("GET /epoch-starts/edition")) {
+                answer = epochStarts.edition();
             } else if (request.matches("POST /epoch-starts/\\d{1,9}")) {
                 answer = takeEpochStarts(Integer.parseInt(path[2]));
             } else if (request.equals("GET /position/metadata")) {
@@ -243,6 +258,8 @@ public final class Guard {
                 answer = disk.extent(path[2], path[3], stage == Report.Stage.SERVING && node.leads(path[2]));
             } else if (request.matches("GET /mark/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
+            } else if (request.matches("GET /listed-epoch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.listedEpoch(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /in-sync/[\\w-]+/\\d{1,9}")) {
                 Report.Quorum quorum = stage == Report.Stage.HELD ? null : node.quorum();
                 if (quorum == null || quorum.metadata() == null) {
@@ -252,6 +269,12 @@ public final class Guard {
                 answer = InSync.last(disk, quorum.committed(), path[2], Integer.parseInt(path[3]));
             } else if (request.matches("GET /reaches/\\d{1,9}")) {
                 answer = reach.answers(Integer.parseInt(path[2]));
+            } else if (request.matches("GET /complaint/\\d{1,9}")) {
+                if (stage != Report.Stage.SERVING || complaints.hasTurn() || !node.awaited().isEmpty()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
+                answer = complaints.sinceLatestMs(Integer.parseInt(path[2]));
             } else if (request.equals("GET /fsyncs")) {
                 if (stage != Report.Stage.SERVING || !node.awaited().isEmpty()) {
                     exchange.sendResponseHeaders(503, -1);
@@ -280,7 +303,12 @@ public final class Guard {
             return false;
         }
         try {
-            epochStarts.add(peers.epochStarts(from));
+            // The edition is asked for first, so the notes that follow are at least as new.
+            Optional<String> edition = peers.epochStartsEdition(from);
+            if (edition.isEmpty() || !edition.get().equals(takenEditions.get(from))) {
+                epochStarts.add(peers.epochStarts(from));
+                edition.ifPresent(taken -> takenEditions.put(from, taken));
+            }
             return true;
         } catch (Hold silent) {
             return false;

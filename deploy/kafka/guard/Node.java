@@ -33,7 +33,7 @@ import scala.Option;
 /**
  * A Kafka server in this process, whose controller and broker are started separately.
  *
- * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link Patience},
+ * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link Patience}, {@link Complaints},
  * {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
  * Kafka is upgraded.
  */
@@ -103,6 +103,13 @@ final class Node {
                 .allMatch(partition -> Arrays.stream(partition.isr).filter(other -> other != id).count() >= 2);
     }
 
+    /** Whether some partition has a replica here and fewer than two elsewhere, so that it cannot do without this broker. */
+    boolean holdsAScarceCopy() {
+        return broker.get().metadataCache().currentImage().topics().topicsById().values().stream()
+                .flatMap(topic -> topic.partitions().values().stream())
+                .anyMatch(partition -> partition.replicas.length < 3 && Arrays.stream(partition.replicas).anyMatch(it -> it == id));
+    }
+
     void shutdown() {
         server.shutdown();
     }
@@ -134,7 +141,7 @@ final class Node {
 
     /** Whether the broker believes that it leads this partition. */
     boolean leads(String partition) {
-        return online(partition).filter(Partition::isLeader).isPresent();
+        return log(partition).isPresent() && online(partition).filter(Partition::isLeader).isPresent();
     }
 
     /** A partition's replicas, as far as the broker knows. There are none if it has been deleted. */
@@ -163,16 +170,17 @@ final class Node {
     }
 
     private Optional<Partition> online(String partition) {
-        return log(partition)
-                .map(log -> broker.get().replicaManager().onlinePartition(log.topicPartition()))
-                .filter(Option::isDefined)
-                .map(Option::get);
+        Option<Partition> found = broker.get().replicaManager().onlinePartition(parse(partition));
+        return found.isDefined() ? Optional.of(found.get()) : Optional.empty();
     }
 
     private Optional<UnifiedLog> log(String partition) {
+        return broker.get().logManager().getLog(parse(partition)).filter(log -> !log.config().compact);
+    }
+
+    private static TopicPartition parse(String partition) {
         int dash = partition.lastIndexOf('-');
-        var name = new TopicPartition(partition.substring(0, dash), Integer.parseInt(partition.substring(dash + 1)));
-        return broker.get().logManager().getLog(name).filter(log -> !log.config().compact);
+        return new TopicPartition(partition.substring(0, dash), Integer.parseInt(partition.substring(dash + 1)));
     }
 
     Report.Quorum quorum() {

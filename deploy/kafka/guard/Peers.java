@@ -57,6 +57,11 @@ final class Peers {
         return get(id, "/reaches/" + broker, Boolean.class, timeoutMs);
     }
 
+    /** What node {@code id} has heard against {@code broker}, if it says. One whose broker is not in service does not. */
+    Optional<Long> sinceComplaintMs(int id, int broker) {
+        return get(id, "/complaint/" + broker, Long.class, REPORT_TIMEOUT_MS);
+    }
+
     /** How long a node's fsyncs take, if it says. One whose broker is not in service does not. */
     Optional<SlowDisk.Times> diskTimes(int id) {
         return get(id, "/fsyncs", SlowDisk.Times.class, REPORT_TIMEOUT_MS);
@@ -114,6 +119,24 @@ final class Peers {
     /** A node's {@link EpochStarts}. A guard that is too old to be asked has none. */
     List<EpochStarts.Note> epochStarts(int id) throws Hold {
         return getUnlessTooOld(id, "/epoch-starts", EpochStarts.Note[].class).map(List::of).orElse(List.of());
+    }
+
+    /** Those about one partition. An older guard only gives them all. */
+    List<EpochStarts.Note> epochStarts(int id, Report.Leaderless partition) throws Hold {
+        var its = getUnlessTooOld(id, "/epoch-starts/" + partition.topicId() + "/" + partition.index(), EpochStarts.Note[].class);
+        List<EpochStarts.Note> notes = its.isPresent() ? List.of(its.get()) : epochStarts(id);
+        return notes.stream().filter(note -> note.isAbout(partition.topicId(), partition.index())).toList();
+    }
+
+    /** See {@link EpochStarts#edition}. A guard that is too old to be asked does not say. */
+    Optional<String> epochStartsEdition(int id) throws Hold {
+        return getUnlessTooOld(id, "/epoch-starts/edition", String.class);
+    }
+
+    /** See {@link Disk#listedEpoch}. */
+    int listedEpoch(int id, Report.Leaderless partition, long offset) throws Hold {
+        String path = "/listed-epoch/" + partition.name() + "/" + partition.topicId() + "/" + offset;
+        return getUnlessTooOld(id, path, Integer.class).orElse(-1);
     }
 
     /** Whether node {@code id} has fetched and saved those of node {@code from}, or is too old ever to do so. */

@@ -10,10 +10,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use skewproof_control::ControlState;
 use skewproof_log::{Log, LogError, Partition, Reader, Topic};
 use skewproof_net::lock;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use crate::ends::Ends;
+
+/// An entry's offset is doubted once it has waited this long, which is well before input is refused.
+const DOUBTED_AFTER: Duration = Duration::from_millis(750);
 
 /// A wrapper around the log that records the time and offset of each append.
 pub struct Backlog {
@@ -21,11 +27,13 @@ pub struct Backlog {
     /// For each partition, the appends that have not been applied yet. This stays bounded, because
     /// input is refused once the oldest is too old.
     saved: Mutex<BTreeMap<u32, VecDeque<(Instant, u64)>>>,
+    ends: Option<Ends>,
 }
 
 impl Backlog {
     pub fn new(log: Arc<dyn Log>) -> Self {
         Self {
+            ends: Ends::of(&log),
             log,
             saved: Mutex::default(),
         }
@@ -47,6 +55,44 @@ impl Backlog {
             age = saved.front().map_or(age, |(at, _)| age.max(now - *at));
         }
         age
+    }
+
+    /// An offset that exists and is no earlier than that of the entry that was acknowledged with
+    /// `offset`, even if that was garbled. `None` if the partition does not seem to go so far.
+    pub async fn confirm(&self, partition: u32, offset: u64) -> Result<Option<u64>, LogError> {
+        let Some(ends) = &self.ends else {
+            return Ok(Some(offset));
+        };
+        let end = ends.end(partition).await?;
+        Ok((offset < end).then(|| end - 1))
+    }
+
+    /// Keeps forgetting the entries whose offsets are beyond the log's end, which might never be applied.
+    pub async fn forget_garbled(self: Arc<Self>) {
+        let Some(ends) = &self.ends else {
+            return std::future::pending().await;
+        };
+        let forget = async |partition| {
+            let asked = Instant::now();
+            if let Ok(end) = ends.end(partition).await
+                && let Some(saved) = lock(&self.saved).get_mut(&partition)
+            {
+                saved.retain(|(at, offset)| *at >= asked || *offset < end);
+            }
+        };
+        loop {
+            sleep(DOUBTED_AFTER).await;
+            join_all(self.doubted().into_iter().map(&forget)).await;
+        }
+    }
+
+    /// The partitions in which an entry has waited for long.
+    fn doubted(&self) -> Vec<u32> {
+        let is_old = |(at, _): &(Instant, u64)| at.elapsed() > DOUBTED_AFTER;
+        (lock(&self.saved).iter())
+            .filter(|(_, saved)| saved.front().is_some_and(is_old))
+            .map(|(partition, _)| *partition)
+            .collect()
     }
 }
 

@@ -119,10 +119,7 @@ impl Client {
     /// one, because its marker follows the cut in the control log. Records that were duplicates are
     /// seen too, since their first copies are earlier in the same partition.
     pub async fn until_visible(&self, receipt: Receipt) -> Result<(), SqlError> {
-        let offset = match receipt.offset {
-            Some(offset) => offset,
-            None => self.later_offset(receipt.partition).await?,
-        };
+        let offset = self.confirmed_offset(receipt).await?;
         let is_cut =
             |state: &ControlState| state.newest_position(receipt.partition).offset > offset;
         let has_ended = |state: &ControlState| is_cut(state) || halted(state).is_err();
@@ -146,6 +143,23 @@ impl Client {
         });
         let waits = ends.map(|end| self.until_visible(end));
         try_join_all(waits).await.map(drop)
+    }
+
+    /// An offset that exists, and is no earlier than that of the entry of `receipt`.
+    async fn confirmed_offset(&self, mut receipt: Receipt) -> Result<u64, SqlError> {
+        loop {
+            let offset = match receipt.offset {
+                Some(offset) => offset,
+                None => self.later_offset(receipt.partition).await?,
+            };
+            receipt.offset = match self.0.backlog.confirm(receipt.partition, offset).await {
+                Ok(Some(confirmed)) => return Ok(confirmed),
+                Ok(None) => None,
+                Err(_) => Some(offset),
+            };
+            halted(&self.0.control.state())?;
+            sleep(timing::MAX_READ_RETRY_PAUSE).await;
+        }
     }
 
     /// An offset after every entry that has been saved in an input partition. Asking for the

@@ -21,6 +21,7 @@ mod backlog;
 mod backoff;
 mod connections;
 mod copies;
+mod ends;
 mod errors;
 mod hedging;
 mod ingest;
@@ -181,6 +182,7 @@ impl Client {
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
             appending.map(Ok).boxed(),
+            client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
         let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();

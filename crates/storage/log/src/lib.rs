@@ -64,6 +64,11 @@ pub trait Log: Send + Sync {
         None
     }
 
+    /// Whether the offsets in its answers travel without a checksum, so that one may be wrong.
+    fn may_garble_offsets(&self) -> bool {
+        false
+    }
+
     /// Says that this process will append to a topic, so that its first entry need not wait for set-up.
     fn prepare(&self, _topic: Topic) {}
 

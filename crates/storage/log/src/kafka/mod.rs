@@ -5,6 +5,7 @@
 //! every broker, so none is made before it is needed.
 
 mod admin;
+mod complaints;
 mod consumers;
 mod fetched;
 mod offsets;
@@ -37,6 +38,8 @@ use topics::Topics;
 
 /// How often a process checks that nobody has weakened the topics.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// How often it looks whether it has reason to [complain](complaints) of a broker.
+const COMPLAINT_INTERVAL: Duration = Duration::from_millis(250);
 /// Each reader of a partition needs another consumer, which fetches about 20 MB ahead for it.
 const MOST_READERS: usize = 3;
 
@@ -79,6 +82,7 @@ pub async fn open(
         }),
     });
     tokio::spawn(keep_reviewing(Arc::downgrade(&log.copies)));
+    tokio::spawn(keep_complaining(Arc::downgrade(&log.copies)));
     Ok(log)
 }
 
@@ -92,6 +96,16 @@ async fn keep_reviewing(copies: Weak<Copies>) {
     }
 }
 
+async fn keep_complaining(copies: Weak<Copies>) {
+    loop {
+        tokio::time::sleep(COMPLAINT_INTERVAL).await;
+        let Some(copies) = copies.upgrade() else {
+            return;
+        };
+        copies.topics.review_brokers().await;
+    }
+}
+
 #[async_trait]
 impl Log for KafkaLog {
     fn partitions(&self, topic: Topic) -> u32 {
@@ -100,6 +114,10 @@ impl Log for KafkaLog {
 
     fn most_readers(&self) -> Option<usize> {
         Some(MOST_READERS)
+    }
+
+    fn may_garble_offsets(&self) -> bool {
+        true
     }
 
     fn prepare(&self, topic: Topic) {
@@ -114,7 +132,8 @@ impl Log for KafkaLog {
             self.copies.topics.last_review()?;
         }
         let producers = &self.producers[partition.topic as usize];
-        producers.append(partition.index, &bytes).await
+        let append = producers.append(partition.index, &bytes);
+        self.copies.topics.complaints.timing(append).await
     }
 
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {

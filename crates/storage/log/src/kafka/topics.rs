@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     admin::Admin,
+    complaints::Complaints,
     offsets_held,
     settings::{PREFERENCES, REPLICAS, REQUIREMENTS},
     unavailable,
@@ -34,6 +35,7 @@ pub struct Topics {
     prefix: String,
     /// Why the topics were too weak when they were last reviewed, if they were.
     weakness: Mutex<Option<LogError>>,
+    pub complaints: Complaints,
 }
 
 impl Topics {
@@ -43,6 +45,7 @@ impl Topics {
             admin: Arc::new(admin.map_err(|error| LogError::Misconfigured(error.to_string()))?),
             prefix: prefix.to_owned(),
             weakness: Mutex::default(),
+            complaints: Complaints::default(),
         })
     }
 
@@ -122,6 +125,11 @@ impl Topics {
         lock(&self.weakness).clone().map_or(Ok(()), Err)
     }
 
+    /// See [`Complaints::review`].
+    pub async fn review_brokers(&self) {
+        self.complaints.review(&self.admin).await;
+    }
+
     async fn check_topic(&self, topic: Topic) -> Result<u32, LogError> {
         let name = self.name(topic);
         let Some(replicas) = self.replicas(&self.metadata().await?, topic) else {
@@ -157,15 +165,15 @@ impl Topics {
     }
 
     pub async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {
-        retry(|| {
+        let bounds = retry(|| {
             let name = self.name(partition.topic);
             self.blocking(move |client| {
                 // The client believes for a minute that a partition has no leader, unless told to ask.
                 client.fetch_metadata(Some(&name), ATTEMPT / 2)?;
                 offsets_held(client, &name, partition.index as i32, ATTEMPT / 2)
             })
-        })
-        .await
+        });
+        self.complaints.timing(bounds).await
     }
 
     /// A partition's leader, and all the brokers that have a copy of it.
@@ -212,8 +220,10 @@ impl Topics {
     }
 
     async fn metadata(&self) -> Result<Metadata, LogError> {
-        self.blocking(|client| client.fetch_metadata(None, ATTEMPT))
-            .await
+        let metadata = self.blocking(|client| client.fetch_metadata(None, ATTEMPT));
+        let (metadata, names) = (metadata.await?, Topic::ALL.map(|topic| self.name(topic)));
+        self.complaints.learn(&metadata, &names);
+        Ok(metadata)
     }
 
     /// How many replicas each partition has, if the topic exists.

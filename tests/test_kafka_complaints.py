@@ -1,0 +1,91 @@
+"""A broker that only the other brokers reach, and false complaints of one. See journal/bug-partial-links.md."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from confluent_kafka import KafkaException
+from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
+
+from broker_disks import NODES, Brokers
+from faults.partial import STALLED
+from harness import ROOT, eventually
+from stalls import repeating
+
+# Several times as long as a guard lets complaints go on before it heeds them.
+SECONDS_TO_HEED = 6
+
+
+@pytest.mark.alone
+def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path):
+    # Other tests share the download, so it must not be killed if this one is cut short.
+    assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
+    command = [sys.executable, "-m", "faults.partial", "broker", tmp_path]
+    code = subprocess.run(command, cwd=Path(__file__).parent).returncode
+    assert code != STALLED, "it stalled for as long as the links were cut"
+    assert code == 0, "the case could not be set up"
+
+
+def complaining(kafka, accused):
+    """A context in which every broker keeps hearing that these cannot be reached."""
+    admin = kafka.client(AdminClient)
+    topics = [ConfigResource("topic", f"skewproof-cannot-reach-{node}") for node in accused]
+
+    def complain():
+        for hearer in NODES:
+            admin.describe_configs([ConfigResource("broker", str(hearer)), *topics], request_timeout=1)
+        time.sleep(0.25)
+
+    return repeating(complain)
+
+
+def standing_aside(kafka):
+    """The guards are asked in turn, so only those count that say it twice."""
+
+    def ask():
+        brokers = json.loads(kafka.script("status", "--json"))["brokers"]
+        return {node for node, broker in zip(NODES, brokers) if "Skewproof's nodes" in (broker["waiting_for"] or "")}
+
+    return ask() & ask()
+
+
+def assert_for_a_while(condition):
+    deadline = time.monotonic() + SECONDS_TO_HEED
+    while time.monotonic() < deadline:
+        assert condition()
+
+
+def create_with_one_copy(kafka, node):
+    with contextlib.suppress(KafkaException):
+        admin = kafka.client(AdminClient)
+        admin.create_topics([NewTopic("lone", 1, replica_assignment=[[node]])])["lone"].result()
+    return "lone" in kafka.partitions(node)
+
+
+def test_false_complaints_take_out_one_broker_at_most_and_stop_no_partition(tmp_path):
+    with Brokers(tmp_path / "kafka") as kafka:
+        kafka.create({"ours": NODES})
+        with complaining(kafka, NODES):
+            eventually(lambda: standing_aside(kafka))
+            assert_for_a_while(lambda: len(standing_aside(kafka)) <= 1)
+            kafka.write()
+
+            # It is needed again.
+            (aside,) = eventually(lambda: standing_aside(kafka))
+            kafka.script("kill", aside % len(NODES) + 1)
+            kafka.write()
+            eventually(lambda: not standing_aside(kafka))
+        kafka.heal()
+
+        eventually(lambda: create_with_one_copy(kafka, 1))
+        with complaining(kafka, [1]):
+            assert_for_a_while(lambda: 1 not in standing_aside(kafka))
+            with complaining(kafka, [2]):
+                eventually(lambda: standing_aside(kafka) == {2})
+                kafka.await_partitions(1, lambda partition: 2 not in partition.isrs)
+        kafka.script("wait")
+        kafka.assert_whole("ours")
