@@ -3,8 +3,8 @@
 import shutil
 import struct
 
-from broker_disks import Brokers, batch_starts
-from test_kafka_elections import BAD, BETWEEN, commit_with, part_copies
+from broker_disks import NODES, Brokers, batch_starts
+from test_kafka_elections import BAD, BETWEEN, GOOD, commit_with, part_copies
 
 FIRST_LEADER = BAD
 
@@ -34,5 +34,31 @@ def test_a_deposed_leaders_backup_does_not_erase_the_messages_of_a_streams_topic
             leave_a_gap(kafka, FIRST_LEADER, "source-compacted")
         kafka.heal()
         assert {topic: kafka.holds(BETWEEN, topic) for topic in topics} == dict.fromkeys(topics, True)
+        for topic in topics:
+            kafka.assert_whole(topic)
+
+
+def test_a_hole_between_segments_is_filled_unless_compaction_made_it(tmp_path):
+    topics = ["source-overlaid", "source-lost-segment", "source-compacted"]
+    with Brokers(tmp_path / "kafka") as kafka:
+        kafka.create(dict.fromkeys(topics, (BAD, BETWEEN, GOOD)))
+        kafka.write()
+        kafka.await_copies(BAD)
+        backup = kafka.back_up(BAD)
+        kafka.write()
+        kafka.await_copies(*NODES)
+        kafka.script("wait")
+        kafka.outage(BAD)
+        shutil.copytree(backup / "source-overlaid-0", kafka.folder(BAD, "source-overlaid"), dirs_exist_ok=True)
+        kafka.segments(BAD, "source-lost-segment")[1].unlink()
+        for node in NODES:
+            kafka.segments(node, "source-compacted")[1].unlink()
+        left = kafka.labels_on_disk(BAD, "source-compacted")
+        kafka.acknowledged["source-compacted"] = {
+            offset: label for offset, label in kafka.acknowledged["source-compacted"].items() if label in left
+        }
+        kafka.heal()
+        assert {topic: kafka.holds(BAD, topic) for topic in topics} == dict.fromkeys(topics, True)
+        assert not list(kafka.directory.glob("broker-*/set-aside/source-compacted-*"))
         for topic in topics:
             kafka.assert_whole(topic)

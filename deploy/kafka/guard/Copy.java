@@ -191,13 +191,19 @@ record Copy(Path folder, boolean hasGaps) {
                 scan = repair(segment, epochs, Long.MAX_VALUE, others);
             }
             if (scan.flaw() != null || (!later.isEmpty() && scan.end().offset() != later.get(0).base())) {
-                Path aside = setAside("cut-at", scan.end().offset());
-                LOG.warn("Cutting {} {}. The rest is moved to {}", name(), scan.describe(), aside);
-                cut(segment, scan.bytes(), later, aside);
-                epochs.saveBefore(folder, scan.end().offset());
+                cutAt(segment, scan);
                 break;
             }
         }
+    }
+
+    /** Sets aside all that follows the place where a scan of this segment stopped. Kafka must not be running. */
+    void cutAt(Segment segment, Segment.Scan scan) throws IOException {
+        Epochs epochs = Epochs.read(folder, hasGaps);
+        Path aside = setAside("cut-at", scan.end().offset());
+        LOG.warn("Cutting {} {}. The rest is moved to {}", name(), scan.describe(), aside);
+        cut(segment, scan.bytes(), segments().stream().filter(later -> later.base() > segment.base()).toList(), aside);
+        epochs.saveBefore(folder, scan.end().offset());
     }
 
     /**

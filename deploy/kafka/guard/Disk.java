@@ -56,7 +56,7 @@ record Disk(Path dir) {
         sync(dir);
     }
 
-    /** The controller's log and Skewproof's partitions. Other topics may have gaps, and are left to Kafka. */
+    /** The controller's log and Skewproof's partitions. Other topics may have gaps, and are only searched for a {@link Hole}. */
     List<Copy> checkedCopies() throws IOException {
         Predicate<String> isChecked = skewproofPartitions().or(METADATA::equals);
         return list(dir, ".*").stream()
@@ -65,9 +65,25 @@ record Disk(Path dir) {
                 .toList();
     }
 
+    /** The partitions of other topics, except those that have been compacted here. */
+    List<Copy> uncompactedCopies() throws IOException {
+        Predicate<String> isLeftOut = skewproofPartitions().or(METADATA::equals).or(compacted()::containsKey);
+        return list(dir, "[\\w.-]+-\\d+").stream()
+                .map(folder -> new Copy(folder, true))
+                .filter(copy -> !isLeftOut.test(copy.name()))
+                .toList();
+    }
+
+    /** Whether this disk's copy has a batch at an offset, has no {@link Hole}, and has never been compacted. */
+    boolean holdsUnbroken(String name, String topicId, long offset) throws IOException {
+        return !compacted().containsKey(name)
+                && !mark(name, topicId, offset).equals(Segment.Mark.NONE)
+                && Hole.firstIn(new Copy(dir.resolve(name), true)).isEmpty();
+    }
+
     /** Accepts the names of partitions that are named like Skewproof's, and have never been compacted. */
     Predicate<String> skewproofPartitions() throws IOException {
-        Map<String, Long> compacted = offsets("cleaner-offset-checkpoint");
+        Map<String, Long> compacted = compacted();
         return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
     }
 
@@ -125,6 +141,10 @@ record Disk(Path dir) {
         Optional<Copy> copy = partition(name, topicId).filter(Copy::hasGaps);
         var listed = copy.isEmpty() ? null : Epochs.read(copy.get().folder(), true).byStart().floorEntry(offset);
         return listed == null ? -1 : listed.getValue();
+    }
+
+    private Map<String, Long> compacted() throws IOException {
+        return offsets("cleaner-offset-checkpoint");
     }
 
     private Map<String, Long> offsets(String file) throws IOException {

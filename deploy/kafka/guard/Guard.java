@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
  * GET  /extent/PARTITION/TOPIC_ID    a {@link Proof.Extent}
  * GET  /mark/PARTITION/TOPIC_ID/N    the {@link Segment.Mark} of the batch that holds that offset
  * GET  /listed-epoch/PARTITION/TOPIC_ID/N  see {@link Disk#listedEpoch}
+ * GET  /unbroken/PARTITION/TOPIC_ID/N      see {@link Disk#holdsUnbroken}
  * GET  /in-sync/TOPIC_ID/INDEX       the brokers that were last {@link InSync}, if its controller is the active one
  * GET  /epoch-starts                 its disk's {@link EpochStarts}
  * GET  /epoch-starts/TOPIC_ID/INDEX  those about one partition
@@ -226,7 +227,7 @@ public final class Guard {
                 answer = stage == Report.Stage.SERVING ? node.ends() : Map.of();
             } else if (request.matches("GET /batch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.batch(path[2], path[3], Long.parseLong(path[4]));
-            } else if (request.matches("GET /(position|extent|mark|listed-epoch)/.*|.* /epoch-starts.*") && !isMended) {
+            } else if (request.matches("GET /(position|extent|mark|listed-epoch|unbroken)/.*|.* /epoch-starts.*") && !isMended) {
                 exchange.sendResponseHeaders(503, -1);
                 return;
             } else if (request.equals("GET /epoch-starts")) {
@@ -260,6 +261,8 @@ public final class Guard {
                 answer = disk.mark(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /listed-epoch/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
                 answer = disk.listedEpoch(path[2], path[3], Long.parseLong(path[4]));
+            } else if (request.matches("GET /unbroken/[\\w.-]+-\\d+/[\\w-]+/\\d{1,18}")) {
+                answer = disk.holdsUnbroken(path[2], path[3], Long.parseLong(path[4]));
             } else if (request.matches("GET /in-sync/[\\w-]+/\\d{1,9}")) {
                 Report.Quorum quorum = stage == Report.Stage.HELD ? null : node.quorum();
                 if (quorum == null || quorum.metadata() == null) {

@@ -109,6 +109,11 @@ final class Peers {
                 .orElse(Segment.Mark.NONE);
     }
 
+    /** See {@link Disk#holdsUnbroken}. */
+    boolean holdsUnbroken(int id, Copy copy, long offset) throws Hold {
+        return getUnlessTooOld(id, "/unbroken/" + copy.name() + "/" + copy.topicId() + "/" + offset, Boolean.class).orElse(false);
+    }
+
     /** See {@link InSync#last}. Only the active controller says. */
     List<Integer> lastInSync(int controller, Report.Leaderless partition) throws Hold {
         return getUnlessTooOld(controller, "/in-sync/" + partition.topicId() + "/" + partition.index(), Integer[].class)

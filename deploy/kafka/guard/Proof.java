@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>A copy that passes is at worst behind, which {@link BrokerGate} and Kafka know how to handle.
+ *
+ * <p>Other topics may be far too large to read at each start. Their copies are only cut at a {@link Hole}.
  */
 final class Proof {
     private static final Logger LOG = LoggerFactory.getLogger(Proof.class);
@@ -77,8 +79,7 @@ final class Proof {
             if (copy.name().equals(Disk.METADATA) || judged.contains(copy)) {
                 continue;
             }
-            var listed = leaderless.stream().filter(partition -> partition.name().equals(copy.name())).findFirst();
-            Optional<String> fault = fault(copy, reports, listed.map(Report.Leaderless::replicas));
+            Optional<String> fault = fault(copy, reports, replicas(copy, leaderless));
             if (fault.isPresent()) {
                 copy.setAsideWhole(fault.get());
             } else {
@@ -87,7 +88,40 @@ final class Proof {
             judged.add(copy);
         }
         LOG.info("Compared {} copies with the other nodes'", judged.size());
+        for (Copy copy : disk.uncompactedCopies()) {
+            Optional<Hole> hole = judged.contains(copy) ? Optional.empty() : Hole.firstIn(copy);
+            if (hole.isPresent() && isLoss(copy, hole.get(), witnesses(copy, reports, replicas(copy, leaderless)))) {
+                copy.cutAt(hole.get().segment(), hole.get().scan());
+            }
+            judged.add(copy);
+        }
         isDone = true;
+    }
+
+    /** A copy's replicas, if its partition has no leader. */
+    private static Optional<List<Integer>> replicas(Copy copy, List<Report.Leaderless> leaderless) {
+        return leaderless.stream().filter(partition -> partition.name().equals(copy.name())).findFirst().map(Report.Leaderless::replicas);
+    }
+
+    /**
+     * Whether another node has entries that a hole lacks, in a copy that shows no compaction and will not be cut itself.
+     * It may only have been slower to compact, so it must also be able to take this copy's place. If it is behind, two
+     * such copies are needed.
+     */
+    private boolean isLoss(Copy copy, Hole hole, Map<Integer, Extent> witnesses) throws Hold, IOException {
+        Position own = copy.lastBatch();
+        int behind = 0;
+        for (var witness : witnesses.entrySet()) {
+            Extent other = witness.getValue();
+            long last = Math.min(hole.until(), other.end().offset()) - 1;
+            if (last >= hole.from() && peers.holdsUnbroken(witness.getKey(), copy, last)) {
+                boolean goesAsFar = other.end().epoch() >= own.epoch() && other.end().offset() >= own.offset();
+                if (other.leads() || goesAsFar || ++behind == 2) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private Optional<String> fault(Copy copy, Map<Integer, Report> reports, Optional<List<Integer>> leaderless)

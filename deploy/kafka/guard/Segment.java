@@ -142,6 +142,25 @@ record Segment(Path file, long base) {
         return Optional.empty();
     }
 
+    /** Whether the file ends with a batch that ends at this offset. It reads only headers, from the last index entry on. */
+    boolean endsAt(long offset) throws IOException {
+        ByteBuffer entry = ByteBuffer.allocate(Long.BYTES);
+        if (Files.exists(sibling(".index"))) {
+            try (FileChannel index = FileChannel.open(sibling(".index"))) {
+                index.read(entry, Math.max(index.size() - Long.BYTES, 0));
+            }
+        }
+        try (FileChannel channel = FileChannel.open(file)) {
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+            long bytes = Math.max(entry.getInt(Integer.BYTES), 0);
+            long end = base;
+            for (; readHeader(channel, header, bytes); bytes += LEADER_EPOCH + (long) header.getInt(LENGTH)) {
+                end = header.getLong(0) + header.getInt(LAST_OFFSET_DELTA) + 1;
+            }
+            return bytes == channel.size() && end == offset;
+        }
+    }
+
     /** Adds the offset at which each new epoch begins. The segment must have been checked. */
     void listEpochs(NavigableMap<Long, Integer> byStart) throws IOException {
         try (FileChannel channel = FileChannel.open(file)) {
