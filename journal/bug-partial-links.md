@@ -1,6 +1,6 @@
 # A node that reaches only some of its peers stalls the cluster
 
-**This is fixed for routers, workers and gateways, but [not for a broker](#what-remains).** No answer was wrong, and no record was lost.
+**This is fixed for routers, workers, gateways and [brokers](#a-broker), if there is [one to spare](#what-remains).** No answer was wrong, and no record was lost.
 
 **How it showed.** Each of these lasted as long as the links were cut, while `skewproof.nodes` showed every node as up and healthy ones were to spare.
 
@@ -33,17 +33,33 @@ The test in `tcp.rs` sends a message slowly.
 **The cost.** Messages have format 16, so all nodes must be upgraded together. Nothing stored has changed. A broken link stalls what depends on it for 3 to 5 s. A worker that is evicted for a link is
 lost like a dead one: its cells are rebuilt on the others, which need the memory for them, and transactions that read them fail. That happens even if the link's other end was at fault.
 
-## What remains
+## A broker
 
-**A broker that only the other brokers can reach** stalls every partition that it leads, and with the control partition everything. Kafka keeps a leader that its followers can reach, and the
-[guard](../deploy/kafka/guard/Reach.java) asks only other brokers. [`test_known_issues_links.py`](../tests/test_known_issues_links.py) shows it, and is expected to fail. Until it is fixed, mend the link or stop that broker.
+**How it showed.** A broker that only the other brokers could reach stalled every partition that it led, and with the control partition everything. Kafka keeps a leader
+that its followers can reach, and the [guard](../deploy/kafka/guard/Reach.java) asked only other brokers.
 
-No fix has been run. Two were considered and rejected:
+**The fix.** Once a request to the log has taken half a second, a node [tries to connect](../crates/storage/log/src/kafka/complaints.rs) to each of the log's brokers. If just one fails, it tells
+the others, and goes on until it can connect. The complaint is a request to describe a topic that does not exist, so it needs no other port or login, and plain Kafka ignores it.
+The accused broker's [guard](../deploy/kafka/guard/Complaints.java) asks the others what they have heard. After 2 s of complaints it stands aside, until there has been none for 3 s.
+
+A complaint may be false, or the fault may be the node's own. So it is heeded only while every other broker is in service and every partition has two others in sync, and the broker returns
+as soon as that is no longer so. A guard says that it is out of service before it asks the others for the last time, so two cannot stand aside together.
+
+Two other ways were rejected:
 
 - A broker could stand aside when no client talks to it. But it cannot tell that from leading only idle partitions, nor find out when to come back.
 - Another broker could move the leaders by reordering replicas. But the guard's [elections](../deploy/kafka/guard/Elections.java) rely on that order, and a late reordering could elect a copy that is behind.
 
-What should work is for nodes to tell the brokers that they do reach which one they cannot connect to, and for that one's guard to stand aside for as long as they say so.
+**The test.** [`test_kafka_complaints.py`](../tests/test_kafka_complaints.py) cuts the links. It also accuses every broker falsely, and kills one meanwhile.
+
+**The cost.** The cluster stalls for about 6 s, and again if the links are still cut when the broker next leads. One node's bad link, or anybody who can reach a broker's port, can keep one broker out of service.
+New entries are then on two disks, and if another broker fails, appends wait for that one to return. Each guard asks each other for complaints four times a second.
+
+## What remains
+
+**A broker stays** while another is down or behind, or if it holds a partition of any topic with fewer than three replicas, which would stop without it
+(see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). So does one that accepts a node's
+connections and then gives no answers, to nodes alone. Mend the link or stop that broker.
 
 **Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full, which the same file of tests shows. The leader would have to know that the cells fit.
 A router that loses at most half of the workers can still get those evicted once, for falling behind, just before its links are judged. A link that loses most packets but lets a message through every few seconds counts as working.

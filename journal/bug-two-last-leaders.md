@@ -31,5 +31,4 @@ may be sound. Guards have two more requests, `/batches` and `/copy`, so both nod
 - **A second vote** by a controller with an old disk [is ruled out](bug-forgetful-controller.md), as it hears both others' epochs first. After
   `recover` it cannot hear the missing node's, but that takes a lost disk and an old one.
 - **`recover` with an old survivor** likewise takes two bad disks, now that nothing else calls for `recover` while all three nodes are there.
-- **Other topics on the same brokers** are compared only by where they end, and their leaders make no notes. A message there has not been
-  acknowledged by Skewproof until it is in the log. A stream [notices a lost tail](bug-lost-tail.md) as far as it can. [That loss is open](bug-old-disk-of-another-topic.md).
+- **Other topics on the same brokers** were compared only by where they end, and their leaders made no notes. [That is mended](bug-old-disk-of-another-topic.md).

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from faults.partial import STALLED
+from harness import ROOT
 from stalls import known_issue
 
 
@@ -13,6 +14,13 @@ def assert_goes_on(case, directory):
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode
     assert code != STALLED, "it stalled for as long as the links were cut"
     assert code == 0, "the case could not be set up"
+
+
+@known_issue("a broker does not stand aside for complaints if that would stop another topic")
+def test_the_cluster_goes_on_beside_an_unreachable_broker_that_holds_a_topics_only_copy(tmp_path):
+    # Other tests share the download, so it must not be killed if this one is cut short.
+    assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
+    assert_goes_on("needed_broker", tmp_path)
 
 
 @known_issue("no worker is evicted for a link while its cells might not fit on the others")

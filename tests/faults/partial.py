@@ -10,10 +10,11 @@ import time
 from pathlib import Path
 
 import psycopg
+from confluent_kafka.admin import AdminClient, NewTopic
 
 from harness import Cluster, eventually, ndjson
 
-from .rig import ISOLATE, Rig
+from .rig import ISOLATE, KAFKA_PORT, Rig
 
 STALLED = 3
 # Several times what it takes to replace a node that has died.
@@ -82,11 +83,25 @@ def drain(rig, client):
 
 
 def broker(rig, client):
-    """Only the other brokers reach one broker."""
-    return rig.named("broker-1").cut_off(only=rig.nodes), client.write_and_read
+    """Only the other brokers reach the one that leads the control partition."""
+    admin = AdminClient({"bootstrap.servers": rig.addresses("broker", KAFKA_PORT)})
+
+    def leader():
+        topics = admin.list_topics().topics
+        return max(0, *(topic.partitions[0].leader for name, topic in topics.items() if name.endswith("-control")))
+
+    return rig.named(f"broker-{eventually(leader)}").cut_off(only=rig.nodes), client.write_and_read
 
 
-CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, broker)}
+def needed_broker(rig, client):
+    """The same, while each broker holds the only copy of a partition of another topic."""
+    admin = AdminClient({"bootstrap.servers": rig.addresses("broker", KAFKA_PORT)})
+    lone = NewTopic("lone", 3, replica_assignment=[[host.number] for host in rig.all("broker")])
+    admin.create_topics([lone])["lone"].result()
+    return broker(rig, client)
+
+
+CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, broker, needed_broker)}
 
 
 def ends_within(seconds, action):
@@ -109,7 +124,7 @@ def ends_within(seconds, action):
 
 
 def goes_on(case, directory):
-    rig = Rig(directory, kafka=case is broker)
+    rig = Rig(directory, kafka=case in (broker, needed_broker))
     for host in rig.hosts:
         host.start(*(["--memory-limit-mib", MEMORY_MIB] if case is half_full and host.role == "worker" else []))
     rig.await_brokers()

@@ -10,10 +10,13 @@ use skewproof_log::{Log, LogError, Partition, Topic};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+/// When the log was asked, and what it said.
+type Answer = (Instant, Result<u64, LogError>);
+
 pub struct Ends {
     log: Arc<dyn Log>,
-    /// For each partition, when the log was last asked, and what it said.
-    latest: Vec<Mutex<Option<(Instant, Result<u64, LogError>)>>>,
+    /// One for each partition.
+    latest: Vec<Mutex<Option<Answer>>>,
 }
 
 impl Ends {
