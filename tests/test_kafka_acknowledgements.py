@@ -44,6 +44,7 @@ def relayed(tmp_path, kafka, flips):
         yield cluster
 
 
+@pytest.mark.alone
 def test_a_gateway_takes_input_after_a_bit_flips_in_the_offset_of_an_acknowledgement(relayed, flips):
     relayed.sql("CREATE STREAM s (n INT)")
     flips.due.append(raised)
