@@ -16,11 +16,11 @@ def assert_goes_on(case, directory):
     assert code == 0, "the case could not be set up"
 
 
-@known_issue("Kafka keeps a leader that its followers can reach")
-def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path):
+@known_issue("a broker does not stand aside for complaints if that would stop another topic")
+def test_the_cluster_goes_on_beside_an_unreachable_broker_that_holds_a_topics_only_copy(tmp_path):
     # Other tests share the download, so it must not be killed if this one is cut short.
     assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
-    assert_goes_on("broker", tmp_path)
+    assert_goes_on("needed_broker", tmp_path)
 
 
 @known_issue("no worker is evicted for a link while its cells might not fit on the others")

@@ -22,6 +22,7 @@ mod backoff;
 mod connections;
 mod copies;
 mod dropping;
+mod ends;
 mod errors;
 mod hedging;
 mod ingest;
@@ -182,6 +183,7 @@ impl Client {
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
             appending.map(Ok).boxed(),
+            client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
         let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
