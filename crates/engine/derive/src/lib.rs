@@ -28,6 +28,7 @@ mod candidates;
 mod cell;
 mod changes;
 mod derivation;
+mod large_group;
 mod merger;
 mod page;
 mod protocol;

@@ -10,8 +10,12 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{OnError, Shape, Value};
 
 use crate::derivation::Contribution;
+use crate::large_group::LargeGroup;
 use crate::protocol::part_bytes;
 use crate::{Changes, Derivation, Part};
+
+/// A group with DISTINCT aggregates is kept merged once it has had more parts than this.
+const MAX_PARTS_MERGED_AGAIN: usize = 32;
 
 /// The parts of one slice's merged groups.
 pub struct Merger {
@@ -28,6 +32,8 @@ pub struct Merger {
 struct Parts {
     /// Sorted and without repeats, but for the replacements that follow while `is_changed`.
     list: Vec<Held>,
+    /// If it is there, it has all the parts, and `list` has none.
+    large: Option<Box<LargeGroup>>,
     is_changed: bool,
     /// About how much memory the group takes.
     bytes: usize,
@@ -89,6 +95,14 @@ impl Merger {
             arguments,
             partial,
         });
+        let source = &derivation.source;
+        let has_distinct = source.keys.len() > source.group_keys && source.ranking().is_none();
+        if parts.large.is_some() || (has_distinct && parts.list.len() > MAX_PARTS_MERGED_AGAIN) {
+            let large = (parts.large).get_or_insert_with(|| Box::new(LargeGroup::new(source)));
+            for held in parts.list.drain(..) {
+                large.replace((held.cell, held.arguments), held.partial);
+            }
+        }
     }
 
     /// Whether there have been updates whose changes have not been taken.
@@ -135,7 +149,7 @@ impl Merger {
             parts.settle(&key);
             self.bytes += parts.bytes;
             show(&key, parts, before);
-            if parts.list.is_empty() {
+            if parts.list.is_empty() && parts.large.is_none() {
                 self.groups.remove(&key);
             }
         }
@@ -149,6 +163,13 @@ impl Merger {
 impl Parts {
     /// Keeps the last replacement of each part, and drops the parts that have gone.
     fn settle(&mut self, key: &[Value]) {
+        self.is_changed = false;
+        self.large.take_if(|large| large.is_empty());
+        if let Some(large) = &mut self.large {
+            large.settle();
+            self.bytes = large.bytes + part_bytes(key, None);
+            return;
+        }
         // The sort is stable, and quick on a list that is sorted but for its end.
         (self.list).sort_by(|a, b| (a.cell, &a.arguments).cmp(&(b.cell, &b.arguments)));
         self.list.dedup_by(|later, kept| {
@@ -159,13 +180,15 @@ impl Parts {
             is_same
         });
         self.list.retain(|held| held.partial.is_some());
-        self.is_changed = false;
         let parts = (self.list.iter()).map(|it| part_bytes(&it.arguments, it.partial.as_ref()));
         let group = (!self.list.is_empty()).then(|| part_bytes(key, None));
         self.bytes = parts.chain(group).sum();
     }
 
     fn finish(&self, derivation: &Derivation, key: &[Value], on_error: OnError) -> Contribution {
+        if let Some(large) = &self.large {
+            return derivation.finish(key, &large.merged, on_error);
+        }
         let mut parts = (self.list.iter()).filter_map(|held| Some((held, held.partial.as_ref()?)));
         let mut group = match parts.next() {
             Some((held, partial)) => Group::new(&held.arguments, partial.clone()),

@@ -87,7 +87,10 @@ impl Group {
                 let values =
                     values.ok_or_else(|| SqlError::internal("a group lacks its values"))?;
                 match aggregate.function {
-                    Function::Count => bigint(values.len() as Count),
+                    Function::Count => {
+                        let counted = self.counted.get(key - view.group_keys);
+                        bigint(values.len() as Count + Count::from(*counted.unwrap_or(&0)))
+                    }
                     Function::Percentile(bits) => percentile(values, f64::from_bits(bits)),
                     _ => Ok(values.keys().next().cloned().unwrap_or_default()),
                 }

@@ -10,6 +10,9 @@ use skewproof_query::{Value, View};
 
 use crate::{Count, Partial};
 
+/// Some values, each with a count that is not zero.
+pub type Multiset = BTreeMap<Value, Count>;
+
 /// Some or all of one group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
@@ -17,7 +20,10 @@ pub struct Group {
     pub partial: Partial,
     /// For each key of the view past the GROUP BY keys, the values seen other than NULL, each with
     /// the number of its combinations.
-    pub distinct: Vec<BTreeMap<Value, Count>>,
+    pub distinct: Vec<Multiset>,
+    /// For each of those keys, how many more values there are, which no other part of the group has.
+    /// It may be empty if there are none.
+    pub counted: Vec<u64>,
 }
 
 impl Group {
@@ -27,6 +33,7 @@ impl Group {
         Self {
             partial: Partial::empty(view),
             distinct,
+            counted: Vec::new(),
         }
     }
 
@@ -39,7 +46,11 @@ impl Group {
                 .collect()
         };
         let distinct = arguments.iter().map(set).collect();
-        Self { partial, distinct }
+        Self {
+            partial,
+            distinct,
+            counted: Vec::new(),
+        }
     }
 
     /// Whether it has no combinations, not even failed ones.
@@ -49,10 +60,34 @@ impl Group {
 
     /// Takes in another part of the same group.
     pub fn merge(&mut self, other: &Self) {
+        self.merge_totals(other);
+        self.add_values(other);
+    }
+
+    /// Takes in all of another part but its listed values.
+    pub fn merge_totals(&mut self, other: &Self) {
         self.partial.merge(&other.partial);
+        (self.counted).resize(self.counted.len().max(other.counted.len()), 0);
+        (self.counted.iter_mut().zip(&other.counted)).for_each(|(count, more)| *count += more);
+    }
+
+    /// Takes in only the listed values of another part.
+    pub fn add_values(&mut self, other: &Self) {
         for (values, more) in self.distinct.iter_mut().zip(&other.distinct) {
-            (more.iter()).for_each(|(value, count)| add(values, value, *count));
+            (more.iter()).for_each(|(value, count)| add_value(values, value, *count));
         }
+    }
+
+    /// Undoes [`Group::add_values`], provided that the counts are sums of [weights](Partial::weight).
+    pub fn remove_values(&mut self, other: &Self) {
+        for (values, fewer) in self.distinct.iter_mut().zip(&other.distinct) {
+            (fewer.iter()).for_each(|(value, count)| remove_value(values, value, *count));
+        }
+    }
+
+    /// How many values it lists.
+    pub fn listed_values(&self) -> usize {
+        self.distinct.iter().map(Multiset::len).sum()
     }
 
     /// The same as merging `Group::new(arguments, partial)`.
@@ -60,13 +95,22 @@ impl Group {
         self.partial.merge(partial);
         for (values, value) in self.distinct.iter_mut().zip(arguments) {
             if partial.count > 0 && !value.is_null() {
-                add(values, value, partial.count);
+                add_value(values, value, partial.count);
             }
         }
     }
 }
 
-fn add(values: &mut BTreeMap<Value, Count>, value: &Value, count: Count) {
+/// Adds to a value's count.
+pub fn add_value(values: &mut Multiset, value: &Value, count: Count) {
     let held = values.entry(value.clone()).or_default();
     *held = held.saturating_add(count);
+}
+
+/// Subtracts from a value's count, and drops the value if none is left.
+pub fn remove_value(values: &mut Multiset, value: &Value, count: Count) {
+    match values.get_mut(value) {
+        Some(held) if *held > count => *held -= count,
+        _ => drop(values.remove(value)),
+    }
 }

@@ -9,8 +9,10 @@ mod finish;
 mod group;
 mod leaders;
 mod partial;
+mod running;
 
 pub use exact_sum::ExactSum;
 pub use failure::{Failure, FailureCount, GroupFailures};
-pub use group::Group;
+pub use group::{Group, Multiset, add_value, remove_value};
 pub use partial::{Count, Partial, State};
+pub use running::RunningPartial;

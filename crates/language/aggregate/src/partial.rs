@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Aggregate, Argument, Function, Value, View};
 
+use crate::running::MAX_ORDINARY_COUNT;
 use crate::{ExactSum, GroupFailures};
 
 /// A number of combinations. Arithmetic on it saturates, and `Count::MAX` means "too many":
@@ -128,6 +129,12 @@ impl Partial {
             states: view.aggregates.iter().map(State::empty).collect(),
             failure: None,
         }
+    }
+
+    /// Its count, limited so that sums of weights never saturate and can be subtracted again. A count
+    /// beyond that limit is too large for any aggregate to tell from it.
+    pub fn weight(&self) -> Count {
+        self.count.min(MAX_ORDINARY_COUNT)
     }
 
     /// Takes in other combinations of the same view.

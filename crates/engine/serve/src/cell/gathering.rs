@@ -1,42 +1,84 @@
 //! Collects a cell's share of some groups, a little at a time.
 //!
-//! With COUNT(DISTINCT) a group has an entry for each distinct value, so even one can be large.
+//! With COUNT(DISTINCT) a group has an entry for each distinct value, so even one can be large. A
+//! share that has been kept from the last request is not read again: only its changed entries are.
 
-use skewproof_aggregate::Group;
-use skewproof_join::STRIDE;
+use skewproof_join::{Reading, STRIDE};
 
 use crate::cell::local::Local;
+use crate::cell::share::{Counting, Share};
 use crate::{Key, Map};
 
-/// The id that stands for a group with no entry.
-pub(crate) const NO_ID: u32 = u32::MAX;
-
+#[derive(Default)]
 pub(crate) struct Gathering {
-    /// What has been found of each group, with the least id of its entries.
-    groups: Map<Key, (u32, Group)>,
-    /// The groups that have yet to be looked up.
+    /// What has been found of each group that is read afresh.
+    fresh: Map<Key, Share>,
+    /// Those of them that have yet to be looked up.
     unsought: Vec<Key>,
-    /// The ids that have yet to be read.
+    /// The ids that have yet to be read for them.
     unread: Vec<u32>,
+    kept: Map<Key, Share>,
+    /// The ids whose entries have yet to be replaced in the kept shares.
+    changed: Vec<u32>,
+    /// Whether every group lies wholly in this cell.
+    is_whole: bool,
 }
 
 impl Gathering {
-    pub fn new(local: Local<'_>, keys: impl IntoIterator<Item = Key>) -> Self {
-        let empty = |key| (key, (NO_ID, Group::empty(local.view)));
-        let groups = Map::from_iter(keys.into_iter().map(empty));
+    /// Reads these groups afresh.
+    pub fn new(local: Local<'_>, keys: impl IntoIterator<Item = Key>, may_keep: bool) -> Self {
+        let empty = |key| (key, Share::new(local.view, may_keep));
+        let fresh = Map::from_iter(keys.into_iter().map(empty));
         let group_keys = Vec::from_iter(0..local.view.group_keys);
-        let (unsought, unread) = match local.reading.is_indexed(&group_keys) {
-            true => (groups.keys().cloned().collect(), Vec::new()),
+        let (unsought, unread) = match fresh.is_empty() || local.reading.is_indexed(&group_keys) {
+            true => (fresh.keys().cloned().collect(), Vec::new()),
             false => (Vec::new(), (0..local.reading.ids()).collect()),
         };
         Self {
-            groups,
+            fresh,
             unsought,
             unread,
+            ..Self::default()
         }
     }
 
-    /// Reads about a stride of rows, and says how many. `None` if there were none left.
+    /// Says whether the plan is known to confine every group to this cell.
+    pub fn of_whole_groups(self, is_whole: bool) -> Self {
+        Self { is_whole, ..self }
+    }
+
+    /// Also brings these shares up to date. `changed` has the id of each entry of theirs that has
+    /// changed, appeared or vanished.
+    pub fn with_kept(self, kept: Map<Key, Share>, mut changed: Vec<u32>) -> Self {
+        changed.sort_unstable();
+        changed.dedup();
+        Self {
+            kept,
+            changed,
+            ..self
+        }
+    }
+
+    /// Whether [`Gathering::replace_changed`] has anything left to do.
+    pub fn has_changed_entries(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
+    /// Replaces up to a stride of entries in the kept shares, which have them as they were in `old`.
+    pub fn replace_changed(&mut self, local: Local<'_>, old: Reading<'_>) {
+        let ids = (self.changed).split_off(self.changed.len().saturating_sub(STRIDE));
+        let counting = Counting::new(local, self.is_whole);
+        old.entries(&ids, |entry| {
+            let keys = entry.key();
+            if let Some(share) = self.kept.get_mut(&keys[..local.view.group_keys]) {
+                share.remove(&counting, entry.id(), &keys, &entry.partial());
+            }
+        });
+        add_entries(local, &counting, &ids, &mut self.kept);
+    }
+
+    /// Reads about a stride of rows for the fresh groups, and says how many. `None` if there were
+    /// none left.
     pub fn step(&mut self, local: Local<'_>) -> Option<usize> {
         if self.unread.is_empty() && self.unsought.is_empty() {
             return None;
@@ -49,19 +91,29 @@ impl Gathering {
             }
         }
         let ids = (self.unread).split_off(self.unread.len().saturating_sub(STRIDE));
-        local.reading.entries(&ids, |entry| {
-            let key = entry.key();
-            let (key, arguments) = key.split_at(local.view.group_keys);
-            if let Some((id, group)) = self.groups.get_mut(key) {
-                *id = entry.id().min(*id);
-                group.merge_entry(arguments, &entry.partial());
-            }
-        });
+        let counting = Counting::new(local, self.is_whole);
+        add_entries(local, &counting, &ids, &mut self.fresh);
         Some(ids.len())
     }
 
-    /// Each group with the id of its oldest entry. One that has no entry is empty, with [`NO_ID`].
-    pub fn into_groups(self) -> Vec<(Key, (u32, Group))> {
-        self.groups.into_iter().collect()
+    /// Each group's share, which is empty if it has no entry.
+    pub fn into_shares(self) -> Vec<(Key, Share)> {
+        let mut shares = Vec::from_iter(self.fresh.into_iter().chain(self.kept));
+        shares.iter_mut().for_each(|(_, share)| share.settle());
+        shares
     }
+}
+
+fn add_entries(
+    local: Local<'_>,
+    counting: &Counting<'_>,
+    ids: &[u32],
+    shares: &mut Map<Key, Share>,
+) {
+    local.reading.entries(ids, |entry| {
+        let keys = entry.key();
+        if let Some(share) = shares.get_mut(&keys[..local.view.group_keys]) {
+            share.add(counting, entry.id(), &keys, &entry.partial());
+        }
+    });
 }

@@ -16,6 +16,8 @@ pub(crate) struct Local<'a> {
     pub view: &'a View,
     pub version: u64,
     pub spans: Option<&'a Spans>,
+    /// For each DISTINCT argument, the spans of one group's values. Empty until the plan is known.
+    pub value_spans: &'a [Spans],
 }
 
 /// What is known of a group without making its key.

@@ -7,6 +7,7 @@
 //! | `watch` | one search: decides what the gateway must be told |
 //! | `followed` | the groups whose every change must be reported |
 //! | `local`, `gathering` | the cell's entries at a version, and their gathering into groups |
+//! | `share` | the cell's share of one group, which a subscription keeps up to date if it is large |
 //! | `aggregator` | the cell's share of an ad hoc aggregate |
 //! | `bloom` | the Bloom filter in front of the hash tables of `directory` and `followed` |
 
@@ -18,6 +19,7 @@ mod followed;
 mod gathering;
 mod local;
 mod responder;
+mod share;
 mod watch;
 
 pub use responder::{Answering, PageLimits, Responder};

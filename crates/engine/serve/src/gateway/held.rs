@@ -1,13 +1,16 @@
 //! The groups that a gateway holds for one search: merges parts, and keeps the rows they make.
 
-use skewproof_aggregate::{Count, Group};
+use skewproof_aggregate::{Count, Group, add_value, remove_value};
 use skewproof_hypercube::CellIndex;
 use skewproof_query::{Shape, SqlError, Value, View};
 
 use crate::gateway::changes::{Changes, net};
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
-use crate::{Key, Map};
+use crate::{Key, MAX_ROWS, Map};
+
+/// The merge of a group's parts is kept if they list at least this many values.
+const MIN_VALUES_KEPT_MERGED: usize = 32;
 
 /// Where a held group lies.
 #[derive(Debug)]
@@ -22,6 +25,8 @@ pub(crate) struct HeldGroup {
     pub location: GroupLocation,
     pub row: Option<Found>,
     is_stale: bool,
+    /// The merge of its parts, if they list many values. Those are changed whenever a part's are.
+    merged: Option<Box<Group>>,
 }
 
 #[derive(Debug, Default)]
@@ -31,6 +36,8 @@ pub(crate) struct Held {
     stale: Vec<Key>,
     /// The least error of any group.
     failure: Option<SqlError>,
+    /// At least the number of distinct values that all the parts list.
+    listed_values: usize,
     /// How the rows have changed since they were last published, if a subscription needs to know.
     pub changes: Option<Changes>,
 }
@@ -56,6 +63,7 @@ impl Held {
             location: GroupLocation::Whole(cell),
             row: self.accept(outcome),
             is_stale: false,
+            merged: None,
         };
         let old = match group.row {
             Some(_) => self.groups.insert(key, group),
@@ -75,8 +83,10 @@ impl Held {
             location: GroupLocation::Parts(Vec::with_capacity(1)),
             row: None,
             is_stale: false,
+            merged: None,
         };
         let group = self.groups.entry(key.clone()).or_insert_with(new);
+        group.merged = None;
         if !std::mem::replace(&mut group.is_stale, true) {
             self.stale.push(key);
         }
@@ -90,7 +100,15 @@ impl Held {
             return false;
         };
         if let GroupLocation::Parts(parts) = &mut group.location {
-            match parts.binary_search_by_key(&cell, |(cell, _)| *cell) {
+            self.listed_values += part.listed_values();
+            let place = parts.binary_search_by_key(&cell, |(cell, _)| *cell);
+            if let Some(merged) = &mut group.merged {
+                if let Ok(index) = place {
+                    merged.remove_values(&parts[index].1);
+                }
+                merged.add_values(part);
+            }
+            match place {
                 Ok(index) if part.is_empty() => drop(parts.remove(index)),
                 Err(_) if part.is_empty() => {}
                 Ok(index) => std::mem::swap(&mut parts[index].1, part),
@@ -103,14 +121,57 @@ impl Held {
         true
     }
 
+    /// Updates the part that this cell sent before. `changes` lists only the values whose counts
+    /// have changed. Returns whether the group is held.
+    pub fn change_part(&mut self, cell: CellIndex, key: &Key, changes: Group) -> bool {
+        let Some(group) = self.groups.get_mut(key) else {
+            return false;
+        };
+        // If there is no such part, the group has only just been followed, and the part comes next.
+        if let GroupLocation::Parts(parts) = &mut group.location
+            && let Ok(index) = parts.binary_search_by_key(&cell, |(cell, _)| *cell)
+        {
+            self.listed_values += changes.listed_values();
+            apply_changes(&mut parts[index].1, group.merged.as_deref_mut(), changes);
+            if !std::mem::replace(&mut group.is_stale, true) {
+                self.stale.push(key.clone());
+            }
+        }
+        true
+    }
+
+    /// Fails if the parts list more distinct values than a search may hold.
+    fn check_listed_values(&mut self) -> Result<(), SqlError> {
+        if self.listed_values > MAX_ROWS {
+            let parts = self
+                .groups
+                .values()
+                .flat_map(|group| match &group.location {
+                    GroupLocation::Whole(_) => &[][..],
+                    GroupLocation::Parts(parts) => parts,
+                });
+            self.listed_values = parts.map(|(_, part)| part.listed_values()).sum();
+        }
+        if self.listed_values > MAX_ROWS {
+            let message = format!(
+                "this result needs more than {MAX_ROWS} distinct values to be merged from \
+                 several workers; add a filter, or count the rows of a SELECT DISTINCT in the view"
+            );
+            return Err(SqlError::new("54000", message));
+        }
+        Ok(())
+    }
+
     /// Brings every row up to date. Call it only when all the parts asked for have come.
     pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
+        self.check_listed_values()?;
         let mut groups = std::mem::take(&mut self.groups);
         for key in std::mem::take(&mut self.stale) {
             let Some(HeldGroup {
                 location: GroupLocation::Parts(parts),
                 row,
                 is_stale,
+                merged,
             }) = groups.get_mut(&key)
             else {
                 continue;
@@ -118,9 +179,16 @@ impl Held {
             let outcome = if let [(_, only)] = &parts[..] {
                 search.finish(view, &key, only)
             } else {
-                let mut merged = Group::empty(view);
-                parts.iter().for_each(|(_, part)| merged.merge(part));
-                search.finish(view, &key, &merged)
+                let mut all = Group::empty(view);
+                match merged.take() {
+                    Some(merged) => all.distinct = merged.distinct,
+                    None => parts.iter().for_each(|(_, part)| all.add_values(part)),
+                }
+                parts.iter().for_each(|(_, part)| all.merge_totals(part));
+                let outcome = search.finish(view, &key, &all);
+                let values = parts.iter().map(|(_, part)| part.listed_values());
+                *merged = (values.sum::<usize>() >= MIN_VALUES_KEPT_MERGED).then(|| Box::new(all));
+                outcome
             };
             *is_stale = false;
             let old = std::mem::replace(row, self.accept(outcome));
@@ -173,6 +241,25 @@ impl Held {
         let mut rows: Vec<_> = rows.filter(|row| is_within(&row.rank, threshold)).collect();
         rows.sort_unstable_by(|a, b| a.rank.cmp(&b.rank));
         rows
+    }
+}
+
+/// Applies a cell's changes to its part, and to the merge of all the group's parts if that is kept.
+fn apply_changes(part: &mut Group, mut merged: Option<&mut Group>, changes: Group) {
+    (part.partial, part.counted) = (changes.partial, changes.counted);
+    for (index, (values, changed)) in part.distinct.iter_mut().zip(changes.distinct).enumerate() {
+        let mut all = merged.as_mut().and_then(|it| it.distinct.get_mut(index));
+        for (value, count) in changed {
+            let before = match count {
+                0 => values.remove(&value),
+                _ => values.insert(value.clone(), count),
+            };
+            match (&mut all, before.unwrap_or(0)) {
+                (Some(all), before) if count > before => add_value(all, &value, count - before),
+                (Some(all), before) if count < before => remove_value(all, &value, before - count),
+                _ => {}
+            }
+        }
     }
 }
 

@@ -19,11 +19,14 @@ pub(crate) struct PartList {
     states: Vec<State>,
     /// The parts that have an error, or sets of distinct values.
     others: Vec<(Key, Group)>,
+    /// Parts that list only the values that have changed since the part was last sent, each with its
+    /// new count. That is zero if the value has gone.
+    changes: Vec<(Key, Group)>,
 }
 
 impl PartList {
     pub fn len(&self) -> usize {
-        self.counts.len() + self.others.len()
+        self.counts.len() + self.others.len() + self.changes.len()
     }
 
     /// About the memory that their keys and states take.
@@ -40,6 +43,15 @@ impl PartList {
         self.counts.push(part.partial.count);
         self.keys.extend_from_slice(key);
         self.states.extend(part.partial.states);
+    }
+
+    pub fn push_changes(&mut self, key: &[Value], changes: Group) {
+        self.changes.push((key.into(), changes));
+    }
+
+    /// Removes the parts that were given as changes. No group has both those and a part in full.
+    pub fn take_changes(&mut self) -> Vec<(Key, Group)> {
+        std::mem::take(&mut self.changes)
     }
 
     /// Says only that a group has a part here. Either all or none of a list's parts are added so.

@@ -108,8 +108,8 @@ impl Search {
         Ok(true)
     }
 
-    /// Whether cells send whole groups as if they were parts, in which case they need not be sent
-    /// the plan. That suits a slice, all of which is wanted anyway. An aggregate without GROUP BY
+    /// Whether cells send whole groups as if they were parts, in which case they need the plan
+    /// only to count distinct values. That suits a slice, all of which is wanted anyway. An aggregate without GROUP BY
     /// requires it, because its row exists even when no cell has any part of it.
     pub fn sends_only_parts(&self) -> bool {
         self.parts == Parts::Streamed && self.is_slice

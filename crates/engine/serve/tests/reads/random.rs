@@ -20,7 +20,8 @@ fn pick(dice: &mut StdRng, choices: &[&str]) -> String {
     (*choices.choose(dice).expect("some choices")).to_owned()
 }
 
-fn view(dice: &mut StdRng) -> String {
+/// One aggregate in `distinct_one_in` is a COUNT(DISTINCT).
+fn view(dice: &mut StdRng, distinct_one_in: u32) -> String {
     // Where `g` is a key, a cell keeps `c` apart and multiplies it in on read.
     let has_c = dice.random();
     let from = format!(
@@ -51,7 +52,7 @@ fn view(dice: &mut StdRng) -> String {
             "sum(x) - count(*)",
             "sum(x + y)",
         ];
-        if dice.random_ratio(1, 12) {
+        if dice.random_ratio(1, distinct_one_in) {
             pick(dice, &["count(DISTINCT x)", "count(DISTINCT h)"])
         } else if has_c && dice.random_ratio(1, 3) {
             pick(dice, &["count(*)", "count(*)", "sum(z)", "max(z)"])
@@ -81,8 +82,8 @@ fn view(dice: &mut StdRng) -> String {
 }
 
 /// A view like the others, with expressions that often fail in some of its clauses.
-fn failing_view(dice: &mut StdRng) -> String {
-    let mut sql = view(dice);
+fn failing_view(dice: &mut StdRng, distinct_one_in: u32) -> String {
+    let mut sql = view(dice, distinct_one_in);
     let rewrites = [
         ("a.t = b.t", "a.t = b.t AND 20 / x < 11"),
         ("a.t = b.t", "a.t = b.t AND x / y < 3"),
@@ -450,11 +451,34 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
 }
 
 fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
+    run_with_distinct(seed, on_error, policy, losses, 12);
+}
+
+fn run_with_distinct(
+    seed: u64,
+    on_error: OnError,
+    policy: HeavyPolicy,
+    losses: Losses,
+    distinct_one_in: u32,
+) {
     let dice = &mut StdRng::seed_from_u64(seed);
-    let definition = match on_error {
-        OnError::Fail => view(dice),
-        OnError::Skip => failing_view(dice),
+    let mut definition = match on_error {
+        OnError::Fail => view(dice, distinct_one_in),
+        OnError::Skip => failing_view(dice, distinct_one_in),
     };
+    if distinct_one_in < 12 {
+        let other = pick(
+            dice,
+            &[
+                "count(DISTINCT h)",
+                "count(DISTINCT a.t)",
+                "count(DISTINCT s)",
+                "count(DISTINCT x + y)",
+                "approx_percentile(x, 0.4)",
+            ],
+        );
+        definition = definition.replace("count(DISTINCT h)", &other);
+    }
     let definition = with_ranges(definition, losses.ranged);
     let mut world = world(&definition, on_error, policy, losses.signed);
     // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
@@ -463,8 +487,10 @@ fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
         world.grid.limits = PageLimits {
             rows_by_index: dice.random_range(0..8),
             rows_scanned: dice.random_range(1..40),
+            ..PageLimits::default()
         };
     }
+    world.grid.limits.rows_gathered = [0, 1, 4, 256][seed as usize / 3 % 4];
     let least = if dice.random() { 0 } else { -8 };
     let mut readers: Vec<Reader> = Vec::new();
     // The groups of a version that is to be read only once the next has been sealed.
@@ -601,5 +627,23 @@ fn ranks_may_fall_and_groups_may_vanish_and_return() {
         let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
         let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 4 % 2];
         run(seed, on_error, policy, Losses { signed, ranged });
+    });
+}
+
+#[test]
+fn distinct_values_are_counted_once_whatever_changes() {
+    const ALL: &[&str] = &["a", "b", "c"];
+    const LOSSES: [(&[&str], &[&str]); 5] = [
+        (&[], &[]),
+        (ALL, &[]),
+        (&[], ALL),
+        (&["b"], &["c"]),
+        (&[], &[]),
+    ];
+    run_seeds(240, |seed| {
+        let (signed, ranged) = LOSSES[seed as usize % LOSSES.len()];
+        let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
+        let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 12 % 2];
+        run_with_distinct(seed, on_error, policy, Losses { signed, ranged }, 2);
     });
 }

@@ -33,14 +33,16 @@ const SCANNING: usize = 1;
 /// That of the watches that wait for the next scan.
 const QUEUED: usize = 2;
 
-/// How many rows one request may read for new watches. Only tests need other than the default, with
-/// which each limit amounts to a few milliseconds.
+/// How many rows one request may read for its watches. Only tests need other than the default, with
+/// which each limit amounts to at most a few milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct PageLimits {
     /// Through indexes. A watch that would need more is opened by a scan.
     pub rows_by_index: usize,
     /// By a scan, which goes on in the next request.
     pub rows_scanned: usize,
+    /// To gather one changed group. A subscription keeps its share of a group that has more entries.
+    pub rows_gathered: usize,
 }
 
 impl Default for PageLimits {
@@ -48,6 +50,7 @@ impl Default for PageLimits {
         Self {
             rows_by_index: 16 << 10,
             rows_scanned: 256 << 10,
+            rows_gathered: 256,
         }
     }
 }
@@ -60,6 +63,7 @@ pub struct Responder {
     /// `None` while a request is half answered, so that giving it up leaves nothing to trust.
     digest: Option<u64>,
     spans: Option<Arc<Spans>>,
+    value_spans: Arc<[Spans]>,
     /// Every one of these is shown every change, so a scan may span versions.
     watches: [Directory; 3],
     /// The scan has yet to show the ids under this.
@@ -85,7 +89,7 @@ enum Progress {
     New(Request),
     Refused(Refusal),
     Watching(Box<Task>),
-    Aggregating(Box<Aggregator>, Answer),
+    Aggregating(Box<Aggregator>, Box<Answer>),
 }
 
 impl Responder {
@@ -152,12 +156,14 @@ impl Responder {
         rows: &mut usize,
     ) -> Result<Option<Answer>, Refusal> {
         let (version, spans) = (answering.version, self.spans.clone());
+        let value_spans = self.value_spans.clone();
         let reading = cell.at(version).ok_or(Refusal::VersionGone);
         let local = reading.map(|reading| Local {
             reading,
             view: reading.view(),
             version,
             spans: spans.as_deref(),
+            value_spans: &value_spans,
         });
         match &mut answering.progress {
             Progress::Refused(refusal) => Err(refusal.clone()),
@@ -180,10 +186,18 @@ impl Responder {
         if let Some(plan) = &request.plan {
             let keys = Vec::from_iter(view.keys[..view.group_keys].iter().map(Expr::as_column));
             self.spans = Some(Arc::new(Spans::new(plan, &keys)));
+            let with_argument = |argument: usize| {
+                let mut keys = keys.clone();
+                keys.resize(argument, None);
+                keys.push(view.keys[argument].as_column());
+                Spans::new(plan, &keys)
+            };
+            self.value_spans =
+                Arc::from_iter((view.group_keys..view.keys.len()).map(with_argument));
         }
         if let Some((plan, pass)) = request.plan.as_deref().zip(request.aggregate) {
             let aggregator = Aggregator::new(local, plan, pass, request.page, self.limits)?;
-            return Ok(Progress::Aggregating(Box::new(aggregator), answer));
+            return Ok(Progress::Aggregating(Box::new(aggregator), answer.into()));
         }
         let mut task = Task::new(request.page, request.chain.is_some(), answer);
         task.is_filter_outdated = self.apply_commands(local, request.commands, &mut task.new)?;
@@ -191,6 +205,7 @@ impl Responder {
             self.follow(local, following, &mut task.wanted)?;
         }
         let since = std::mem::replace(&mut self.version, local.version);
+        task.since = since;
         if since != local.version {
             task.stage = Stage::FindChanges { since };
         }

@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use super::{OPEN, QUEUED, Responder, SCANNING, find_watch};
 use crate::cell::directory::Directory;
 use crate::cell::dispatch::{Pass, RemindAll};
-use crate::cell::gathering::{Gathering, NO_ID};
+use crate::cell::gathering::Gathering;
 use crate::cell::local::Local;
+use crate::cell::share::{NO_ID, Share};
 use crate::cell::watch::Watch;
 use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
 use crate::ranking::{ChangeFilter, Offers};
 use crate::{Key, Set};
-use skewproof_aggregate::Group;
 
 /// An entry that is seen costs about as much as this many rows that are passed over.
 const ROWS_PER_ENTRY_SEEN: usize = 16;
@@ -29,6 +29,8 @@ pub(super) struct Task {
     pub stage: Stage,
     page: ScanPage,
     is_standing: bool,
+    /// The version of the last request.
+    pub since: u64,
     /// The watches that this request opens, and that are in no directory yet.
     pub new: BTreeMap<WatchId, Watch>,
     pub is_filter_outdated: bool,
@@ -60,10 +62,10 @@ pub(super) enum Stage {
     NextReport,
     /// Looks up the groups that a watch has left until its report.
     GatherTouched(WatchId, Gathering),
-    JudgeTouched(WatchId, Vec<(Key, (u32, Group))>),
+    JudgeTouched(WatchId, Vec<(Key, Share)>),
     NextParts,
     GatherParts(WatchId, Gathering),
-    ReportParts(WatchId, Vec<(Key, (u32, Group))>, Box<WatchReport>),
+    ReportParts(WatchId, Vec<(Key, Share)>, Box<WatchReport>),
 }
 
 impl Task {
@@ -72,6 +74,7 @@ impl Task {
             stage: Stage::NextNewWatch,
             page,
             is_standing,
+            since: 0,
             new: BTreeMap::new(),
             is_filter_outdated: false,
             wanted: BTreeMap::new(),
@@ -131,18 +134,31 @@ impl Responder {
             }
             Stage::Scan { work, reported } => self.scan(local, task, work, reported, rows),
             Stage::NextReport => self.start_report(local, task),
+            Stage::GatherTouched(id, mut gathering) if gathering.has_changed_entries() => {
+                gathering.replace_changed(local, earlier(task.since)?);
+                Stage::GatherTouched(id, gathering)
+            }
             Stage::GatherTouched(id, mut gathering) => match gathering.step(local) {
                 Some(_) => Stage::GatherTouched(id, gathering),
-                None => Stage::JudgeTouched(id, gathering.into_groups()),
+                None => Stage::JudgeTouched(id, gathering.into_shares()),
             },
             Stage::JudgeTouched(id, groups) => self.judge_touched(local, task, id, groups),
             Stage::NextParts => match task.wanted.pop_first() {
-                Some((id, keys)) => Stage::GatherParts(id, Gathering::new(local, keys)),
+                Some((id, keys)) => {
+                    let watch = find_watch(&mut self.watches, id);
+                    Stage::GatherParts(
+                        id,
+                        match watch {
+                            Some(watch) => watch.gather(local, keys, task.is_standing),
+                            None => Gathering::new(local, keys, false),
+                        },
+                    )
+                }
                 None => return Ok(Some(std::mem::take(&mut task.answer))),
             },
             Stage::GatherParts(id, mut gathering) => match gathering.step(local) {
                 Some(_) => Stage::GatherParts(id, gathering),
-                None => Stage::ReportParts(id, gathering.into_groups(), Box::default()),
+                None => Stage::ReportParts(id, gathering.into_shares(), Box::default()),
             },
             Stage::ReportParts(id, groups, report) if groups.is_empty() => {
                 (task.answer.reports).extend((report.len() > 0).then_some((id, *report)));
@@ -230,7 +246,7 @@ impl Responder {
             };
             let touched = watch.take_touched();
             if !touched.is_empty() {
-                return Stage::GatherTouched(id, Gathering::new(local, touched));
+                return Stage::GatherTouched(id, watch.gather(local, touched, task.is_standing));
             }
             let report = watch.report(local, &mut self.followed);
             task.answer.reports.extend(report.map(|it| (id, it)));
@@ -243,12 +259,12 @@ impl Responder {
         local: Local<'_>,
         task: &mut Task,
         id: WatchId,
-        mut groups: Vec<(Key, (u32, Group))>,
+        mut groups: Vec<(Key, Share)>,
     ) -> Stage {
         let some = groups.split_off(groups.len().saturating_sub(self.rows_per_step.max(1)));
         if let Some(watch) = find_watch(&mut self.watches, id) {
-            for (key, (entry, group)) in some {
-                watch.judge_gathered(local, key, entry, group, &mut self.followed);
+            for (key, share) in some {
+                watch.judge_gathered(local, key, share, self.limits, &mut self.followed);
             }
         }
         if !groups.is_empty() {
@@ -263,18 +279,27 @@ impl Responder {
         &mut self,
         local: Local<'_>,
         watch: WatchId,
-        groups: Vec<(Key, (u32, Group))>,
+        groups: Vec<(Key, Share)>,
         report: &mut WatchReport,
     ) {
-        for (key, (id, part)) in groups.into_iter().filter(|(_, (id, _))| *id != NO_ID) {
+        for (key, mut share) in groups.into_iter().filter(|(_, share)| share.id != NO_ID) {
+            let id = share.id;
             // In a view with COUNT(DISTINCT), watches ask to be reminded of every entry anyway.
             if !local.has_distinct() {
                 (self.filter).observe_ids(local.reading, id..id + 1, &mut RemindAll);
             }
-            if let Some(watch) = find_watch(&mut self.watches, watch) {
-                watch.lower_ceiling(local, id, &key, &part, &mut report.ceilings);
+            let Some(watch) = find_watch(&mut self.watches, watch) else {
+                report.parts.push(&key, share.group);
+                continue;
+            };
+            watch.lower_ceiling(local, id, &key, &share.group, &mut report.ceilings);
+            share.forget_sending();
+            if share.is_large(self.limits) {
+                share.send(&key, &mut report.parts);
+                watch.keep(key, share);
+            } else {
+                report.parts.push(&key, share.group);
             }
-            report.parts.push(&key, part);
         }
     }
 }

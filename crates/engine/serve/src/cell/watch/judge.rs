@@ -77,28 +77,29 @@ impl Watch {
         }
     }
 
-    /// `group` is this cell's share of the group, which is empty if that has vanished.
+    /// `group` is this cell's share of the group, which is empty if that has vanished. Returns whether
+    /// the caller must add it to the report's parts.
     pub(super) fn judge(
         &mut self,
         local: Local<'_>,
-        key: Key,
+        key: &[Value],
         handle: &GroupHandle<'_>,
-        group: Group,
+        group: &Group,
         followed: &mut Followed,
-    ) {
+    ) -> bool {
         match self.span(&local, handle) {
-            1 => self.judge_whole(local, key, &group, followed),
-            _ if self.search.parts == Parts::Streamed => self.report.parts.push(&key, group),
+            1 => {
+                self.judge_whole(local, key.into(), group, followed);
+                false
+            }
+            _ if self.search.parts == Parts::Streamed => true,
             span => {
-                let rank =
-                    (!group.is_empty()).then(|| self.search.rank_part(local.view, &key, &group));
                 let is_followed = followed.may_have_for(self.id, handle.hash);
-                if is_followed {
-                    self.report.parts.push(&key, group);
+                if !group.is_empty() {
+                    let rank = self.search.rank_part(local.view, key, group);
+                    self.judge_part(key.into(), handle.id, rank, span, is_followed);
                 }
-                if let Some(rank) = rank {
-                    self.judge_part(key, handle.id, rank, span, is_followed);
-                }
+                is_followed
             }
         }
     }

@@ -26,7 +26,9 @@ use skewproof_query::Value;
 
 use self::judge::Candidate;
 use crate::cell::followed::Followed;
+use crate::cell::gathering::Gathering;
 use crate::cell::local::{GroupHandle, Local};
+use crate::cell::share::Share;
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::key_set::KeySet;
 use crate::protocol::search::{Found, Parts, Search};
@@ -34,7 +36,7 @@ use crate::protocol::{WatchId, WatchReport};
 use crate::ranking::rank::{self, Rank, is_within};
 use crate::ranking::tally::Ceilings;
 use crate::ranking::{Ranking, Reminders, Scorer, Scores};
-use crate::{Key, Set};
+use crate::{Key, Map, PageLimits, Set};
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -55,6 +57,8 @@ pub(crate) struct Watch {
     cells: usize,
     /// Whether it belongs to a subscription, and has yet to be shown some entries by a scan.
     is_scanning: bool,
+    /// Its shares of large groups, as they were at the last request's version.
+    kept: Map<Key, Share>,
 
     // The report being made.
     /// Whether there may be anything in it.
@@ -64,6 +68,8 @@ pub(crate) struct Watch {
     /// Groups to look up when the pass is over: those that may have vanished, and those that
     /// changed in a view where each has many entries.
     touched: Set<Key>,
+    /// The ids of the entries that have changed in kept shares.
+    changed: Vec<u32>,
 }
 
 impl Watch {
@@ -177,12 +183,13 @@ impl Watch {
         }
         let is_close = drifted == ceiling || self.is_news(local, handle, drifted);
         if local.has_distinct() {
-            self.is_dirty = true;
-            self.touched.get_or_insert_with(key, |key| Key::from(key));
+            self.touch(key, entry.id());
         } else if is_followed || score == ceiling || self.is_news(local, handle, score) {
             self.is_dirty = true;
             let group = Group::new(&[], entry.partial());
-            self.judge(*local, Key::from(key), handle, group, followed);
+            if self.judge(*local, key, handle, &group, followed) {
+                self.report.parts.push(key, group);
+            }
         }
         if self.wants_everything(*local) {
             return Reminders::NONE;
@@ -205,8 +212,16 @@ impl Watch {
             is_followed || !self.follows_rows() || self.search.parts == Parts::Streamed;
         if (may_be_held || local.has_distinct()) && self.concerns(key) {
             self.forget_id(id);
-            self.is_dirty = true;
-            self.touched.get_or_insert_with(key, |key| Key::from(key));
+            self.touch(key, id);
+        }
+    }
+
+    /// Leaves a group, whose entry with this id may have changed, until the report is made.
+    fn touch(&mut self, key: &[Value], id: u32) {
+        self.is_dirty = true;
+        self.touched.get_or_insert_with(key, |key| Key::from(key));
+        if self.kept.contains_key(key) {
+            self.changed.push(id);
         }
     }
 
@@ -265,20 +280,43 @@ impl Watch {
         std::mem::take(&mut self.touched)
     }
 
+    /// Starts to gather some groups, which must include all that have been touched. It gives up
+    /// the shares that it has kept of them.
+    pub fn gather(&mut self, local: Local<'_>, keys: Set<Key>, is_standing: bool) -> Gathering {
+        let kept = Map::from_iter(keys.iter().filter_map(|key| self.kept.remove_entry(key)));
+        let fresh = keys.into_iter().filter(|key| !kept.contains_key(key));
+        Gathering::new(local, fresh, is_standing && local.has_distinct())
+            .of_whole_groups(self.search.parts == Parts::Absent)
+            .with_kept(kept, std::mem::take(&mut self.changed))
+    }
+
+    pub fn keep(&mut self, key: Key, share: Share) {
+        self.kept.insert(key, share);
+    }
+
     pub fn judge_gathered(
         &mut self,
         local: Local<'_>,
         key: Key,
-        id: u32,
-        group: Group,
+        mut share: Share,
+        limits: PageLimits,
         followed: &mut Followed,
     ) {
         let handle = GroupHandle {
-            id,
+            id: share.id,
             hash: hash_key(&key, &local.view.seed),
             fingerprint: &|index| key[index].fingerprint(&local.view.seed),
         };
-        self.judge(local, key.clone(), &handle, group, followed);
+        let is_wanted = self.judge(local, &key, &handle, &share.group, followed);
+        if share.is_large(limits) {
+            match is_wanted {
+                true => share.send(&key, &mut self.report.parts),
+                false => share.forget_sending(),
+            }
+            self.keep(key, share);
+        } else if is_wanted {
+            self.report.parts.push(&key, share.group);
+        }
     }
 
     /// Finishes this request's work, and returns the report unless it is empty.

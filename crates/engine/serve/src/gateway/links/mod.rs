@@ -80,6 +80,8 @@ pub(crate) struct Links {
     asked_through: u64,
     /// Whether cells remember watches between rounds.
     is_standing: bool,
+    /// Whether the view has DISTINCT arguments, which cells need the plan to count.
+    has_distinct: bool,
     /// Whether every cell must be asked, because any might know of an error that fails the view.
     asks_all: bool,
     /// The cell that has the view's failed records, if they would fail it. It must always be asked.
@@ -101,6 +103,7 @@ impl Links {
             ahead: None,
             asked_through: 0,
             is_standing,
+            has_distinct: view.keys.len() > view.group_keys,
             asks_all: any_cell_can_fail(view, on_error),
             failed_records: cell_of_failed_records(view, cells.plan(), on_error),
             on_error,

@@ -250,7 +250,12 @@ impl Links {
                 after,
             }
         });
-        let needs_plan = |(_, command): &(WatchId, WatchCommand)| matches!(command, WatchCommand::Open { search, .. } if search.parts != Parts::Absent && !search.sends_only_parts());
+        let needs_plan = |(_, command): &(WatchId, WatchCommand)| match command {
+            WatchCommand::Open { search, .. } if search.parts != Parts::Absent => {
+                self.has_distinct || !search.sends_only_parts()
+            }
+            _ => false,
+        };
         let lacks_plan = std::mem::take(&mut link.has_old_plan)
             || (!link.has_plan && commands.iter().any(needs_plan));
         let plan = lacks_plan.then(|| self.plan.clone());

@@ -47,7 +47,7 @@ use crate::gateway::links::Links;
 use crate::protocol::key_set::Fixed;
 use crate::protocol::search::{Found, Parts, Search};
 use crate::protocol::{WatchCommand, WatchId, WatchReport};
-use crate::ranking::rank::{Rank, is_within};
+use crate::ranking::rank::{Place, Rank, is_within};
 use crate::ranking::tally::Tally;
 use crate::{Key, MAX_ROWS, Map, Set, too_large};
 
@@ -266,7 +266,7 @@ impl Tracker {
         );
     }
 
-    pub fn receive(&mut self, cell: CellIndex, report: WatchReport) {
+    pub fn receive(&mut self, cell: CellIndex, mut report: WatchReport) {
         if self.search.is_limited && report.len() > report.parts.len() {
             self.contenders.push(cell);
         }
@@ -286,6 +286,13 @@ impl Tracker {
         let is_valid = |key: &Key| key.len() == view.group_keys;
         for (key, outcome) in report.rows.into_iter().filter(|it| is_valid(&it.0)) {
             self.held.set_whole(cell, key, outcome);
+        }
+        let changes = report.parts.take_changes();
+        for (key, changes) in changes.into_iter().filter(|it| is_valid(&it.0)) {
+            // The cell mistook this group for a followed one. Changes alone do not bound its rank.
+            if !self.held.change_part(cell, &key, changes) {
+                self.nominate(key, vec![Place::Best]);
+            }
         }
         report
             .parts

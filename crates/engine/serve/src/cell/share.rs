@@ -1,0 +1,204 @@
+//! A cell's share of one group.
+//!
+//! With COUNT(DISTINCT) a group has an entry for each distinct value, so it may have millions. Two
+//! things keep the cost of one new record small:
+//!
+//! - A value that the plan confines to this cell is only *counted*. No other part of the group can
+//!   have it, so the gateway adds up the parts' counts. Any other value is *listed* in the part.
+//! - A subscription *keeps* a large share, and replaces only the entries that change. Once the
+//!   gateway has such a part, it is sent only the listed values that have changed.
+//!
+//! Whether a value is counted never changes while its entry is in the cell. Only a new hot-key split
+//! of one of the entry's keys could change that, and the cell is then replaced.
+
+use std::collections::BTreeSet;
+
+use skewproof_aggregate::{Group, Multiset, Partial, RunningPartial, add_value, remove_value};
+use skewproof_query::{Argument, Function, Value, View};
+
+use crate::PageLimits;
+use crate::cell::local::Local;
+use crate::protocol::parts::PartList;
+
+/// The id that stands for a group with no entry.
+pub(crate) const NO_ID: u32 = u32::MAX;
+
+pub(crate) struct Share {
+    /// The least id of its entries.
+    pub id: u32,
+    entries: usize,
+    /// Up to date after [`Share::settle`].
+    pub group: Group,
+    /// The counted values, if several entries can have the same one. That takes two DISTINCT arguments.
+    counted: Vec<Multiset>,
+    keeping: Option<Box<Keeping>>,
+}
+
+/// What it takes to remove an entry from a share.
+struct Keeping {
+    partial: RunningPartial<u32>,
+    /// Every entry's id, if entries can vanish.
+    ids: Option<BTreeSet<u32>>,
+    /// The listed values that have changed since the part was sent, with their counts now. `None`
+    /// unless the gateway has the part as it was before those changes.
+    unsent: Option<Vec<Multiset>>,
+}
+
+/// Tells the values that are counted from those that are listed.
+pub(crate) struct Counting<'a> {
+    local: Local<'a>,
+    /// For each DISTINCT argument, whether the view needs only the number of its values.
+    needs_only_count: Vec<bool>,
+    /// Whether every group in question lies wholly in this cell.
+    is_whole: bool,
+}
+
+impl<'a> Counting<'a> {
+    pub fn new(local: Local<'a>, is_whole: bool) -> Self {
+        let view = local.view;
+        let needs_only_count = |key| {
+            let reads_key = |argument: &Argument| *argument == Argument::Distinct(key);
+            let mut readers = view.aggregates.iter().filter(|it| reads_key(&it.argument));
+            view.ranking().is_none() && readers.all(|it| it.function == Function::Count)
+        };
+        Self {
+            local,
+            needs_only_count: Vec::from_iter(
+                (view.group_keys..view.keys.len()).map(needs_only_count),
+            ),
+            is_whole,
+        }
+    }
+
+    /// The arguments that an entry with these keys adds to its group, and whether each is counted.
+    fn values<'k>(
+        &self,
+        keys: &'k [Value],
+        partial: &Partial,
+    ) -> impl Iterator<Item = (usize, &'k Value, bool)> {
+        let (view, has_combinations) = (self.local.view, partial.count > 0);
+        let is_only_here = move |index: usize| {
+            let spans = self.local.value_spans.get(index);
+            spans.is_some_and(|it| it.of(|key| keys[key].fingerprint(&view.seed)) == 1)
+        };
+        (keys[view.group_keys..].iter().enumerate())
+            .filter(move |(_, value)| has_combinations && !value.is_null())
+            .map(move |(index, value)| {
+                let may_count = self.needs_only_count[index];
+                (
+                    index,
+                    value,
+                    may_count && (self.is_whole || is_only_here(index)),
+                )
+            })
+    }
+}
+
+impl Share {
+    /// A share with no entries. Unless it `may_be_kept`, none can be removed from it.
+    pub fn new(view: &View, may_be_kept: bool) -> Self {
+        let arguments = view.keys.len() - view.group_keys;
+        let keeping = || Keeping {
+            partial: RunningPartial::new(view, view.rows_can_leave()),
+            ids: view.rows_can_leave().then(BTreeSet::new),
+            unsent: None,
+        };
+        let mut group = Group::empty(view);
+        group.counted.resize(arguments, 0);
+        Self {
+            id: NO_ID,
+            entries: 0,
+            group,
+            counted: vec![Multiset::new(); if arguments > 1 { arguments } else { 0 }],
+            keeping: may_be_kept.then(|| Box::new(keeping())),
+        }
+    }
+
+    /// Whether it can be kept, and is too large to gather again whenever it changes.
+    pub fn is_large(&self, limits: PageLimits) -> bool {
+        self.keeping.is_some() && self.entries > limits.rows_gathered
+    }
+
+    /// Takes in the entry that has this id and these keys.
+    pub fn add(&mut self, counting: &Counting<'_>, id: u32, keys: &[Value], partial: &Partial) {
+        (self.id, self.entries) = (self.id.min(id), self.entries + 1);
+        match &mut self.keeping {
+            Some(keeping) => {
+                keeping.partial.add(|| id, partial);
+                keeping.ids.as_mut().map(|ids| ids.insert(id));
+            }
+            None => self.group.partial.merge(partial),
+        }
+        for (index, value, is_counted) in counting.values(keys, partial) {
+            if !is_counted {
+                add_value(&mut self.group.distinct[index], value, partial.weight());
+                self.note_change(index, value);
+            } else if let Some(values) = self.counted.get_mut(index) {
+                add_value(values, value, 1);
+                self.group.counted[index] = values.len() as u64;
+            } else {
+                self.group.counted[index] += 1;
+            }
+        }
+    }
+
+    /// Takes out an entry as it was added. Only for a share that may be kept.
+    pub fn remove(&mut self, counting: &Counting<'_>, id: u32, keys: &[Value], partial: &Partial) {
+        self.entries -= 1;
+        if let Some(keeping) = &mut self.keeping {
+            keeping.partial.remove(|| id, partial);
+            keeping.ids.as_mut().map(|ids| ids.remove(&id));
+        }
+        for (index, value, is_counted) in counting.values(keys, partial) {
+            if !is_counted {
+                remove_value(&mut self.group.distinct[index], value, partial.weight());
+                self.note_change(index, value);
+            } else if let Some(values) = self.counted.get_mut(index) {
+                remove_value(values, value, 1);
+                self.group.counted[index] = values.len() as u64;
+            } else {
+                self.group.counted[index] -= 1;
+            }
+        }
+    }
+
+    fn note_change(&mut self, index: usize, value: &Value) {
+        if let Some(unsent) = self.keeping.as_mut().and_then(|it| it.unsent.as_mut()) {
+            let count = self.group.distinct[index].get(value);
+            unsent[index].insert(value.clone(), count.copied().unwrap_or(0));
+        }
+    }
+
+    /// Brings `group` and `id` up to date with the entries.
+    pub fn settle(&mut self) {
+        if let Some(keeping) = &self.keeping {
+            self.group.partial = keeping.partial.total();
+            if let Some(ids) = &keeping.ids {
+                self.id = ids.first().copied().unwrap_or(NO_ID);
+            }
+        }
+    }
+
+    /// Adds it to `parts`: as changes if the gateway has it already, and otherwise in full.
+    pub fn send(&mut self, key: &[Value], parts: &mut PartList) {
+        let none = vec![Multiset::new(); self.group.distinct.len()];
+        match self.keeping.as_mut().and_then(|it| it.unsent.replace(none)) {
+            Some(distinct) => {
+                let changes = Group {
+                    partial: self.group.partial.clone(),
+                    distinct,
+                    counted: self.group.counted.clone(),
+                };
+                parts.push_changes(key, changes);
+            }
+            None => parts.push(key, self.group.clone()),
+        }
+    }
+
+    /// Notes that the gateway does not have it as it is now.
+    pub fn forget_sending(&mut self) {
+        if let Some(keeping) = &mut self.keeping {
+            keeping.unsent = None;
+        }
+    }
+}
