@@ -90,5 +90,5 @@ All seven panels wait alike, the lookup of one machine too, so the wait is proba
 - **`COUNT(*)` of a large `task_peaks` is not kept.** Every group of it spans cells, so routers would hold all its parts. Plain reads of it take so long that they fill the pool. It needs a
   merger that keeps only keys, or an exchange among workers.
 - A moving range of times is cheap only with an equality on the other keys, or as a condition on an aggregate's own keys.
-- Kept selections are in the subscribers' lane, so opening hundreds at once can delay those.
+- Kept selections were in the subscribers' lane, and delayed those. They now have [lanes of their own](bug-slow-polls.md).
 - Only scans are rationed. A flood of different reads of one hot key is limited only by the workers' turns for long reads.

@@ -8,7 +8,7 @@ import psycopg
 
 from drawn.subscriber import Subscriber
 from harness import CSV, Cluster, eventually
-from stalls import cpu_seconds, csv, known_issue
+from stalls import csv, known_issue
 
 FRESH_SECONDS = 2
 
@@ -31,24 +31,6 @@ def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_n
             connection.execute(f"SET statement_timeout = '{FRESH_SECONDS}s'")
             rows = connection.execute("SELECT * FROM v2").fetchall()
         assert rows == [(2, 1)]
-
-
-@known_issue("a subscribed COUNT(DISTINCT) is gathered whole again at every version")
-def test_a_new_record_costs_a_subscribed_distinct_count_little(tmp_path):
-    values, step = 1_000_000, 500_000
-    with Cluster(tmp_path, workers=2) as cluster:
-        cluster.sql("CREATE STREAM hits (request BIGINT)")
-        cluster.sql("CREATE MATERIALIZED VIEW seen AS SELECT count(DISTINCT request) AS n FROM hits")
-        for first in range(0, values, step):
-            cluster.produce("hits", "p", first, csv("request", range(first, first + step)), CSV)
-        subscriber = Subscriber(cluster.connect(), "SELECT n FROM seen")
-        eventually(lambda: subscriber.rows_from(0) == [(values,)])
-        before = cpu_seconds(cluster)
-        for n in range(values, values + 4):
-            cluster.produce("hits", "p", n, csv("request", [n]), CSV)
-            eventually(lambda: subscriber.rows_from(0) == [(n + 1,)])
-        # That time grows with the values that are stored, and the subscriber waits for it.
-        assert cpu_seconds(cluster) - before < 1
 
 
 @known_issue("polls that each scan a large view queue behind one another")

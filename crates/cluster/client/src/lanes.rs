@@ -3,6 +3,9 @@
 //! A lane is one series of rounds (see [`Lane`]). Every new subscriber goes to the shared lane, which
 //! passes it on if its selection has moved. Lanes apart run on other tasks than shared ones do, so
 //! their work on the gateway delays no cheap selection either.
+//!
+//! The reads that are kept for polls have a second set of lanes and tasks, just like the first. There
+//! may be thousands of them, each cheap by itself, and no client's subscription should wait for them.
 
 use std::collections::HashMap;
 
@@ -14,26 +17,44 @@ use skewproof_serve::{Lane, Leaver, Presence};
 pub const SHARED: usize = 0;
 /// Each lane costs a call to every worker at each version, so further costly selections share these.
 const MAX_LANES_APART: usize = 8;
+/// The number of the shared lane for polls, which its own lanes apart follow.
+const SHARED_FOR_POLLS: usize = MAX_LANES_APART + 1;
 
 /// Shared lanes are divided among this many tasks, so that a heavy view seldom delays another.
 const SHARED_TASKS: usize = 4;
 const APART_TASKS: usize = 4;
+const TASKS_IN_A_SET: usize = SHARED_TASKS + APART_TASKS;
 /// The task for subscriptions to `skewproof.producers`, which is the last.
-pub const PRODUCERS_TASK: usize = SHARED_TASKS + APART_TASKS;
+pub const PRODUCERS_TASK: usize = 2 * TASKS_IN_A_SET;
+
+/// The lane in which a new subscriber starts.
+pub fn shared(is_for_polls: bool) -> usize {
+    if is_for_polls {
+        SHARED_FOR_POLLS
+    } else {
+        SHARED
+    }
+}
+
+pub fn is_for_polls(lane: usize) -> bool {
+    lane >= SHARED_FOR_POLLS
+}
 
 pub fn kind(lane: usize) -> Lane {
     match lane {
-        SHARED => Lane::Shared,
+        SHARED | SHARED_FOR_POLLS => Lane::Shared,
         _ => Lane::Apart,
     }
 }
 
 /// The task that runs one lane of a view.
 pub fn task(view: ViewId, lane: usize) -> usize {
-    match kind(lane) {
-        Lane::Shared => view as usize % SHARED_TASKS,
-        Lane::Apart => SHARED_TASKS + (view as usize % APART_TASKS + lane) % APART_TASKS,
-    }
+    let first = usize::from(is_for_polls(lane)) * TASKS_IN_A_SET;
+    first
+        + match kind(lane) {
+            Lane::Shared => view as usize % SHARED_TASKS,
+            Lane::Apart => SHARED_TASKS + (view as usize % APART_TASKS + lane) % APART_TASKS,
+        }
 }
 
 /// The selections that have left a shared lane. It only keeps equal selections together, so a wrong
@@ -48,15 +69,16 @@ impl Moved {
         (!presence.has_ended()).then_some(*lane)
     }
 
-    /// Chooses a lane apart for a selection that is leaving: that of an equal one, or else the lane
-    /// with the fewest.
-    pub fn choose_lane(&mut self, leaver: &Leaver) -> usize {
+    /// Chooses a lane apart for a selection that is leaving the lane `shared`: that of an equal one, or
+    /// else the lane with the fewest.
+    pub fn choose_lane(&mut self, shared: usize, leaver: &Leaver) -> usize {
         if let Some(lane) = self.lane_of(leaver.selection()) {
             return lane;
         }
         self.0.retain(|_, (_, presence)| !presence.has_ended());
         let load = |lane: &usize| self.0.values().filter(|(its, _)| its == lane).count();
-        let lane = (1..=MAX_LANES_APART).min_by_key(load).unwrap_or(1);
+        let apart = shared + 1..=shared + MAX_LANES_APART;
+        let lane = apart.min_by_key(load).unwrap_or(shared + 1);
         (self.0).insert(leaver.selection().clone(), (lane, leaver.presence()));
         lane
     }

@@ -21,7 +21,7 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{ControlState, timing};
 use skewproof_query::{Selection, View};
-use skewproof_serve::{Leaver, Standing, Subscriber, Unavailable};
+use skewproof_serve::{Lane, Leaver, Standing, Subscriber, Unavailable};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep};
 
@@ -91,7 +91,7 @@ impl Client {
                 let selection = Box::new(state.provided(asked));
                 self.send(Subscribe::ToView(
                     provider,
-                    lanes::SHARED,
+                    lanes::shared(subscriber.is_for_polls),
                     selection,
                     subscriber,
                 ));
@@ -320,9 +320,9 @@ impl Target {
         } = self
         {
             for leaver in standing.take_leavers(lanes::kind(*lane)) {
-                let to = match *lane {
-                    lanes::SHARED => moved.choose_lane(&leaver),
-                    _ => lanes::SHARED,
+                let to = match lanes::kind(*lane) {
+                    Lane::Shared => moved.choose_lane(*lane, &leaver),
+                    Lane::Apart => lanes::shared(lanes::is_for_polls(*lane)),
                 };
                 tracing::info!(
                     "a subscription to {} moves from lane {lane} to lane {to}",

@@ -252,8 +252,9 @@ pub(super) async fn follow_all(client: Client, mut opened: mpsc::UnboundedReceiv
 
 async fn follow(client: &Client, kept: Arc<Kept>) {
     let (results, mut charged) = (&client.0.polls.results, kept.base_bytes);
-    let (subscriber, mut subscription) =
+    let (mut subscriber, mut subscription) =
         Subscriber::new(Some(kept.selection.clone()), results.catalog(client).1);
+    subscriber.is_for_polls = true;
     client.place(subscriber);
     let is_used = || lock(&kept.used_at).elapsed() < timing::KEPT_FOR;
     while is_used() {

@@ -230,6 +230,8 @@ pub struct Subscriber {
     has_snapshot: bool,
     /// The rows that it was sent of the result that it was moved from.
     earlier_rows: Option<Arc<Changes>>,
+    /// Whether it keeps a read that is polled, and so must not share rounds with clients' subscriptions.
+    pub is_for_polls: bool,
 }
 
 impl Subscriber {
@@ -267,6 +269,7 @@ impl Subscriber {
             next_version: not_before,
             has_snapshot: false,
             earlier_rows: None,
+            is_for_polls: false,
         };
         (
             subscriber,
