@@ -85,6 +85,11 @@ impl<K: Ord> RunningPartial<K> {
         }
     }
 
+    /// How many values and partials it holds besides their merge.
+    pub fn items(&self) -> usize {
+        self.extremes.iter().map(BTreeMap::len).sum::<usize>() + self.unusual.len()
+    }
+
     /// The merge of the partials that it has now.
     pub fn total(&self) -> Partial {
         let mut total = self.ordinary.clone();

@@ -23,6 +23,12 @@ use crate::protocol::parts::PartList;
 /// The id that stands for a group with no entry.
 pub(crate) const NO_ID: u32 = u32::MAX;
 
+/// About the memory for a value in a multiset, and for an id in a set.
+const VALUE_BYTES: usize = 80;
+const ID_BYTES: usize = 8;
+/// A reader's kept shares may always take this much of one cell's worker.
+const MIN_ROOM_BYTES: usize = 64 << 20;
+
 pub(crate) struct Share {
     /// The least id of its entries.
     pub id: u32,
@@ -42,6 +48,41 @@ struct Keeping {
     /// The listed values that have changed since the part was sent, with their counts now. `None`
     /// unless the gateway has the part as it was before those changes.
     unsent: Option<Vec<Multiset>>,
+}
+
+/// Decides which shares one reader may keep. Each of its watches keeps its own, so without a limit
+/// many subscriptions could take a worker's memory. A share that finds no room is gathered again.
+#[derive(Default)]
+pub(crate) struct Room {
+    rows_gathered: usize,
+    bytes_left: usize,
+}
+
+impl Room {
+    /// There is room for at least two watches to keep every group. Some have `taken` bytes of it.
+    pub fn new(local: Local<'_>, limits: PageLimits, taken: usize) -> Self {
+        let view = local.view;
+        let values = view.keys.len() - view.group_keys + view.aggregates.len();
+        let for_one = local.reading.ids() as usize * (values * VALUE_BYTES + ID_BYTES);
+        Self {
+            rows_gathered: limits.rows_gathered,
+            bytes_left: MIN_ROOM_BYTES.max(2 * for_one).saturating_sub(taken),
+        }
+    }
+
+    /// Takes room for a share that is too large to gather whenever it changes. Returns whether it did.
+    pub fn admit(&mut self, share: &Share) -> bool {
+        let is_large = share.keeping.is_some() && share.entries > self.rows_gathered;
+        let is_admitted = is_large && share.bytes() <= self.bytes_left;
+        if is_admitted {
+            self.bytes_left -= share.bytes();
+        }
+        is_admitted
+    }
+
+    pub fn give_back(&mut self, bytes: usize) {
+        self.bytes_left += bytes;
+    }
 }
 
 /// Tells the values that are counted from those that are listed.
@@ -114,9 +155,16 @@ impl Share {
         }
     }
 
-    /// Whether it can be kept, and is too large to gather again whenever it changes.
-    pub fn is_large(&self, limits: PageLimits) -> bool {
-        self.keeping.is_some() && self.entries > limits.rows_gathered
+    /// About the memory that it takes, beyond what every share does.
+    pub fn bytes(&self) -> usize {
+        let counted = self.counted.iter().map(Multiset::len).sum::<usize>();
+        let (items, ids) = self.keeping.as_ref().map_or((0, 0), |keeping| {
+            (
+                keeping.partial.items(),
+                keeping.ids.as_ref().map_or(0, BTreeSet::len),
+            )
+        });
+        (self.group.listed_values() + counted + items) * VALUE_BYTES + ids * ID_BYTES
     }
 
     /// Takes in the entry that has this id and these keys.

@@ -20,6 +20,7 @@ use crate::cell::aggregator::Aggregator;
 use crate::cell::directory::Directory;
 use crate::cell::followed::Followed;
 use crate::cell::local::Local;
+use crate::cell::share::Room;
 use crate::cell::watch::Watch;
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::{Answer, Following, Refusal, Request, Response, WatchCommand, WatchId};
@@ -69,6 +70,7 @@ pub struct Responder {
     /// The scan has yet to show the ids under this.
     scan_below: u32,
     followed: Followed,
+    room: Room,
     version: u64,
     filter: ChangeFilter,
     /// How many rows one step may show, which is fewer if any watch's expressions are costly.
@@ -203,6 +205,10 @@ impl Responder {
         task.is_filter_outdated = self.apply_commands(local, request.commands, &mut task.new)?;
         for following in &request.following {
             self.follow(local, following, &mut task.wanted)?;
+        }
+        if local.has_distinct() {
+            let watches = self.watches.iter().flat_map(Directory::iter);
+            self.room = Room::new(local, self.limits, watches.map(|it| it.kept_bytes).sum());
         }
         let since = std::mem::replace(&mut self.version, local.version);
         task.since = since;

@@ -149,7 +149,9 @@ impl Responder {
                     Stage::GatherParts(
                         id,
                         match watch {
-                            Some(watch) => watch.gather(local, keys, task.is_standing),
+                            Some(watch) => {
+                                watch.gather(local, keys, task.is_standing, &mut self.room)
+                            }
                             None => Gathering::new(local, keys, false),
                         },
                     )
@@ -246,7 +248,10 @@ impl Responder {
             };
             let touched = watch.take_touched();
             if !touched.is_empty() {
-                return Stage::GatherTouched(id, watch.gather(local, touched, task.is_standing));
+                return Stage::GatherTouched(
+                    id,
+                    watch.gather(local, touched, task.is_standing, &mut self.room),
+                );
             }
             let report = watch.report(local, &mut self.followed);
             task.answer.reports.extend(report.map(|it| (id, it)));
@@ -264,7 +269,7 @@ impl Responder {
         let some = groups.split_off(groups.len().saturating_sub(self.rows_per_step.max(1)));
         if let Some(watch) = find_watch(&mut self.watches, id) {
             for (key, share) in some {
-                watch.judge_gathered(local, key, share, self.limits, &mut self.followed);
+                watch.judge_gathered(local, key, share, &mut self.room, &mut self.followed);
             }
         }
         if !groups.is_empty() {
@@ -294,7 +299,7 @@ impl Responder {
             };
             watch.lower_ceiling(local, id, &key, &share.group, &mut report.ceilings);
             share.forget_sending();
-            if share.is_large(self.limits) {
+            if self.room.admit(&share) {
                 share.send(&key, &mut report.parts);
                 watch.keep(key, share);
             } else {

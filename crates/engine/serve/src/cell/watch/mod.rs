@@ -28,7 +28,7 @@ use self::judge::Candidate;
 use crate::cell::followed::Followed;
 use crate::cell::gathering::Gathering;
 use crate::cell::local::{GroupHandle, Local};
-use crate::cell::share::Share;
+use crate::cell::share::{Room, Share};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::key_set::KeySet;
 use crate::protocol::search::{Found, Parts, Search};
@@ -36,7 +36,7 @@ use crate::protocol::{WatchId, WatchReport};
 use crate::ranking::rank::{self, Rank, is_within};
 use crate::ranking::tally::Ceilings;
 use crate::ranking::{Ranking, Reminders, Scorer, Scores};
-use crate::{Key, Map, PageLimits, Set};
+use crate::{Key, Map, Set};
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -59,6 +59,7 @@ pub(crate) struct Watch {
     is_scanning: bool,
     /// Its shares of large groups, as they were at the last request's version.
     kept: Map<Key, Share>,
+    pub kept_bytes: usize,
 
     // The report being made.
     /// Whether there may be anything in it.
@@ -282,8 +283,17 @@ impl Watch {
 
     /// Starts to gather some groups, which must include all that have been touched. It gives up
     /// the shares that it has kept of them.
-    pub fn gather(&mut self, local: Local<'_>, keys: Set<Key>, is_standing: bool) -> Gathering {
+    pub fn gather(
+        &mut self,
+        local: Local<'_>,
+        keys: Set<Key>,
+        is_standing: bool,
+        room: &mut Room,
+    ) -> Gathering {
         let kept = Map::from_iter(keys.iter().filter_map(|key| self.kept.remove_entry(key)));
+        let bytes = kept.values().map(Share::bytes).sum();
+        self.kept_bytes -= bytes;
+        room.give_back(bytes);
         let fresh = keys.into_iter().filter(|key| !kept.contains_key(key));
         Gathering::new(local, fresh, is_standing && local.has_distinct())
             .of_whole_groups(self.search.parts == Parts::Absent)
@@ -291,6 +301,7 @@ impl Watch {
     }
 
     pub fn keep(&mut self, key: Key, share: Share) {
+        self.kept_bytes += share.bytes();
         self.kept.insert(key, share);
     }
 
@@ -299,7 +310,7 @@ impl Watch {
         local: Local<'_>,
         key: Key,
         mut share: Share,
-        limits: PageLimits,
+        room: &mut Room,
         followed: &mut Followed,
     ) {
         let handle = GroupHandle {
@@ -308,7 +319,7 @@ impl Watch {
             fingerprint: &|index| key[index].fingerprint(&local.view.seed),
         };
         let is_wanted = self.judge(local, &key, &handle, &share.group, followed);
-        if share.is_large(limits) {
+        if room.admit(&share) {
             match is_wanted {
                 true => share.send(&key, &mut self.report.parts),
                 false => share.forget_sending(),
