@@ -1,10 +1,25 @@
 # Many dashboards that poll wait for seconds
 
-**This is not fixed, and nothing has been tried beyond [keeping reads](kept-reads.md).** No answer is wrong.
+**The delay to subscribers has a fix. The polls' own waits do not.** No answer is wrong.
 
 **How it shows.** In the benchmark, 400 pollers of `peaks` at 2M events/s had a p99 wait of 11 s, and subscribers were 2.9 s stale, against 0.5 s without them.
 
-**The cause,** as far as it is known: a poll that is not kept scans its view, and such scans queue behind one another. Why subscribers suffer too has not been found.
+## Subscribers
+
+**The cause.** A [kept read](kept-reads.md) is a subscription of the gateway, and it shared its view's lane with clients' subscriptions. Each is cheap enough to stay in that lane, but there may be
+thousands, and a round ends only when the cells have done the work of them all.
+
+**The fix.** Kept reads have [a second set of lanes](../crates/cluster/client/src/lanes.rs), on other tasks of the gateway. Workers give lanes their slices in turn.
+
+**The test.** In [`test_polls_beside_subscribers.py`](../tests/test_polls_beside_subscribers.py), 60 reads are kept and 150,000 rows change. The cluster used 4.8 s of CPU before a subscriber heard of its one row, and now uses 0.15 s.
+The benchmark was not run again at its full size, so other causes may remain there, such as workers that share too few cores. At 100,000 events/s on four workers, with 400 dashboards, subscribers' p99 was under 0.2 s both before and after.
+
+**The cost.** A view that is both polled and subscribed to takes one more call to each of its workers at each version. A kept read no longer shares its work with an equal subscription of a client.
+
+## Polls
+
+**The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
+ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. They would have to share one scan, or be refused, and neither has been tried.
 
 **The test.** `test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber` in [`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py), which is expected to fail.
-A hundred pollers of 300,000 rows on one worker waited up to 11.5 s on a busy host. At that size the subscriber stayed fresh, so the test shows only the waits.
+Its pollers waited up to 11.5 s on a busy host, while its subscriber stayed fresh.
