@@ -450,35 +450,39 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
     }
 }
 
-fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
-    run_with_distinct(seed, on_error, policy, losses, 12);
+fn any_view(dice: &mut StdRng, on_error: OnError, distinct_one_in: u32) -> String {
+    match on_error {
+        OnError::Fail => view(dice, distinct_one_in),
+        OnError::Skip => failing_view(dice, distinct_one_in),
+    }
 }
 
-fn run_with_distinct(
+/// A view that most likely has aggregates whose arguments are keys of its cells.
+fn distinct_view(dice: &mut StdRng, on_error: OnError) -> String {
+    let others = [
+        "count(DISTINCT h)",
+        "count(DISTINCT a.t)",
+        "count(DISTINCT s)",
+        "count(DISTINCT x + y)",
+        "approx_percentile(x, 0.4)",
+    ];
+    any_view(dice, on_error, 2).replace("count(DISTINCT h)", &pick(dice, &others))
+}
+
+fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
+    let dice = &mut StdRng::seed_from_u64(seed);
+    let definition = any_view(dice, on_error, 12);
+    run_view(seed, dice, definition, on_error, policy, losses);
+}
+
+fn run_view(
     seed: u64,
+    dice: &mut StdRng,
+    definition: String,
     on_error: OnError,
     policy: HeavyPolicy,
     losses: Losses,
-    distinct_one_in: u32,
 ) {
-    let dice = &mut StdRng::seed_from_u64(seed);
-    let mut definition = match on_error {
-        OnError::Fail => view(dice, distinct_one_in),
-        OnError::Skip => failing_view(dice, distinct_one_in),
-    };
-    if distinct_one_in < 12 {
-        let other = pick(
-            dice,
-            &[
-                "count(DISTINCT h)",
-                "count(DISTINCT a.t)",
-                "count(DISTINCT s)",
-                "count(DISTINCT x + y)",
-                "approx_percentile(x, 0.4)",
-            ],
-        );
-        definition = definition.replace("count(DISTINCT h)", &other);
-    }
     let definition = with_ranges(definition, losses.ranged);
     let mut world = world(&definition, on_error, policy, losses.signed);
     // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
@@ -644,6 +648,8 @@ fn distinct_values_are_counted_once_whatever_changes() {
         let (signed, ranged) = LOSSES[seed as usize % LOSSES.len()];
         let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
         let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 12 % 2];
-        run_with_distinct(seed, on_error, policy, Losses { signed, ranged }, 2);
+        let (dice, losses) = (&mut StdRng::seed_from_u64(seed), Losses { signed, ranged });
+        let definition = distinct_view(dice, on_error);
+        run_view(seed, dice, definition, on_error, policy, losses);
     });
 }
