@@ -20,7 +20,8 @@ fn pick(dice: &mut StdRng, choices: &[&str]) -> String {
     (*choices.choose(dice).expect("some choices")).to_owned()
 }
 
-fn view(dice: &mut StdRng) -> String {
+/// One aggregate in `distinct_one_in` is a COUNT(DISTINCT).
+fn view(dice: &mut StdRng, distinct_one_in: u32) -> String {
     // Where `g` is a key, a cell keeps `c` apart and multiplies it in on read.
     let has_c = dice.random();
     let from = format!(
@@ -51,7 +52,7 @@ fn view(dice: &mut StdRng) -> String {
             "sum(x) - count(*)",
             "sum(x + y)",
         ];
-        if dice.random_ratio(1, 12) {
+        if dice.random_ratio(1, distinct_one_in) {
             pick(dice, &["count(DISTINCT x)", "count(DISTINCT h)"])
         } else if has_c && dice.random_ratio(1, 3) {
             pick(dice, &["count(*)", "count(*)", "sum(z)", "max(z)"])
@@ -81,8 +82,8 @@ fn view(dice: &mut StdRng) -> String {
 }
 
 /// A view like the others, with expressions that often fail in some of its clauses.
-fn failing_view(dice: &mut StdRng) -> String {
-    let mut sql = view(dice);
+fn failing_view(dice: &mut StdRng, distinct_one_in: u32) -> String {
+    let mut sql = view(dice, distinct_one_in);
     let rewrites = [
         ("a.t = b.t", "a.t = b.t AND 20 / x < 11"),
         ("a.t = b.t", "a.t = b.t AND x / y < 3"),
@@ -449,12 +450,39 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
     }
 }
 
+fn any_view(dice: &mut StdRng, on_error: OnError, distinct_one_in: u32) -> String {
+    match on_error {
+        OnError::Fail => view(dice, distinct_one_in),
+        OnError::Skip => failing_view(dice, distinct_one_in),
+    }
+}
+
+/// A view that most likely has aggregates whose arguments are keys of its cells.
+fn distinct_view(dice: &mut StdRng, on_error: OnError) -> String {
+    let others = [
+        "count(DISTINCT h)",
+        "count(DISTINCT a.t)",
+        "count(DISTINCT s)",
+        "count(DISTINCT x + y)",
+        "approx_percentile(x, 0.4)",
+    ];
+    any_view(dice, on_error, 2).replace("count(DISTINCT h)", &pick(dice, &others))
+}
+
 fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
     let dice = &mut StdRng::seed_from_u64(seed);
-    let definition = match on_error {
-        OnError::Fail => view(dice),
-        OnError::Skip => failing_view(dice),
-    };
+    let definition = any_view(dice, on_error, 12);
+    run_view(seed, dice, definition, on_error, policy, losses);
+}
+
+fn run_view(
+    seed: u64,
+    dice: &mut StdRng,
+    definition: String,
+    on_error: OnError,
+    policy: HeavyPolicy,
+    losses: Losses,
+) {
     let definition = with_ranges(definition, losses.ranged);
     let mut world = world(&definition, on_error, policy, losses.signed);
     // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
@@ -463,8 +491,10 @@ fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
         world.grid.limits = PageLimits {
             rows_by_index: dice.random_range(0..8),
             rows_scanned: dice.random_range(1..40),
+            ..PageLimits::default()
         };
     }
+    world.grid.limits.rows_gathered = [0, 1, 4, 256][seed as usize / 3 % 4];
     let least = if dice.random() { 0 } else { -8 };
     let mut readers: Vec<Reader> = Vec::new();
     // The groups of a version that is to be read only once the next has been sealed.
@@ -601,5 +631,25 @@ fn ranks_may_fall_and_groups_may_vanish_and_return() {
         let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
         let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 4 % 2];
         run(seed, on_error, policy, Losses { signed, ranged });
+    });
+}
+
+#[test]
+fn distinct_values_are_counted_once_whatever_changes() {
+    const ALL: &[&str] = &["a", "b", "c"];
+    const LOSSES: [(&[&str], &[&str]); 5] = [
+        (&[], &[]),
+        (ALL, &[]),
+        (&[], ALL),
+        (&["b"], &["c"]),
+        (&[], &[]),
+    ];
+    run_seeds(240, |seed| {
+        let (signed, ranged) = LOSSES[seed as usize % LOSSES.len()];
+        let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
+        let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 12 % 2];
+        let (dice, losses) = (&mut StdRng::seed_from_u64(seed), Losses { signed, ranged });
+        let definition = distinct_view(dice, on_error);
+        run_view(seed, dice, definition, on_error, policy, losses);
     });
 }
