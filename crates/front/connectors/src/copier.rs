@@ -32,7 +32,7 @@ use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
 use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
-use crate::lookups::Lookups;
+use crate::lookups::{Known, Lookups};
 use crate::overlap::{self, Overlap};
 use crate::readers::{Readers, Reading};
 use crate::stretch::{Message, Stretch, most_messages};
@@ -77,8 +77,8 @@ impl Running {
 struct Partition {
     stretch: Stretch,
     overlap: Overlap,
-    /// An offset that the partition holds, and that its first message is likely to need looked up.
-    first_lookup: Option<u64>,
+    /// What was looked up for the sake of its first message, until that has come.
+    known: Known,
 }
 
 type Partitions = BTreeMap<i32, Partition>;
@@ -185,7 +185,9 @@ impl Copier {
                     answered.renew();
                 }
             })?;
-            let (partitions, reading) = self.resume(readers, description, &progress, distance)?;
+            let mut lookups = Lookups::new(&self.topics, &self.topic);
+            let (partitions, reading) =
+                self.resume(readers, &mut lookups, description, &progress, distance)?;
             saved.send_replace(starts(&partitions));
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
@@ -194,7 +196,7 @@ impl Copier {
             })?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || Ok(describe()? == description && is_in_contact());
-            self.copy(reading, partitions, is_unchanged, saved, stop)
+            self.copy(reading, lookups, partitions, is_unchanged, saved, stop)
         })
     }
 
@@ -202,15 +204,13 @@ impl Copier {
     fn copy(
         &self,
         mut reading: Reading,
+        mut lookups: Lookups,
         mut partitions: Partitions,
         is_unchanged: impl Fn() -> Result<bool>,
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
         let (mut checked, mut changes) = (Instant::now(), Changes::new(&self.stream));
-        let mut lookups = Lookups::new(&self.topics, &self.topic);
-        let first = (partitions.iter()).filter_map(|(index, it)| Some((*index, it.first_lookup?)));
-        lookups.prepare(first.collect());
         while !stop.comes_within(Duration::ZERO) {
             self.gather(
                 &mut reading,
@@ -269,27 +269,35 @@ impl Copier {
     fn resume<'a>(
         &self,
         readers: &'a Readers,
+        lookups: &mut Lookups,
         topic: Description,
         progress: &[Progress],
         distance: u64,
     ) -> Result<(Partitions, Reading<'a>)> {
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
-        for partition in self.partitions(topic) {
-            let offsets = readers.held(partition)?;
+        let mut likely = BTreeMap::new();
+        let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
+        for (&partition, offsets) in &held {
             let stretch = Stretch::resume(topic.id, partition, progress, offsets.start)?;
-            let (start, overlap) = Overlap::start(stretch.start(), &offsets, distance);
+            let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             starts.insert(partition, start);
-            let first_lookup = (stretch.history.newest_start()).filter(|it| offsets.contains(it));
+            likely.extend((stretch.history.likely_lookups(start)).map(|it| (partition, it)));
             partitions.insert(
                 partition,
                 Partition {
                     stretch,
                     overlap,
-                    first_lookup,
+                    known: Known::new(),
                 },
             );
         }
-        Ok((partitions, readers.start(&starts)?))
+        let reading = readers.start(&starts)?;
+        for (partition, known) in lookups.ahead(&likely, &held) {
+            partitions
+                .entry(partition)
+                .and_modify(|it| it.known = known);
+        }
+        Ok((partitions, reading))
     }
 
     fn gather(
@@ -307,7 +315,9 @@ impl Copier {
         {
             let it = partitions.get_mut(&message.partition());
             let Partition {
-                stretch, overlap, ..
+                stretch,
+                overlap,
+                known,
             } = it.context("a message came from another partition")?;
             let (millis, value) = (message.timestamp().to_millis(), message.payload());
             let read = |place| {
@@ -320,7 +330,7 @@ impl Copier {
                 (room, bytes) = (room - 1, bytes + read.bytes().len());
                 Some(read)
             };
-            let source = &mut (&mut *lookups, message.partition());
+            let source = &mut lookups.of(message.partition(), std::mem::take(known));
             overlap.meet(stretch.push(fingerprint, source, read)? == Verdict::Repeat);
         }
         for (partition, next) in reading.positions()? {
@@ -354,9 +364,10 @@ impl Copier {
 fn are_continuous(partitions: &mut Partitions, lookups: &mut Lookups) -> Result<bool> {
     let offsets = (partitions.iter())
         .filter_map(|(index, it)| Some((*index, it.stretch.history.first_unchecked()?)));
-    lookups.prepare(offsets.collect());
+    let mut known = lookups.together(&offsets.collect());
     for (index, it) in partitions {
-        if !(it.stretch.history).is_continuous(&mut (&mut *lookups, *index))? {
+        let source = &mut lookups.of(*index, known.remove(index).unwrap_or_default());
+        if !it.stretch.history.is_continuous(source)? {
             return Ok(false);
         }
     }

@@ -133,9 +133,13 @@ impl History {
         self.doubt.take()
     }
 
-    /// Where the newest span was first copied. A copier that resumes in it looks that up.
-    pub fn newest_start(&self) -> Option<u64> {
-        Some(self.spans.values().next_back()?.first?.offset)
+    /// What a copier that resumes at `start` is likely to look up: the offset of the first message of
+    /// the span that it is in, and that of the last, in case the first has been removed.
+    pub fn likely_lookups(&self, start: u64) -> Option<(u64, Option<u64>)> {
+        self.spans.values().rev().find_map(|copied| {
+            let first = copied.first.filter(|first| first.offset < start)?;
+            Some((first.offset, copied.last.map(|last| unpack_last(last).0)))
+        })
     }
 
     /// The first offset that [`Self::is_continuous`] will look up, if it needs any.

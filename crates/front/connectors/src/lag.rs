@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::{Offset, TopicPartitionList};
+use anyhow::{Result, anyhow, ensure};
+use rdkafka::Offset;
+use rdkafka::consumer::BaseConsumer;
 use skewproof_net::CopyProgress;
 
-use crate::topics::BROKER_TIMEOUT;
+use crate::readers::offsets_of;
 
 pub const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 /// A copier is behind if it has not reached where the topic ended this many measurements ago.
@@ -71,21 +71,8 @@ impl<'a> Lag<'a> {
 
     /// The ends of these partitions, in the same order.
     fn ends_of(&self, partitions: &Saved) -> Result<Vec<u64>> {
-        if partitions.is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut wanted = TopicPartitionList::new();
-        for &partition in partitions.keys() {
-            wanted.add_partition_offset(self.topic, partition, Offset::End)?;
-        }
-        let mut ends = BTreeMap::new();
-        for found in (self.consumer.offsets_for_times(wanted, BROKER_TIMEOUT)?).elements() {
-            found.error()?;
-            let Offset::Offset(end) = found.offset() else {
-                bail!("partition {} has no end", found.partition());
-            };
-            ends.insert(found.partition(), u64::try_from(end)?);
-        }
+        let partitions = Vec::from_iter(partitions.keys().copied());
+        let ends = offsets_of(self.consumer, self.topic, &partitions, Offset::End)?;
         Ok(ends.into_values().collect())
     }
 }

@@ -1,13 +1,13 @@
 //! Looks up single messages of a topic, over connections that are made when they are first needed.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use skewproof_query::Topic;
 
 use crate::Topics;
-use crate::agreement::Fingerprint;
 use crate::describe::present_epoch;
 use crate::history::{Found, Source};
 use crate::readers::Readers;
@@ -23,12 +23,13 @@ const SETTINGS: [(&str, &str); 4] = [
 /// How often a lookup checks whether it has passed the partition's end.
 const END_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
+/// What has just been found at some offsets of one partition.
+pub type Known = BTreeMap<u64, Found>;
+
 pub struct Lookups<'a> {
     topics: &'a Topics,
     topic: &'a Topic,
     readers: Option<Readers>,
-    /// The first messages from some partitions and offsets. Each is used once.
-    prepared: BTreeMap<(i32, u64), Fingerprint>,
 }
 
 impl<'a> Lookups<'a> {
@@ -37,7 +38,6 @@ impl<'a> Lookups<'a> {
             topics,
             topic,
             readers: None,
-            prepared: BTreeMap::new(),
         }
     }
 
@@ -49,20 +49,56 @@ impl<'a> Lookups<'a> {
 
     /// Looks up an offset in each of many partitions at once, which takes about as long as in one.
     /// Whatever it does not find is looked up singly, when it is needed.
-    pub fn prepare(&mut self, offsets: BTreeMap<i32, u64>) {
-        self.prepared.clear();
-        if !offsets.is_empty() {
-            let found = self.readers().and_then(|it| first_messages(it, offsets));
-            // Consumers that have failed may hold more errors.
-            self.readers.take_if(|_| found.is_err());
-            self.prepared = found.unwrap_or_default();
+    pub fn together(&mut self, offsets: &BTreeMap<i32, u64>) -> BTreeMap<i32, Known> {
+        if offsets.is_empty() {
+            return BTreeMap::new();
+        }
+        let found = self.readers().and_then(|it| it.first_messages(offsets));
+        // Consumers that have failed may hold more errors.
+        self.readers.take_if(|_| found.is_err());
+        let known = |(partition, message)| {
+            let offset = *offsets.get(&partition)?;
+            Some((partition, [(offset, Found::Message(message))].into()))
+        };
+        found.into_iter().flatten().filter_map(known).collect()
+    }
+
+    /// Makes the [likely lookups](crate::history::History::likely_lookups) of partitions that hold
+    /// these offsets.
+    pub fn ahead(
+        &mut self,
+        likely: &BTreeMap<i32, (u64, Option<u64>)>,
+        held: &BTreeMap<i32, Range<u64>>,
+    ) -> BTreeMap<i32, Known> {
+        let is_held = |(partition, offset): &(i32, u64)| held[partition].contains(offset);
+        let firsts = (likely.iter()).map(|(partition, (first, _))| (*partition, *first));
+        let mut all = self.together(&firsts.filter(is_held).collect());
+        let mut lasts = BTreeMap::new();
+        for (&partition, &(first, last)) in likely {
+            let known = all.entry(partition).or_default();
+            if first < held[&partition].start {
+                known.insert(first, Found::Deleted);
+            }
+            if !matches!(known.get(&first), Some(Found::Message(it)) if it.offset == first) {
+                lasts.extend(last.map(|last| (partition, last)).filter(is_held));
+            }
+        }
+        for (partition, known) in self.together(&lasts) {
+            all.entry(partition).or_default().extend(known);
+        }
+        all
+    }
+
+    /// The lookups in one partition, of which some are `known`.
+    pub fn of(&mut self, partition: i32, known: Known) -> impl Source {
+        InPartition {
+            lookups: self,
+            partition,
+            known,
         }
     }
 
     fn at(&mut self, partition: i32, offset: u64) -> Result<Found> {
-        if let Some(message) = self.prepared.remove(&(partition, offset)) {
-            return Ok(Found::Message(message));
-        }
         let readers = self.readers()?;
         let held = readers.held(partition)?;
         if offset < held.start {
@@ -88,30 +124,23 @@ impl<'a> Lookups<'a> {
     }
 }
 
-fn first_messages(
-    readers: &Readers,
-    mut offsets: BTreeMap<i32, u64>,
-) -> Result<BTreeMap<(i32, u64), Fingerprint>> {
-    let (mut reading, mut found) = (readers.start(&offsets)?, BTreeMap::new());
-    let deadline = Instant::now() + BROKER_TIMEOUT;
-    while !offsets.is_empty()
-        && let Some((fingerprint, message)) = reading.next(deadline)?
-    {
-        let wanted = offsets.remove_entry(&rdkafka::Message::partition(&message));
-        found.extend(wanted.map(|wanted| (wanted, fingerprint)));
-    }
-    readers.stop()?;
-    Ok(found)
+struct InPartition<'a, 'b> {
+    lookups: &'a mut Lookups<'b>,
+    partition: i32,
+    known: Known,
 }
 
-/// The lookups in one partition.
-impl Source for (&mut Lookups<'_>, i32) {
+impl Source for InPartition<'_, '_> {
     fn at(&mut self, offset: u64) -> Result<Found> {
-        self.0.at(self.1, offset)
+        match self.known.remove(&offset) {
+            Some(found) => Ok(found),
+            None => self.lookups.at(self.partition, offset),
+        }
     }
 
     fn present_epoch(&mut self) -> Result<i32> {
-        let topic = &self.0.topic.name;
-        present_epoch(self.0.readers()?.any(), topic, self.1, BROKER_TIMEOUT)
+        let topic = &self.lookups.topic.name;
+        let consumer = self.lookups.readers()?.any();
+        present_epoch(consumer, topic, self.partition, BROKER_TIMEOUT)
     }
 }

@@ -1,10 +1,11 @@
 //! Reads a topic twice, over separate connections, and gives what [both readings agree](crate::agreement) on.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail, ensure};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
@@ -50,6 +51,67 @@ impl Readers {
         };
         let (one, other) = (ask(&self.consumers[0])?, ask(&self.consumers[1])?);
         Ok(one.start.min(other.start)..one.end.max(other.end))
+    }
+
+    /// The same for many partitions, in about the time that one takes.
+    pub fn all_held(&self, partitions: &[i32]) -> Result<BTreeMap<i32, Range<u64>>> {
+        let mut held = BTreeMap::<i32, Range<u64>>::new();
+        for consumer in &self.consumers {
+            let ask = |which| offsets_of(consumer, &self.topic, partitions, which);
+            let (starts, ends) = (ask(Offset::Beginning)?, ask(Offset::End)?);
+            for ((partition, start), end) in starts.into_iter().zip(ends.into_values()) {
+                // The answers may come from different leaders.
+                ensure!(start <= end, "partition {partition} ends before it starts");
+                let both = held.entry(partition).or_insert(start..end);
+                *both = both.start.min(start)..both.end.max(end);
+            }
+        }
+        Ok(held)
+    }
+
+    /// The first message from each of these partitions and offsets, if both consumers give the same
+    /// one in time. Nothing is being read afterwards.
+    pub fn first_messages(
+        &self,
+        offsets: &BTreeMap<i32, u64>,
+    ) -> Result<BTreeMap<i32, Fingerprint>> {
+        self.start(offsets)?;
+        let mut found = [BTreeMap::new(), BTreeMap::new()];
+        let deadline = Instant::now() + BROKER_TIMEOUT;
+        while Instant::now() < deadline && found.iter().any(|it| it.len() < offsets.len()) {
+            for (consumer, found) in self.consumers.iter().zip(&mut found) {
+                if found.len() < offsets.len() {
+                    self.take_first_messages(consumer, found)?;
+                }
+            }
+        }
+        self.stop()?;
+        let [mut one, other] = found;
+        one.retain(|partition, message| other.get(partition) == Some(message));
+        Ok(one)
+    }
+
+    /// Adds the first message of each partition that has one ready, and stops reading that partition.
+    /// Its further messages would keep the others waiting.
+    fn take_first_messages(
+        &self,
+        consumer: &BaseConsumer,
+        found: &mut BTreeMap<i32, Fingerprint>,
+    ) -> Result<()> {
+        let mut wait = TURN;
+        while let Some(message) = consumer.poll(std::mem::take(&mut wait)) {
+            let message = match message {
+                Err(error) if is_transient(&error) => break,
+                message => message?,
+            };
+            if let Entry::Vacant(entry) = found.entry(message.partition()) {
+                entry.insert(fingerprint(&message)?);
+                let mut done = TopicPartitionList::new();
+                done.add_partition(&self.topic, message.partition());
+                consumer.incremental_unassign(&done)?;
+            }
+        }
+        Ok(())
     }
 
     /// Reads these partitions from these offsets, and no others.
@@ -128,6 +190,31 @@ impl<'a> Reading<'a> {
         let agreed = |(partition, both)| Ok((partition, self.agreement.position(partition, both)?));
         both.into_iter().map(agreed).collect()
     }
+}
+
+/// Where each of these partitions starts, or where it ends.
+pub fn offsets_of(
+    consumer: &BaseConsumer,
+    topic: &str,
+    partitions: &[i32],
+    which: Offset,
+) -> Result<BTreeMap<i32, u64>> {
+    if partitions.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let mut wanted = TopicPartitionList::new();
+    for &partition in partitions {
+        wanted.add_partition_offset(topic, partition, which)?;
+    }
+    let mut offsets = BTreeMap::new();
+    for found in (consumer.offsets_for_times(wanted, BROKER_TIMEOUT)?).elements() {
+        found.error()?;
+        let Offset::Offset(offset) = found.offset() else {
+            bail!("partition {} has no offset", found.partition());
+        };
+        offsets.insert(found.partition(), u64::try_from(offset)?);
+    }
+    Ok(offsets)
 }
 
 /// Saved notes depend on this checksum.
