@@ -187,6 +187,13 @@ pub const DELIVERY_STALLED_AFTER: Duration = Duration::from_secs(2);
 pub const SHARED_PATIENCE_A_VIEW: Duration = Duration::from_millis(300);
 /// The least that this adds up to.
 pub const MIN_SHARED_PATIENCE: Duration = Duration::from_secs(10);
+/// A shared view is given up sooner if a worker has spent this long on input that is still waiting,
+/// and also as long as building all its views should take, by the next two.
+pub const STUCK_SHARED_AFTER: Duration = Duration::from_millis(750);
+/// What one more build takes when the log is empty.
+pub const LEAST_BUILD_TIME: Duration = Duration::from_millis(10);
+/// What each record of the log adds to that.
+pub const BUILD_TIME_A_RECORD: Duration = Duration::from_micros(1);
 /// A read fails once it has waited this long for a view that is lagging.
 pub const LAGGING_READ_DEADLINE: Duration = Duration::from_secs(20);
 /// After a view has been suspended to free a machine's memory, no other is for this long.

@@ -12,6 +12,7 @@ use skewproof_net::{Setback, ViewStatus};
 use crate::Policy;
 use crate::excuses::Excuses;
 use crate::liveness::Liveness;
+use crate::stuck_sharing::{self, StuckSharing};
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
@@ -141,6 +142,7 @@ pub struct LagMonitor {
     chances: BTreeMap<ViewId, Duration>,
     delivery: Delivery,
     excuses: Excuses,
+    stuck_sharing: StuckSharing,
 }
 
 /// Whether versions are reaching the workers.
@@ -192,9 +194,15 @@ impl LagMonitor {
         let fed = self.delivery.review(state, liveness);
         let newest = liveness.all().map(|(_, it)| it.report.large_statement);
         (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
+        self.stuck_sharing.review(state, liveness);
         let views = state.layout.views.values().zip(gather(state, liveness));
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
+            if self.stuck_sharing.should_give_up(state, view) && state.layout.may_suspend(view) {
+                let why = "its input takes it longer than building its views by themselves would";
+                changes.push(Change::Lag(id, LagChange::Suspend(why.into())));
+                continue;
+            }
             let (mut has_lost_rows, mut is_overdue) = (false, false);
             let mut chance = Duration::ZERO;
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
@@ -298,8 +306,7 @@ fn patience(
     if !is_slow_alone || state.check_rebuildable(&view.view).is_err() {
         return policy.suspend_after;
     }
-    let providers = state.catalog.views().filter_map(|it| state.provider(it.id));
-    let readers = providers.filter(|it| it.view.id == id).count() as u32;
+    let readers = stuck_sharing::readers(state, id);
     let patience = (timing::SHARED_PATIENCE_A_VIEW * readers).max(timing::MIN_SHARED_PATIENCE);
     patience.min(policy.suspend_after)
 }

@@ -37,6 +37,7 @@ mod reservations;
 mod reshape_delay;
 mod starvation;
 mod stored;
+mod stuck_sharing;
 mod suspects;
 mod twins;
 mod views;
