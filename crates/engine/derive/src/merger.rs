@@ -63,20 +63,23 @@ impl Merger {
         self.bytes
     }
 
-    /// Replaces what the cell at this index contributes to a group. Later calls win.
-    pub fn update(&mut self, derivation: &Derivation, cell: CellIndex, part: Part) {
+    /// Replaces what the cell at this index contributes to a group. Later calls win. Returns how many
+    /// parts it had to look at, which is all of the group's at the first call in a version.
+    pub fn update(&mut self, derivation: &Derivation, cell: CellIndex, part: Part) -> usize {
         let Part {
             mut key, partial, ..
         } = part;
         if key.len() != derivation.source.keys.len() {
-            return;
+            return 1;
         }
         let bytes = part_bytes(&key, partial.as_ref());
         let arguments = key.split_off(derivation.source.group_keys).into();
         let parts = self.groups.entry(key[..].into()).or_default();
         parts.bytes += bytes;
         self.bytes += bytes;
+        let mut work = 1;
         if !std::mem::replace(&mut parts.is_changed, true) {
+            work += parts.list.len();
             let before = parts.finish(derivation, &key, self.on_error);
             self.changed.push((key.into(), before));
         }
@@ -89,6 +92,7 @@ impl Merger {
             arguments,
             partial,
         });
+        work
     }
 
     /// Whether there have been updates whose changes have not been taken.
@@ -96,8 +100,8 @@ impl Merger {
         !self.changed.is_empty()
     }
 
-    /// The changes that the updates so far make to at most `limit` groups, or `None` if there are
-    /// no more. Call it only when the merger has every cell's parts at one version.
+    /// The changes that the updates so far make to groups with about `limit` parts in all, or `None`
+    /// if there are no more. Call it only when the merger has every cell's parts at one version.
     pub fn take_changes<'a>(
         &mut self,
         derivation: &'a Derivation,
@@ -115,7 +119,8 @@ impl Merger {
         self.settle(limit, |_, _, _| {})
     }
 
-    /// Completes at most `limit` changed groups, and shows each with what it contributed before.
+    /// Completes changed groups until they have had `limit` parts, and shows each with what it
+    /// contributed before. A group of a ranking or a distinct count can have thousands.
     fn settle(
         &mut self,
         limit: usize,
@@ -124,13 +129,14 @@ impl Merger {
         if self.changed.is_empty() {
             return false;
         }
-        for (key, before) in self
-            .changed
-            .drain(self.changed.len().saturating_sub(limit)..)
+        let mut work = 0;
+        while work < limit
+            && let Some((key, before)) = self.changed.pop()
         {
             let Some(parts) = self.groups.get_mut(&key) else {
                 continue;
             };
+            work += parts.list.len();
             self.bytes -= parts.bytes;
             parts.settle(&key);
             self.bytes += parts.bytes;
@@ -177,3 +183,7 @@ impl Parts {
         derivation.finish(key, &group, on_error)
     }
 }
+
+#[cfg(test)]
+#[path = "merger_tests.rs"]
+mod tests;

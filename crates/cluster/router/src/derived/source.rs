@@ -19,8 +19,8 @@ use super::questions::{Asker, Question};
 
 /// Encoded rows are decoded and routed in batches of about this size.
 const BATCH_BYTES: usize = 256 << 10;
-/// This many merged groups are finished at once.
-const BATCH_GROUPS: usize = 2048;
+/// The router's other work gets a turn after the mergers have looked at about this many parts.
+const BATCH_PARTS: usize = 2048;
 
 /// One source of a dependent.
 pub struct Source {
@@ -128,16 +128,22 @@ impl<'a> Intake<'a> {
             self.whole.entry((slice, alias)).or_default().push(rows);
         }
         for parts in page.parts {
-            let parts = parts.decode()?;
-            let update = move |mergers: &mut Mergers, derivation: &Derivation| {
-                for part in parts {
-                    if let Some(merger) = mergers.get_mut(&part.slice) {
-                        merger.update(derivation, cell, part);
+            let mut parts = parts.decode()?.into_iter();
+            while parts.len() > 0 {
+                let update = move |mergers: &mut Mergers, derivation: &Derivation| {
+                    let mut work = 0;
+                    while work < BATCH_PARTS
+                        && let Some(part) = parts.next()
+                    {
+                        if let Some(merger) = mergers.get_mut(&part.slice) {
+                            work += merger.update(derivation, cell, part);
+                        }
                     }
-                }
-            };
-            self.merge(update).await;
-            self.pace.step().await;
+                    parts
+                };
+                parts = self.merge(update).await;
+                self.pace.step().await;
+            }
         }
         Ok(())
     }
@@ -180,7 +186,7 @@ impl<'a> Intake<'a> {
         }
         let take = |mergers: &mut Mergers, derivation: &Derivation| {
             for (slice, merger) in mergers {
-                if let Some(changes) = merger.take_changes(derivation, BATCH_GROUPS) {
+                if let Some(changes) = merger.take_changes(derivation, BATCH_PARTS) {
                     return Ok(Some((*slice, changes.project()?)));
                 }
             }
@@ -195,7 +201,7 @@ impl<'a> Intake<'a> {
     /// Discards the changes of merged groups, which the dependent already has.
     pub async fn skip(&mut self) {
         let skip = |mergers: &mut Mergers, _: &Derivation| {
-            (mergers.values_mut()).any(|merger| merger.skip_changes(BATCH_GROUPS))
+            (mergers.values_mut()).any(|merger| merger.skip_changes(BATCH_PARTS))
         };
         while self.merge(skip).await {
             self.pace.step().await;
