@@ -44,4 +44,4 @@ The fingerprints are a new kind of producer, added after the others, so existing
 copied again. An earlier build cannot read them, and the format of messages is now 16. The filter keeps three small notes and a range for
 each epoch of each partition. A copier takes about one version longer to start, and one lookup. It asks the brokers
 to describe the topic every 400 ms.
-Lookups are slow in many long partitions: with 200, a restarted copier took 11 s to copy a new message on a busy machine, in place of 0.4 s.
+At first a copier of many partitions [was slow to resume](bug-slow-resumption.md).

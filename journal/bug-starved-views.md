@@ -5,8 +5,23 @@ A view that shares nothing with them waits about 4 s beside a view whose 400,000
 [The first sightings](checking-tables-and-chains.md#what-broke-promise-8) were on a busy host.
 
 **The cause.** Each view that reads another costs every node time at every version, and the time between versions [stretches at most threefold](../crates/cluster/coordinator/src/cuts.rs).
-Why the large views delay the others is not known.
+The large views have steps that cannot be interrupted, and a twentieth of the time makes each twenty times as long. Timed on nodes that were not held back, the longest were:
 
-**The fix.** None has been tried.
+| view | step | time |
+|---|---|---|
+| ranking | A router finishes 2,048 groups at once, however many parts each has. | 350 ms |
+| fan-out | A worker applies a version, probably as the key becomes heavy and the index of its rows grows. | 160 ms |
+| fan-out | A router takes in changes, probably as its table of groups grows. | 170 ms |
+| fan-out | A worker finds all the changed groups again for each page of changes. | 70 ms |
 
-**The test.** The three in [`test_known_issues_starved.py`](../tests/test_known_issues_starved.py) are expected to fail. They pause the nodes with signals, and so take no CPU from other tests.
+A router that is held up for 3 s is also evicted as stuck, even if it is the only one, which adds 4 s or more. Clearing huge pages took a third of the fan-out's time, but the steps were still long without them.
+
+**The fix.** Only the first is fixed. A router's [steps](../crates/cluster/router/src/derived/source.rs) are now bounded by the number of parts, at 512 or one group. That helps distinct counts too.
+Beside the ranking, 1 tick of 150 took over 2 s (2.3 s), and the router was not evicted. Before, ticks took up to 15 s. With 2,048 parts in a step, some still took 8 s or more, probably because
+a router gives a long job a slice after every version that it closes. Closing all the versions that are ready first was not tried.
+
+The fan-out needs hash tables that grow a little at a time, and a list of changed groups that is kept from page to page. The many small views need their messages to be sent together. None of that was tried.
+
+**The cost.** Changes to merged groups are routed in batches of 512, in place of 2,048. No format or message changes.
+
+**The tests.** [`merger_tests.rs`](../crates/engine/derive/src/merger_tests.rs) checks the size of the steps. The three in [`test_known_issues_starved.py`](../tests/test_known_issues_starved.py) are still expected to fail, though the ranking mostly passes. They pause the nodes with signals, and so take no CPU from other tests.

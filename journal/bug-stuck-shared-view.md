@@ -1,12 +1,32 @@
 # A view waits for a shared view that is stuck on other rows
 
-**This is not fixed, and no further fix has been tried.** It breaks promise 8.
+**This is fixed only while the log is short.** With a long log it still breaks promise 8.
 
 **How it shows.** Eight views differ in one constant, and so are read from one shared view. Records arrive that none of them selects, and that are very costly to join. A view's own three records
-then show only after about 11 s, or after 61 s in a cluster that has no other view.
+then showed only after about 11 s, or after 61 s in a cluster that has no other view.
 
 **The cause.** The shared view leaves out the constant's filter, so it joins every record. The views are built by themselves only once it has been suspended: see [the rules](../docs/isolation.md#what-is-not-kept-apart).
 
-**The test.** `test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_not_select` in [`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py), which is expected to fail.
+**The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/stuck_sharing.rs) once a worker has spent longer on its waiting input than building all its views should take, and at least 0.75 s.
+Waiting for a paused worker, or for other views, does not count. In single runs on a busy machine, a view's records showed after:
+
+| views | earlier records | workers | time |
+|---|---|---|---|
+| 8 | none | 1 or 3 | 1.0 to 1.1 s |
+| 60 | none | 3 | 1.8 s |
+| 8 | 500,000 | 3 | 12.6 s |
+
+**The cost.** No format or message changes. Views that leave a shared view are never shared again, and a costly burst of a second now has that effect on a short log. They then take the memory
+and time of separate views.
+
+**What is left.** The estimate allows a microsecond for each record and view, and counts a record once for each cell and alias that it reaches. That is far more than the builds of the last row took.
+But a lower figure would also give up shared views that are only taking in an ordinary burst, and whose views would each have to repeat that work. A critical shared view is never given up.
+
+Building the views' own cells *beside* the shared view would make a wrong guess harmless, but needs a new kind of control entry. And with a long log, any build takes more than 2 s. The cure is for the shared view to
+set aside the rows of constants that no view selects, and to join them only when a view asks for them. Neither was tried.
+
+**The tests.** [`test_stuck_shared_view.py`](../tests/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, and
+[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing. `test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_not_select` in
+[`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py) now has a long log, and is still expected to fail.
 
 **Until then,** create the view with a `memory_limit`, which keeps it out of any shared view.

@@ -9,20 +9,16 @@ import psycopg
 from drawn.subscriber import Subscriber
 from harness import CSV, Cluster, eventually
 from stalls import cpu_seconds, csv, known_issue
+from test_stuck_shared_view import define_alike
 
 FRESH_SECONDS = 2
 
 
-@known_issue("views that are read from one shared view lag together until it is given up")
+@known_issue("views of a long log lag together with their shared view, since building them anew may take longer still")
 def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_not_select(tmp_path):
-    query = """SELECT a.service, count(*) FROM alerts a
-        JOIN alerts b ON b.service = a.service AND b.at > a.at
-        JOIN alerts c ON c.service = a.service AND c.at > b.at WHERE a.service = {} GROUP BY 1"""
     with Cluster(tmp_path, workers=1) as cluster:
-        cluster.sql("CREATE STREAM alerts (service INT, at BIGINT)")
-        for service in range(2, 10):
-            cluster.sql(f"CREATE MATERIALIZED VIEW v{service} AS {query.format(service)}")
-        eventually(lambda: cluster.sql("SELECT shared_view FROM skewproof.views WHERE view = 'v2'")[0][0])
+        define_alike(cluster)
+        cluster.produce("alerts", "old", 0, csv("service,at", (f"{n},0" for n in range(10, 500_000))), CSV)
         cluster.produce("alerts", "p", 0, csv("service,at", (f"1,{at}" for at in range(20_000))), CSV)
         cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
         time.sleep(FRESH_SECONDS)

@@ -59,7 +59,7 @@ def test_a_view_stays_fresh_beside_a_large_fan_out(ticking):
     assert_fresh_when_starved(ticking, "counts", lambda tick: ticking.produce("hits", "p", tick, csv("k", [0]), CSV))
 
 
-@known_issue("a view that ranks many rows delays views that share nothing with it")
+@known_issue("a view that ranks many rows still delays others now and then, since each version waits for a slice of its work")
 def test_a_view_stays_fresh_beside_a_large_top_n(ticking):
     groups, kept = 300, 1000
     ticking.sql("CREATE STREAM scores (k INT, score INT)")

@@ -87,29 +87,5 @@ pub fn readers(state: &ControlState, id: ViewId) -> u32 {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// What counts after reports of these milliseconds: the view's time so far, and its input's wait.
-    fn spent(reports: &[(u32, u64)]) -> u128 {
-        let first = Effort {
-            last: ViewWork::default(),
-            spent: Duration::ZERO,
-        };
-        let reports = reports.iter().map(|&(applying, waited)| ViewWork {
-            apply_seconds: f64::from(applying) / 1000.0,
-            waited: Duration::from_millis(waited),
-            ..ViewWork::default()
-        });
-        reports.fold(first, Effort::then).spent.as_millis()
-    }
-
-    #[test]
-    fn only_a_views_own_work_on_input_that_still_waits_counts() {
-        assert_eq!(spent(&[(125, 125), (250, 250), (375, 375)]), 375);
-        assert_eq!(spent(&[(125, 125), (250, 250), (375, 0)]), 0);
-        assert_eq!(spent(&[(0, 5000), (0, 10_000)]), 0);
-        // The worker was paused in the middle of the view's slice.
-        assert_eq!(spent(&[(5000, 5000), (5000, 5000)]), 250);
-    }
-}
+#[path = "stuck_sharing_tests.rs"]
+mod tests;

@@ -20,7 +20,7 @@ use super::questions::{Asker, Question};
 /// Encoded rows are decoded and routed in batches of about this size.
 const BATCH_BYTES: usize = 256 << 10;
 /// The router's other work gets a turn after the mergers have looked at about this many parts.
-const BATCH_PARTS: usize = 2048;
+const BATCH_PARTS: usize = 512;
 
 /// One source of a dependent.
 pub struct Source {
