@@ -39,6 +39,7 @@ mod reshape_delay;
 mod snapshots;
 mod starvation;
 mod stored;
+mod stuck_sharing;
 mod suspects;
 mod twins;
 mod views;
