@@ -20,8 +20,6 @@ A unit test had expected 1500 to be read as microseconds. It now expects that of
 **Checked again.** A deletion that carried the whole row was now rejected for a `null` document or an unclear time in any column, so its row stayed. Only its key and its version are read now
 (`test_a_deletion_is_not_rejected_for_a_value_that_it_does_not_need`). The placeholder of an `hstore` is also known when it comes as a string of JSON. These events were written by hand, not by Debezium.
 
-**The cost.** Without a schema, true times between 1966 and 1973 are rejected. So is a row that holds the document `null`, and the deletion of one whose version and other columns really are all zero or empty.
+**The cost.** Without a schema, true times between 1966 and 1973 are rejected. So is a row that holds the document `null`.
 
-**Still open.** Under the default replica identity, Debezium fills a `NOT NULL` column that has a default with that default. A deletion with such a value is not rejected, and still loses to its row. Nor is one
-that Debezium's transform has flattened. The event is the same as a sound deletion of a row whose version is 0, and rejecting those would keep rows too. Use `REPLICA IDENTITY FULL`, or `__source_lsn`.
-[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
+The rule for deletions [has since been replaced](bug-made-up-version.md).

@@ -1,4 +1,4 @@
-"""Input that is misread. See journal/bug-rare-input.md and journal/bug-misread-changes.md."""
+"""Input that is misread. See journal/bug-rare-input.md."""
 
 import test_misread_input as misread
 from stalls import known_issue
@@ -8,10 +8,3 @@ from stalls import known_issue
 def test_a_decimal_in_base_64_is_not_read_as_its_characters(cluster, kafka, monkeypatch):
     monkeypatch.setitem(misread.CAPTURED, "digits", ("NUMERIC", "", [misread.put("1234")], [("-26588.24",)]))
     misread.test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, "digits")
-
-
-@known_issue("beside a column's default, a deletion's missing version is taken for 0")
-def test_a_deletion_without_its_version_is_not_lost_beside_a_default(cluster, kafka, monkeypatch):
-    deletion = {"op": "d", "before": {"id": 1, "v": 0, "status": "new"}, "after": None}
-    monkeypatch.setitem(misread.CAPTURED, "default", ("INT", ", version_column = 'v'", [misread.put(5), deletion], []))
-    misread.test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, "default")

@@ -61,6 +61,7 @@ NO_HSTORE = '{"__debezium_unavailable_value":"__debezium_unavailable_value"}'
 # The type of v, more options, the events as Debezium writes them for PostgreSQL, and the source's v as text.
 CAPTURED = {
     "deletion": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0}, "after": None}], []),
+    "default": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0, "status": "new"}, "after": None}], []),
     "milliseconds": ("TIMESTAMP", "", [put(1714557600123)], [("2024-05-01 10:00:00.123",)]),
     "large-array": ("JSONB", "", [put(["a"]), put(["__debezium_unavailable_value"], "u")], [('["a"]',)]),
     "large-bytes": ("TEXT", "", [put("AQ=="), put("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "u")], [("AQ==",)]),
@@ -94,6 +95,22 @@ def test_a_deletion_is_not_rejected_for_a_value_that_it_does_not_need(cluster, k
     topic.write([*map(json.dumps, [{"id": 1}, {"id": 2}, {"id": 3}, *deletions, flattened, {"id": 4}])])
     cluster.await_rows(f"SELECT max(id) FROM {table}", [(4,)])
     assert cluster.sql(f"SELECT id FROM {table}") == [(4,)]
+
+
+def test_only_a_captured_deletion_that_would_leave_its_row_is_rejected(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', version_column = 'v'"
+    table = new_table(cluster, f"(v INT, shop TEXT, id INT, PRIMARY KEY (id, shop)) WITH ({source})")
+    rows = [{"shop": shop, "id": id, "v": id % 3} for id in range(1500) for shop in "ab"]
+    topic.write([json.dumps(row) for row in rows])
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(3000,)])
+    # Each has the version 1, as if that were the column's default, so it loses to a third of the rows.
+    olds = [{"shop": "a", "id": id, "v": 1} for id in range(1500)]
+    deletions = [{"op": "d", "before": old, "after": None} if old["id"] % 2 else old | {"__deleted": "true"} for old in olds]
+    sound = {"op": "d", "before": {"shop": "b", "id": 0, "v": 0}, "after": None}
+    topic.write([*map(json.dumps, [*deletions, sound, {"shop": "c", "id": 0, "v": 0}])])
+    cluster.await_rows(f"SELECT shop, count(*) FROM {table} GROUP BY 1 ORDER BY 1", [("a", 500), ("b", 1499), ("c", 1)])
+    cluster.await_rows(f"SELECT kafka_offset - 3000 FROM {table}_rejected ORDER BY 1", [(id,) for id in range(2, 1500, 3)])
 
 
 def test_a_header_is_not_loaded_as_a_row(cluster):

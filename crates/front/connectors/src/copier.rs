@@ -29,6 +29,7 @@ use tokio::sync::watch;
 
 use crate::changes::Changes;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
+use crate::deletions::{Deletions, KEYS_IN_A_READ, Versions, versions_of};
 use crate::describe::{Description, describe};
 use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
@@ -196,7 +197,11 @@ impl Copier {
             })?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || Ok(describe()? == description && is_in_contact());
-            self.copy(reading, lookups, partitions, is_unchanged, saved, stop)
+            let may_save = |partitions: &mut Partitions| {
+                self.check_deletions(description, partitions)?;
+                is_unchanged()
+            };
+            self.copy(reading, lookups, partitions, may_save, saved, stop)
         })
     }
 
@@ -206,7 +211,7 @@ impl Copier {
         mut reading: Reading,
         mut lookups: Lookups,
         mut partitions: Partitions,
-        is_unchanged: impl Fn() -> Result<bool>,
+        may_save: impl Fn(&mut Partitions) -> Result<bool>,
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
@@ -228,7 +233,7 @@ impl Copier {
             if is_idle && checked.elapsed() < IDLE_CHECK_INTERVAL {
                 continue;
             }
-            if !(are_continuous(&mut partitions, &mut lookups)? && is_unchanged()?) {
+            if !(are_continuous(&mut partitions, &mut lookups)? && may_save(&mut partitions)?) {
                 break;
             }
             checked = Instant::now();
@@ -253,16 +258,43 @@ impl Copier {
     /// The stream's progress, with all that has been saved from our partitions so far. A span that
     /// was saved but not yet shown could be confused with another of the same epoch.
     fn progress(&self, topic: Description) -> Result<Vec<Progress>> {
-        let id = topic.id;
-        let producers = (self.partitions(topic)).map(|partition| Producer::Topic { id, partition });
         self.runtime.block_on(async {
-            let shown = self.client.until_all_visible(&self.stream, producers);
-            let shown = tokio::time::timeout(PROGRESS_TIMEOUT, shown).await;
-            shown.context("the cluster does not say what it has copied")??;
+            self.until_shown(topic).await?;
             let mut progress = self.client.snapshot().await?.progress().await?;
             progress.retain(|it| it.stream == self.stream.id);
             Ok(progress)
         })
+    }
+
+    /// Waits until reads see all that has been saved from our partitions.
+    async fn until_shown(&self, topic: Description) -> Result<()> {
+        let id = topic.id;
+        let producers = (self.partitions(topic)).map(|partition| Producer::Topic { id, partition });
+        let shown = self.client.until_all_visible(&self.stream, producers);
+        let shown = tokio::time::timeout(PROGRESS_TIMEOUT, shown).await;
+        Ok(shown.context("the cluster does not say what it has copied")??)
+    }
+
+    /// Rejects each gathered deletion that would lose to its own row.
+    fn check_deletions(&self, topic: Description, partitions: &mut Partitions) -> Result<()> {
+        let messages = partitions.values_mut().flat_map(|it| it.stretch.messages());
+        let Some(deletions) = Deletions::among(messages.collect(), &self.stream)? else {
+            return Ok(());
+        };
+        let catalog = self.client.catalog();
+        let view = catalog
+            .view(&self.stream.name)
+            .context("the table is gone")?;
+        let mut versions = Versions::new();
+        self.runtime.block_on(self.until_shown(topic))?;
+        for keys in deletions.keys().chunks(KEYS_IN_A_READ) {
+            let selection = versions_of(keys, &self.stream, view).context("it is not a table")?;
+            for mut row in self.runtime.block_on(self.client.select(&selection))? {
+                versions.extend(row.pop().map(|version| (row, version)));
+            }
+        }
+        deletions.reject_the_losers(versions);
+        Ok(())
     }
 
     /// Starts to read before the first offset that the cluster lacks, in each of our partitions.

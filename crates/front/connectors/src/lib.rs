@@ -12,6 +12,7 @@ mod agreement;
 mod changes;
 mod contact;
 mod copier;
+mod deletions;
 mod describe;
 mod history;
 mod lag;

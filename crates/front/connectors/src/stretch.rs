@@ -40,6 +40,8 @@ pub struct Message {
     value: Result<Vec<u8>, String>,
     /// The start of the value as the topic has it, if `value` is a table's record made from that.
     original: Option<Vec<u8>>,
+    /// Whether it is a deletion that must be compared with its row.
+    pub has_doubtful_version: bool,
 }
 
 impl Message {
@@ -57,6 +59,7 @@ impl Message {
             millis,
             value,
             original: None,
+            has_doubtful_version: false,
         }
     }
 
@@ -68,7 +71,10 @@ impl Message {
         changes: &mut Changes,
     ) -> Option<Self> {
         let message = match changes.record(key, value).transpose()? {
-            Ok(record) => Self::new(place, millis, Some(&record)),
+            Ok(change) => Self {
+                has_doubtful_version: change.has_doubtful_version,
+                ..Self::new(place, millis, Some(&change.json))
+            },
             Err(why) => Self {
                 value: Err(why),
                 ..Self::new(place, millis, None)
@@ -81,6 +87,10 @@ impl Message {
             original,
             ..message
         })
+    }
+
+    pub fn reject(&mut self, why: &str) {
+        self.value = Err(why.into());
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -165,6 +175,11 @@ impl Stretch {
         self.taken == self.position && self.notices.is_empty()
     }
 
+    /// The messages that have not been taken, in their order.
+    pub fn messages(&mut self) -> impl Iterator<Item = &mut Message> {
+        self.pieces.iter_mut().flat_map(|it| &mut it.messages)
+    }
+
     /// Takes in the partition's next message. If it is new, `read` makes its record, if it has one.
     pub fn push(
         &mut self,
@@ -200,6 +215,7 @@ impl Stretch {
             millis: None,
             value: Err(notice),
             original: None,
+            has_doubtful_version: false,
         });
         Ok(())
     }

@@ -99,7 +99,12 @@ impl Partition<'_, '_> {
             WindowFunction::CumeDist => Value::Double(peers.end as f64 / rows as f64),
             WindowFunction::Ntile(buckets) => match self.positive(buckets, 0, "ntile", "22014")? {
                 Some(buckets) => count(bucket_of(row, rows, buckets) + 1),
-                None => Value::Null,
+                None if self.eval(buckets, row)?.is_null() => Value::Null,
+                None => {
+                    return Err(SqlError::unsupported(
+                        "ntile of an argument that is NULL only in some rows",
+                    ));
+                }
             },
             WindowFunction::Shift {
                 value,

@@ -38,17 +38,6 @@ const UNAVAILABLE: [&str; 6] = [
 ];
 /// In an array of integers, it sends these bytes.
 const UNAVAILABLE_BYTES: &[u8] = b"__debezium_unavailable_value";
-/// What Debezium puts in the other columns of a deleted row, if the source gives it only the key.
-const FILLERS: [&str; 8] = [
-    "null",
-    "0",
-    "0.0",
-    "false",
-    r#""""#,
-    r#""AA==""#,
-    r#""1970-01-01T00:00:00Z""#,
-    r#""1970-01-01T00:00:00.000000Z""#,
-];
 
 type Object<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -60,10 +49,19 @@ pub struct Changes {
     value_schemas: Schemas,
 }
 
+/// What a message does to a table.
+pub struct Change {
+    /// One flat object of the table's columns.
+    pub json: Vec<u8>,
+    /// Whether it is a deletion whose version Debezium may have made up: see [`crate::deletions`].
+    pub has_doubtful_version: bool,
+}
+
 /// The JSON of each of a record's columns, where the message has given it.
 struct Record<'a> {
     stream: &'a Stream,
     values: Vec<Option<Cow<'a, str>>>,
+    is_flattened_deletion: bool,
 }
 
 impl Changes {
@@ -83,11 +81,12 @@ impl Changes {
         &mut self,
         key: Option<&[u8]>,
         value: Option<&[u8]>,
-    ) -> Result<Option<Vec<u8>>, String> {
+    ) -> Result<Option<Change>, String> {
         let table = self.stream.table.as_ref().expect("it is a table's stream");
         let mut record = Record {
             stream: &self.stream,
             values: vec![None; self.stream.columns.len()],
+            is_flattened_deletion: false,
         };
         let mut is_debezium = self.format != Some(ChangeFormat::Upsert);
         let is_deletion = match value.map(unwrap).transpose()?.flatten() {
@@ -123,7 +122,12 @@ impl Changes {
             ignored.for_each(|at| record.values[at] = None);
             record.values[table.deleted_column()] = Some("true".into());
         }
-        record.to_json().map(Some)
+        let is_captured = is_deletion && (is_debezium || record.is_flattened_deletion);
+        let is_from_the_row = |at: usize| !table.columns[at].name.starts_with(SOURCE_PREFIX);
+        Ok(Some(Change {
+            json: record.to_json()?,
+            has_doubtful_version: is_captured && table.version.is_some_and(is_from_the_row),
+        }))
     }
 }
 
@@ -146,13 +150,6 @@ impl<'a> Record<'a> {
             _ => return Err("expected a Debezium event whose op is c, r, u or d".into()),
         };
         match part(name) {
-            Some(row) if is_deletion && self.lacks_version(&row) => {
-                return Err(
-                    "Debezium left out the deleted row's version; give the source table \
-                    REPLICA IDENTITY FULL, or use __source_lsn as the version column"
-                        .into(),
-                );
-            }
             Some(row) => self.fill(&row, types, true, needed(self.stream, is_deletion))?,
             None if is_deletion => {}
             None => return Err("expected a Debezium event with a row in \"after\"".into()),
@@ -166,31 +163,16 @@ impl<'a> Record<'a> {
         Ok(is_deletion)
     }
 
-    /// Whether the table takes its version from the row, and this deleted one has only fillers beside
-    /// its key. Such a deletion would lose to the row that it is meant to delete.
-    fn lacks_version(&self, deleted: &Object) -> bool {
-        let Some(table) = &self.stream.table else {
-            return false;
-        };
-        let is_named = |at: usize, name: &str| table.columns[at].name.eq_ignore_ascii_case(name);
-        let is_key = |name: &str| table.key.iter().any(|&at| is_named(at, name));
-        let mut others = deleted.iter().filter(|(name, _)| !is_key(name));
-        (table.version).is_some_and(|at| others.clone().any(|(name, _)| is_named(at, name)))
-            && others.all(|(_, value)| FILLERS.contains(&value.get()))
-    }
-
     /// Returns whether the row is marked as deleted.
     fn fill_from_upsert(
         &mut self,
         row: &Object<'a>,
         types: Option<&LogicalTypes>,
     ) -> Result<bool, String> {
-        let is_set = |name| {
-            row.get(name)
-                .is_some_and(|it| it.get().trim_matches('"') == "true")
-        };
+        let flag = row.get(FLATTENED_DELETION);
+        self.is_flattened_deletion = flag.is_some_and(|it| it.get().trim_matches('"') == "true");
         let is_deletion =
-            is_set(FLATTENED_DELETION) || row.get(DELETED).is_some_and(|it| it.get() == "true");
+            self.is_flattened_deletion || row.get(DELETED).is_some_and(|it| it.get() == "true");
         self.fill(row, types, false, needed(self.stream, is_deletion))?;
         Ok(is_deletion)
     }

@@ -14,7 +14,7 @@ fn read(definition: &str, key: Option<&str>, value: Option<&str>) -> String {
     let stream = catalog.stream("t").unwrap();
     let mut changes = Changes::new(stream).unwrap();
     let record = match changes.record(key.map(str::as_bytes), value.map(str::as_bytes)) {
-        Ok(Some(record)) => record,
+        Ok(Some(change)) => change.json,
         Ok(None) => return "nothing".into(),
         Err(error) => return error,
     };

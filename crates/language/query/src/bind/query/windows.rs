@@ -254,7 +254,9 @@ impl Planner<'_> {
         let ty = match key_type {
             _ if key_type.is_time() => Type::Interval,
             _ if key_type.is_integer() => Type::BigInt,
-            Type::Decimal { .. } => written_type.filter(|ty| ty.is_exact()).unwrap_or(key_type),
+            Type::Decimal { .. } | Type::Numeric => {
+                (written_type.filter(|ty| ty.is_exact())).unwrap_or(Type::Numeric)
+            }
             _ => Type::Double,
         };
         if !term.fits(ty) || !(key_type.is_time() || key_type.is_number()) {

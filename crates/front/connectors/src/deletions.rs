@@ -1,0 +1,101 @@
+//! Finds Debezium's deletions that would leave their row in the table.
+//!
+//! Unless the source sends whole rows, Debezium makes up a deleted row's other columns, from zeros and
+//! the columns' defaults. If one of them is the table's version, the deletion loses to its own row,
+//! and nothing in the event tells it from a sound one. So it is compared with that row. Rejecting a
+//! deletion that would lose changes nothing in the table, whatever else has been saved meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::Result;
+use skewproof_http::decode_objects;
+use skewproof_query::{Comparison, Expr, Operator, Row, Selection, Stream, Type, Value, View};
+
+use crate::stretch::Message;
+
+/// Few enough that each key is looked up, and the table is not scanned.
+pub const KEYS_IN_A_READ: usize = 1024;
+const TOO_OLD: &str = "the deletion's version is lower than its row's, so the row stays; unless the \
+    event is a repeat, give the source table REPLICA IDENTITY FULL, or use __source_lsn as the version column";
+
+/// The version of each key that has a row.
+pub type Versions = BTreeMap<Row, Value>;
+
+struct Change<'a> {
+    message: &'a mut Message,
+    key: Row,
+    version: Value,
+    is_deletion: bool,
+}
+
+/// The good records of some messages, in their order.
+pub struct Deletions<'a>(Vec<Change<'a>>);
+
+impl<'a> Deletions<'a> {
+    /// `None` if no message has to be checked.
+    pub fn among(messages: Vec<&'a mut Message>, stream: &Stream) -> Result<Option<Self>> {
+        let versioned = (stream.table.as_ref()).and_then(|it| Some((it, it.version?)));
+        let Some((table, version)) =
+            versioned.filter(|_| messages.iter().any(|it| it.has_doubtful_version))
+        else {
+            return Ok(None);
+        };
+        let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
+        let (batch, faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
+        let value = |column: usize, row| Value::from_array(batch.column(column), row);
+        let good = (messages.into_iter().enumerate()).filter(|(at, _)| !faults.contains_key(at));
+        let changes = good.enumerate().map(|(row, (_, message))| Change {
+            message,
+            key: table.key.iter().map(|&at| value(at, row)).collect(),
+            version: value(version, row),
+            is_deletion: value(table.deleted_column(), row) == Value::Boolean(true),
+        });
+        Ok(Some(Self(changes.collect())))
+    }
+
+    /// The keys whose saved versions [`Self::reject_the_losers`] needs.
+    pub fn keys(&self) -> Vec<&Row> {
+        let doubtful = self.0.iter().filter(|it| it.message.has_doubtful_version);
+        Vec::from_iter(BTreeSet::from_iter(doubtful.map(|it| &it.key)))
+    }
+
+    /// `versions` must show all that came before these messages.
+    pub fn reject_the_losers(self, mut versions: Versions) {
+        for change in self.0 {
+            let loses = (versions.get(&change.key)).is_some_and(|it| *it > change.version);
+            match (loses, change.is_deletion) {
+                (true, _) if change.message.has_doubtful_version => change.message.reject(TOO_OLD),
+                (true, _) => {}
+                (false, true) => drop(versions.remove(&change.key)),
+                (false, false) => drop(versions.insert(change.key, change.version)),
+            }
+        }
+    }
+}
+
+/// Reads the rows of these keys from a table's view. Each comes as its key and then its version.
+pub fn versions_of(keys: &[&Row], stream: &Stream, view: &Arc<View>) -> Option<Selection> {
+    let table = stream.table.as_ref()?;
+    let column = |at: usize| Expr::Column(at, view.columns[at].ty);
+    let test = |operator, args| Expr::Call(operator, args, Type::Boolean);
+    let connect = |operator, mut args: Vec<Expr>| match args.len() {
+        1 => args.swap_remove(0),
+        _ => test(operator, args),
+    };
+    let is_equal = |(&at, value): (&usize, &Value)| {
+        let sides = vec![column(at), Expr::Literal(value.clone(), column(at).ty())];
+        test(Operator::Compare(Comparison::Equal), sides)
+    };
+    let has_key = |key: &&Row| {
+        let parts = table.key.iter().zip(*key).map(is_equal);
+        connect(Operator::And, parts.collect())
+    };
+    let wanted = Vec::from_iter(table.key.iter().copied().chain([table.version?]));
+    Some(Selection {
+        filter: Some(connect(Operator::Or, keys.iter().map(has_key).collect())),
+        outputs: wanted.iter().map(|&at| column(at)).collect(),
+        columns: wanted.iter().map(|&at| view.columns[at].clone()).collect(),
+        ..Selection::all(view.clone())
+    })
+}
