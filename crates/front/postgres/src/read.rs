@@ -51,6 +51,14 @@ impl Reading {
         }
     }
 
+    /// The same, but with the `now()` of an earlier reading.
+    pub fn started_with(self, earlier: &Self) -> Self {
+        Self {
+            started: earlier.started,
+            ..self
+        }
+    }
+
     pub async fn snapshot(&self) -> Result<&Snapshot, SqlError> {
         self.snapshot
             .get_or_try_init(|| self.client.snapshot())

@@ -49,7 +49,7 @@ impl Transaction {
         self.read_only || matches!(self.isolation.as_str(), "repeatable read" | "serializable")
     }
 
-    fn adopt(&mut self, modes: &[TransactionMode]) {
+    fn adopt(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
         for mode in modes {
             match mode {
                 TransactionMode::AccessMode(access) => {
@@ -60,6 +60,12 @@ impl Transaction {
                 }
             }
         }
+        if self.reading.version().is_some() && !self.holds_a_version() {
+            let message =
+                "a transaction that holds a version cannot change to a mode that holds none";
+            return Err(SqlError::new("25001", message));
+        }
+        Ok(())
     }
 }
 
@@ -149,15 +155,12 @@ impl Session {
                 text_rows("drain", vec![worker])
             }
             Command::Begin(modes) => {
-                let mut transaction = self.transaction.take().unwrap_or_else(|| self.defaults());
-                transaction.adopt(&modes);
-                self.transaction = Some(transaction);
+                let transaction = self.transaction.take().unwrap_or_else(|| self.defaults());
+                self.transaction.insert(transaction).adopt(&modes)?;
                 done("BEGIN")
             }
             Command::SetTransaction(modes) => {
-                if let Some(transaction) = &mut self.transaction {
-                    transaction.adopt(&modes);
-                }
+                self.set_transaction(&modes)?;
                 done("SET")
             }
             Command::Commit => self.end(true),
@@ -187,12 +190,30 @@ impl Session {
         })
     }
 
+    fn set_transaction(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
+        if let Some(transaction) = &mut self.transaction {
+            return transaction.adopt(modes);
+        }
+        // PostgreSQL would apply them to the other statements of the same message.
+        let (usual, mut asked) = (self.defaults(), self.defaults());
+        asked.adopt(modes)?;
+        if (asked.read_only && !usual.read_only)
+            || (asked.holds_a_version() && !usual.holds_a_version())
+        {
+            return Err(SqlError::new(
+                "25P01",
+                "SET TRANSACTION can only be used after BEGIN",
+            ));
+        }
+        Ok(())
+    }
+
     async fn write(&mut self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
         // An UPDATE that read a held version would undo every change made since.
         let reading = match statement {
             ast::Statement::Insert(_) => self.reading(),
-            _ => Reading::of_statement(&self.client),
+            _ => self.newest_reading(),
         };
         let (settings, engine) = (&self.settings, &self.engine);
         let tag = write::run(statement, reading, settings, engine, &self.submission).await?;
@@ -285,7 +306,16 @@ impl Session {
     fn reading(&self) -> Reading {
         match &self.transaction {
             Some(transaction) if transaction.holds_a_version() => transaction.reading.clone(),
-            _ => Reading::of_statement(&self.client),
+            _ => self.newest_reading(),
+        }
+    }
+
+    /// A version for one statement. Its `now()` is still that of the transaction.
+    fn newest_reading(&self) -> Reading {
+        let reading = Reading::of_statement(&self.client);
+        match &self.transaction {
+            Some(transaction) => reading.started_with(&transaction.reading),
+            None => reading,
         }
     }
 
@@ -325,7 +355,8 @@ impl Session {
     fn note_write(&mut self) {
         if let Some(transaction) = &mut self.transaction {
             transaction.wrote = true;
-            transaction.reading = Reading::of_transaction(&self.client);
+            transaction.reading =
+                Reading::of_transaction(&self.client).started_with(&transaction.reading);
         }
     }
 

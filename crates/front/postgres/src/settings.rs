@@ -85,7 +85,8 @@ fn changes_answers(name: &str, value: &str) -> bool {
             .any(|style| value.contains(style)),
         "intervalstyle" => is_one_of(&["postgres"]),
         "standard_conforming_strings" | "array_nulls" => is_one_of(&["on", "true"]),
-        "transform_null_equals" => is_one_of(&["off", "false"]),
+        "client_encoding" => is_one_of(&["utf8", "utf-8", "unicode", "sql_ascii"]),
+        "transform_null_equals" | "quote_all_identifiers" => is_one_of(&["off", "false"]),
         "extra_float_digits" => is_one_of(&["1", "2", "3"]),
         _ => true,
     }
@@ -114,6 +115,8 @@ impl Settings {
                 }
                 // Drivers such as JDBC send their machine's zone unasked, so they only get a warning.
                 _ if name.eq_ignore_ascii_case("timezone") => {}
+                // The greeting's answer names the encoding, and clients then use that.
+                _ if name.eq_ignore_ascii_case("client_encoding") => {}
                 _ => settings.set(&name, Some(value))?,
             }
         }

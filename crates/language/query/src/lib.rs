@@ -14,6 +14,7 @@ mod definition;
 mod derived;
 mod dialect;
 mod error;
+mod exact_row;
 mod expr;
 mod grouping;
 mod input;
@@ -48,6 +49,7 @@ pub use catalog::{BrokenView, Catalog, Defined, PlainView, Replacement};
 pub use compile::{Scope, Template, Written};
 pub use contain::{contain, is_contained};
 pub use error::SqlError;
+pub use exact_row::ExactRow;
 pub use expr::{
     Arithmetic, ArrayFunction, Columns, Comparison, Evaluated, Expr, MathFunction, Metered,
     Operator, Statistic, TextFunction, TimeFunction, TimeUnit, Variance, contain_definition,

@@ -472,3 +472,22 @@ pub(crate) fn trim_function(side: Option<&ast::TrimWhereField>) -> &'static str 
         Some(ast::TrimWhereField::Both) | None => "btrim",
     }
 }
+
+/// Whether this names a table or a function, with none of other dialects' additions.
+pub(crate) fn is_plain_table(factor: &ast::TableFactor) -> bool {
+    matches!(factor, ast::TableFactor::Table {
+        name: _,
+        alias: _,
+        with_ordinality: _,
+        args,
+        version: None,
+        json_path: None,
+        sample: None,
+        with_hints,
+        partitions,
+        index_hints,
+    } if with_hints.is_empty()
+        && partitions.is_empty()
+        && index_hints.is_empty()
+        && args.as_ref().is_none_or(|args| args.settings.is_none()))
+}

@@ -22,7 +22,7 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
             alias,
             with_ordinality: false,
             ..
-        } => (name, &args.args, alias),
+        } if syntax::is_plain_table(factor) => (name, &args.args, alias),
         TableFactor::TableFunction {
             expr: ast::Expr::Function(call),
             alias,

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use skewproof_control::{Version, is_kept, timing};
 use skewproof_hash::Map;
 use skewproof_net::lock;
-use skewproof_query::{Catalog, Row, Selection, Value};
+use skewproof_query::{Catalog, ExactRow, Row, Selection, Value};
 use skewproof_serve::{SharedUpdate, Subscriber, is_scan, values_bytes};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -47,7 +47,7 @@ fn row_bytes(row: &[Value]) -> usize {
 #[derive(Default)]
 pub(super) struct Versions {
     /// At the newest version, each with its copies.
-    rows: BTreeMap<Row, i64>,
+    rows: BTreeMap<ExactRow<Row>, i64>,
     /// Each with its size. There are none before the first version, or once it has been given up.
     updates: VecDeque<(Arc<SharedUpdate>, usize)>,
     row_bytes: usize,
@@ -89,7 +89,7 @@ impl Versions {
     }
 
     /// The rows at `version`, unless that was skipped or has been forgotten.
-    fn at(&self, version: Version) -> Option<BTreeMap<Row, i64>> {
+    fn at(&self, version: Version) -> Option<BTreeMap<ExactRow<Row>, i64>> {
         let position = self.numbers().position(|it| it == version)?;
         let mut rows = self.rows.clone();
         for (later, _) in self.updates.range(position + 1..).rev() {
@@ -100,10 +100,11 @@ impl Versions {
     }
 }
 
-fn add(rows: &mut BTreeMap<Row, i64>, row: &Row, copies: i64) {
-    let sum = copies.saturating_add(rows.remove(row).unwrap_or(0));
+fn add(rows: &mut BTreeMap<ExactRow<Row>, i64>, row: &Row, copies: i64) {
+    let row = ExactRow(row.clone());
+    let sum = copies.saturating_add(rows.remove(&row).unwrap_or(0));
     if sum != 0 {
-        rows.insert(row.clone(), sum);
+        rows.insert(row, sum);
     }
 }
 
@@ -221,7 +222,8 @@ impl Results {
         }
         let mut rows = Vec::new();
         for piece in kept {
-            rows.extend(piece.versions.borrow().at(version)?);
+            let found = piece.versions.borrow().at(version)?;
+            rows.extend(found.into_iter().map(|(row, copies)| (row.0, copies)));
         }
         Arc::ptr_eq(&catalog, &poll.client.catalog()).then_some((version, rows))
     }

@@ -1,7 +1,7 @@
 //! Changes to a bag of rows: as a list, which is cheap to make, or added up by row.
 
-use hashbrown::hash_map::EntryRef;
-use skewproof_query::{Row, Value};
+use hashbrown::Equivalent;
+use skewproof_query::{ExactRow, Row};
 
 use crate::{Map, values_bytes};
 
@@ -10,9 +10,9 @@ pub(crate) type Changes = Vec<(Row, i64)>;
 
 /// Leaves each row that changes at all once, in order, with removals first.
 pub(crate) fn net(mut changes: Changes) -> Changes {
-    changes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    changes.sort_unstable_by(|a, b| ExactRow(&a.0).cmp(&ExactRow(&b.0)));
     changes.dedup_by(|later, kept| {
-        let is_same = later.0 == kept.0;
+        let is_same = ExactRow(&later.0) == ExactRow(&kept.0);
         if is_same {
             kept.1 = kept.1.saturating_add(later.1);
         }
@@ -28,10 +28,20 @@ pub(crate) fn change_bytes(row: &Row) -> usize {
     2 * size_of::<(Row, i64)>() + values_bytes(row)
 }
 
+/// Finds a row in a [`Bag`] without copying it.
+#[derive(Hash)]
+struct Sought<'a>(ExactRow<&'a Row>);
+
+impl Equivalent<ExactRow<Row>> for Sought<'_> {
+    fn equivalent(&self, held: &ExactRow<Row>) -> bool {
+        self.0 == ExactRow(&held.0)
+    }
+}
+
 /// The sum of some changes.
 #[derive(Debug, Default)]
 pub(crate) struct Bag {
-    copies: Map<Row, i64>,
+    copies: Map<ExactRow<Row>, i64>,
     bytes: usize,
 }
 
@@ -47,34 +57,40 @@ impl Bag {
 
     pub fn apply(&mut self, changes: &Changes) {
         for (row, copies) in changes.iter().filter(|(_, copies)| *copies != 0) {
-            match self.copies.entry_ref::<[Value]>(row) {
-                EntryRef::Occupied(mut entry) => match entry.get().saturating_add(*copies) {
-                    0 => self.bytes -= change_bytes(&entry.remove_entry().0),
-                    sum => *entry.get_mut() = sum,
-                },
-                EntryRef::Vacant(entry) => {
-                    entry.insert(*copies);
-                    self.bytes += change_bytes(row);
-                }
+            let sought = Sought(ExactRow(row));
+            let Some(held) = self.copies.get_mut(&sought) else {
+                self.copies.insert(ExactRow(row.clone()), *copies);
+                self.bytes += change_bytes(row);
+                continue;
+            };
+            *held = held.saturating_add(*copies);
+            if *held == 0
+                && let Some((gone, _)) = self.copies.remove_entry(&sought)
+            {
+                self.bytes -= change_bytes(&gone.0);
             }
         }
     }
 
     /// Becomes `rows`, and returns what that changed.
     pub fn replace(&mut self, rows: &[(&Row, i64)]) -> Changes {
-        let mut sums: Map<&Row, i64> = self.copies.iter().map(|(row, had)| (row, -had)).collect();
+        let undone = self
+            .copies
+            .iter()
+            .map(|(row, had)| (ExactRow(&row.0), -had));
+        let mut sums = Map::from_iter(undone);
         for (row, copies) in rows {
-            let sum = sums.entry(row).or_default();
+            let sum = sums.entry(ExactRow(*row)).or_default();
             *sum = sum.saturating_add(*copies);
         }
         let changed = sums.into_iter().filter(|(_, sum)| *sum != 0);
-        let changes = changed.map(|(row, sum)| (row.clone(), sum)).collect();
+        let changes = changed.map(|(row, sum)| (row.0.clone(), sum)).collect();
         self.apply(&changes);
         changes
     }
 
     pub fn rows(&self) -> Changes {
         let rows = self.copies.iter();
-        rows.map(|(row, copies)| (row.clone(), *copies)).collect()
+        rows.map(|(row, copies)| (row.0.clone(), *copies)).collect()
     }
 }

@@ -41,6 +41,25 @@ pub(super) mod oid {
     pub const NUMERIC: u32 = 1700;
     pub const UUID: u32 = 2950;
     pub const JSONB: u32 = 3802;
+
+    /// The types that mean what a quoted constant does. The numbers are `"char"`, `regproc`, `json`,
+    /// `"char"[]`, `bpchar[]`, `regclass`, `regtype` and `regnamespace`.
+    pub const READ_AS_WRITTEN: [u32; 14] = [
+        UNSPECIFIED,
+        UNKNOWN,
+        TEXT,
+        VARCHAR,
+        BPCHAR,
+        NAME,
+        18,
+        24,
+        114,
+        1002,
+        1014,
+        2205,
+        2206,
+        4089,
+    ];
 }
 
 /// A type's number, and the size of its values or -1.
@@ -206,6 +225,10 @@ pub(super) fn read_parameter(
     binary: bool,
     is_repeated: bool,
 ) -> Result<Parameter, SqlError> {
+    if bytes.is_some() && declared_type(oid).is_none() && !oid::READ_AS_WRITTEN.contains(&oid) {
+        let what = format_args!("a parameter of the type with OID {oid}");
+        return Err(SqlError::unsupported(what));
+    }
     let text = match bytes {
         Some(bytes) if binary => Some(binary_to_text(oid, bytes)?),
         Some(bytes) => Some(utf8(bytes)?),

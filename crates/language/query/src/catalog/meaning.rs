@@ -82,7 +82,8 @@ fn takes_unnamed_columns(query: &ast::Query) -> bool {
                 alias.as_ref().is_some_and(|it| !it.columns.is_empty())
             };
             stop_if(match table {
-                ast::TableFactor::Table { alias, .. } => renames(alias),
+                ast::TableFactor::Table { alias, .. }
+                | ast::TableFactor::TableFunction { alias, .. } => renames(alias),
                 ast::TableFactor::NestedJoin {
                     table_with_joins,
                     alias,

@@ -12,7 +12,7 @@ use sqlparser::ast::{self, TableAlias, TableFactor, VisitMut, VisitorMut};
 use super::{Catalog, PlainView};
 use crate::definition::Kind;
 use crate::lower::{printed, quoted};
-use crate::{SqlError, quote_identifier, syntax};
+use crate::{SqlError, quote_identifier, syntax, time_windows};
 
 impl Catalog {
     pub(super) fn rename(&mut self, old: &str, new: &str, if_exists: bool) -> Result<(), SqlError> {
@@ -93,6 +93,14 @@ impl VisitorMut for Renaming<'_> {
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
         (query.with, self.hidden_by) = self.enclosing.pop().unwrap_or_default();
+        ControlFlow::Continue(())
+    }
+
+    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
+        if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
+            *factor = windows;
+        }
         ControlFlow::Continue(())
     }
 

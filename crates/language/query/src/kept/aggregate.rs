@@ -12,7 +12,7 @@ use crate::compile::is_liftable;
 use crate::plan::{Query, Source};
 use crate::{
     Aggregation, Catalog, Expr, Function, GroupedCall, Operator, Row, Selection, SortKey,
-    Statement, Value, View, parse, quote_identifier,
+    Statement, Type, Value, View, parse, quote_identifier,
 };
 
 /// An [`Aggregation`], divided into a view and a read of it.
@@ -87,14 +87,32 @@ fn is_count_of_rows(call: &GroupedCall) -> bool {
         && matches!(call.argument, Expr::Literal(Value::Boolean(true), _))
 }
 
-/// `expr` over `keys`, if it reads no column except through them.
+/// Whether values of this type can be equal without being [identical](Value::is_identical).
+fn has_loose_equality(ty: Type) -> bool {
+    ty.is_float()
+        || matches!(
+            ty,
+            Type::Numeric | Type::Interval | Type::Array(_) | Type::Jsonb
+        )
+}
+
+/// `expr` over `keys`, if it reads no column except through them, and is the same for all of a group's rows.
 fn over_keys(expr: &Expr, keys: &[Expr]) -> Option<Expr> {
     match (keys.iter().position(|key| key == expr), expr) {
         (_, Expr::Literal(..)) => Some(expr.clone()),
         (Some(key), _) => Some(Expr::Column(key, expr.ty())),
         (None, Expr::Column(..)) => None,
         (None, Expr::Call(operator, args, ty)) => {
-            let args = Option::from_iter(args.iter().map(|arg| over_keys(arg, keys)))?;
+            let compares = matches!(
+                operator,
+                Operator::Compare(_) | Operator::In | Operator::IsNull
+            );
+            let is_safe =
+                |arg: &Expr| compares || !(keys.contains(arg) && has_loose_equality(arg.ty()));
+            let args = args
+                .iter()
+                .map(|arg| over_keys(arg, keys).filter(|_| is_safe(arg)));
+            let args = Option::from_iter(args)?;
             Some(Expr::Call(*operator, args, *ty))
         }
     }

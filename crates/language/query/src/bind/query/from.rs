@@ -127,7 +127,7 @@ impl Planner<'_> {
                 args: None,
                 with_ordinality: false,
                 ..
-            } if is_plain_table(factor) => self.named_relation(name, alias.as_ref()),
+            } if syntax::is_plain_table(factor) => self.named_relation(name, alias.as_ref()),
             TableFactor::Derived {
                 lateral,
                 subquery,
@@ -263,25 +263,6 @@ pub(super) fn aliased(
         ])?;
     }
     Scope::of(name, alias, columns)
-}
-
-/// Whether this names a table or a function, with none of other dialects' additions.
-pub(super) fn is_plain_table(factor: &TableFactor) -> bool {
-    matches!(factor, TableFactor::Table {
-        name: _,
-        alias: _,
-        with_ordinality: _,
-        args,
-        version: None,
-        json_path: None,
-        sample: None,
-        with_hints,
-        partitions,
-        index_hints,
-    } if with_hints.is_empty()
-        && partitions.is_empty()
-        && index_hints.is_empty()
-        && args.as_ref().is_none_or(|args| args.settings.is_none()))
 }
 
 fn kind_of(join: &ast::Join) -> Result<(Preserved, &JoinConstraint), SqlError> {

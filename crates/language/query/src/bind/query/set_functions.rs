@@ -3,7 +3,7 @@
 use sqlparser::ast::{self, BinaryOperator, TableFactor};
 
 use super::expressions::positional;
-use super::from::{aliased, is_plain_table};
+use super::from::aliased;
 use super::{Clause, Planner};
 use crate::bind::functions::missing;
 use crate::bind::term::{Term, unify};
@@ -74,7 +74,9 @@ impl Planner<'_> {
                 args: Some(args),
                 with_ordinality,
                 ..
-            } if is_plain_table(factor) => (name, positional(&args.args)?, alias, with_ordinality),
+            } if syntax::is_plain_table(factor) => {
+                (name, positional(&args.args)?, alias, with_ordinality)
+            }
             TableFactor::Function {
                 name,
                 args,
