@@ -1,6 +1,7 @@
 """Streams whose topic's history is rewritten, or is damaged on its way."""
 
 import json
+import re
 import shutil
 import signal
 import socket
@@ -10,7 +11,7 @@ import time
 from contextlib import ExitStack, suppress
 
 import pytest
-from confluent_kafka import Producer
+from confluent_kafka import Producer, TopicCollection
 
 from harness import PATIENCE, Cluster, Kafka, eventually
 from test_kafka_changes import OneCopy
@@ -117,7 +118,7 @@ class Relays(ExitStack):
 
     def __init__(self, kafka, change):
         super().__init__()
-        self.change, self.ports = change, {}
+        self.change, self.ports, self.sockets = change, {}, []
         for address in kafka.bootstrap.split(","):
             listener, port = self.enter_context(socket.create_server(("127.0.0.1", 0))), int(address.split(":")[1])
             self.callback(listener.shutdown, socket.SHUT_RDWR)
@@ -129,16 +130,50 @@ class Relays(ExitStack):
         with suppress(OSError):
             while True:
                 client, broker = listener.accept()[0], socket.create_connection(("127.0.0.1", port))
+                self.sockets.append(client)
                 for ends in [(client, broker), (broker, client)]:
-                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
+                    threading.Thread(target=self.carry, args=(*ends, self.change), daemon=True).start()
 
-    def carry(self, source, target):
+    def hang_up(self):
+        for client in self.sockets.copy():
+            with suppress(OSError):
+                client.shutdown(socket.SHUT_RDWR)
+
+    def carry(self, source, target, change):
         with suppress(OSError), target, source.makefile("rb") as incoming:
             while length := incoming.read(4):
                 message = incoming.read(int.from_bytes(length, "big"))
                 for ports in self.ports.items():
                     message = message.replace(*(b"127.0.0.1" + struct.pack("!i", port) for port in ports))
-                target.sendall(length + self.change(message))
+                target.sendall(length + change(message))
+
+
+def test_new_records_count_after_a_restore_that_keeps_the_epoch_and_takes_no_time(tmp_path, kafka):
+    def two_histories():
+        """Nothing, if a busy broker lost the lead while they were written."""
+        topic, other = OneCopy(kafka), OneCopy(kafka)
+        topic.write(range(20))
+        other.write(range(20, 50))
+        epochs = {header[12:16] for it in (topic, other) for header in batch_headers(kafka, it.name)}
+        return len(epochs) == 1 and (topic, other)
+
+    def name_and_id(topic):
+        id = topic.admin.describe_topics(TopicCollection([topic.name]))[topic.name].result().topic_id
+        return topic.name.encode(), struct.pack("!qq", id.get_most_significant_bits(), id.get_least_significant_bits())
+
+    topic, other = eventually(two_histories)
+    pairs = list(zip(name_and_id(topic), name_and_id(other)))
+    swaps = dict(pairs) | {second: first for first, second in pairs}
+    pattern = re.compile(b"|".join(map(re.escape, swaps)))
+    with Relays(kafka, lambda message: message) as relays, Cluster(tmp_path, workers=2) as cluster:
+        topic.connection = {"bootstrap.servers": relays.bootstrap}
+        topic.read_into(cluster)
+        cluster.await_rows(COUNTS, once_each(range(20)))
+        # On new connections, the other topic has this one's name and id.
+        relays.change = lambda message: pattern.sub(lambda found: swaps[found[0]], message)
+        relays.hang_up()
+        cluster.await_rows(PROGRESS, [(30, "")])
+        assert cluster.sql(COUNTS) == once_each(range(50))
 
 
 class Damage:

@@ -80,6 +80,8 @@ struct Partition {
     overlap: Overlap,
     /// What was looked up for the sake of its first message, until that has come.
     known: Known,
+    /// [`Reading::breaks`] at its last message.
+    breaks: u64,
 }
 
 type Partitions = BTreeMap<i32, Partition>;
@@ -320,6 +322,7 @@ impl Copier {
                     stretch,
                     overlap,
                     known: Known::new(),
+                    breaks: 0,
                 },
             );
         }
@@ -350,7 +353,11 @@ impl Copier {
                 stretch,
                 overlap,
                 known,
+                breaks,
             } = it.context("a message came from another partition")?;
+            if std::mem::replace(breaks, reading.breaks()) != *breaks {
+                stretch.history.doubt_previous();
+            }
             let (millis, value) = (message.timestamp().to_millis(), message.payload());
             let read = |place| {
                 let read = match &mut changes {

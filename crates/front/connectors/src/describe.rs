@@ -12,10 +12,12 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rdkafka::bindings as c;
 use rdkafka::client::{Client, ClientContext};
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Offset, TopicPartitionList};
+
+use crate::breaks::TopicConsumer;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Description {
@@ -57,7 +59,7 @@ pub fn leader_epoch(message: &BorrowedMessage) -> i32 {
 
 /// The epoch of a partition's present leader, or -1 if the brokers do not say.
 pub fn present_epoch(
-    consumer: &BaseConsumer,
+    consumer: &TopicConsumer,
     topic: &str,
     partition: i32,
     time_limit: Duration,

@@ -78,7 +78,8 @@ pub struct History {
     spans: BTreeMap<Span, Copied>,
     /// The message that was judged last.
     previous: Option<Fingerprint>,
-    /// Messages after which the epoch changed. The partition may have been rewritten there.
+    /// Messages after which the epoch changed, or a connection broke. The partition may have been
+    /// rewritten there.
     unchecked: Vec<Fingerprint>,
     /// The spans of its epoch that the partition holds, by the offset where each starts.
     present: BTreeMap<u64, Span>,
@@ -140,6 +141,11 @@ impl History {
             let first = copied.first.filter(|first| first.offset < start)?;
             Some((first.offset, copied.last.map(|last| unpack_last(last).0)))
         })
+    }
+
+    /// Notes that the next message comes over another connection than the last.
+    pub fn doubt_previous(&mut self) {
+        self.unchecked.extend(self.previous);
     }
 
     /// The first offset that [`Self::is_continuous`] will look up, if it needs any.

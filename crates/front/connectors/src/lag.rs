@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use rdkafka::Offset;
-use rdkafka::consumer::BaseConsumer;
 use skewproof_net::CopyProgress;
 
+use crate::breaks::TopicConsumer;
 use crate::readers::offsets_of;
 
 pub const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,7 +22,7 @@ pub type Saved = BTreeMap<i32, u64>;
 
 /// Compares the ends of a gateway's partitions with what it has saved, each summed over them.
 pub struct Lag<'a> {
-    consumer: &'a BaseConsumer,
+    consumer: &'a TopicConsumer,
     topic: &'a str,
     all_partitions: i32,
     /// The latest ends, oldest first.
@@ -30,7 +30,7 @@ pub struct Lag<'a> {
 }
 
 impl<'a> Lag<'a> {
-    pub fn new(consumer: &'a BaseConsumer, topic: &'a str, all_partitions: i32) -> Self {
+    pub fn new(consumer: &'a TopicConsumer, topic: &'a str, all_partitions: i32) -> Self {
         Self {
             consumer,
             topic,

@@ -9,6 +9,7 @@
 //! and then read `copier.rs`.
 
 mod agreement;
+mod breaks;
 mod changes;
 mod contact;
 mod copier;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::Consumer;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
@@ -16,6 +16,7 @@ use skewproof_query::Topic;
 
 use crate::Topics;
 use crate::agreement::{Agreement, Fingerprint};
+use crate::breaks::TopicConsumer;
 use crate::describe::leader_epoch;
 use crate::history::place;
 use crate::topics::BROKER_TIMEOUT;
@@ -25,7 +26,7 @@ const TURN: Duration = Duration::from_millis(10);
 
 /// Two consumers of one topic.
 pub struct Readers {
-    consumers: [BaseConsumer; 2],
+    consumers: [TopicConsumer; 2],
     topic: String,
 }
 
@@ -39,14 +40,14 @@ impl Readers {
     }
 
     /// A consumer to put other questions to.
-    pub fn any(&self) -> &BaseConsumer {
+    pub fn any(&self) -> &TopicConsumer {
         &self.consumers[0]
     }
 
     /// The offsets that either consumer is told a partition holds. So one wrong answer cannot make
     /// a message seem to be gone.
     pub fn held(&self, partition: i32) -> Result<Range<u64>> {
-        let ask = |consumer: &BaseConsumer| {
+        let ask = |consumer: &TopicConsumer| {
             offsets_held(consumer.client(), &self.topic, partition, BROKER_TIMEOUT)
         };
         let (one, other) = (ask(&self.consumers[0])?, ask(&self.consumers[1])?);
@@ -95,7 +96,7 @@ impl Readers {
     /// Its further messages would keep the others waiting.
     fn take_first_messages(
         &self,
-        consumer: &BaseConsumer,
+        consumer: &TopicConsumer,
         found: &mut BTreeMap<i32, Fingerprint>,
     ) -> Result<()> {
         let mut wait = TURN;
@@ -138,7 +139,7 @@ impl Readers {
 
 /// The messages of some partitions.
 pub struct Reading<'a> {
-    consumers: &'a [BaseConsumer; 2],
+    consumers: &'a [TopicConsumer; 2],
     agreement: Agreement,
 }
 
@@ -158,6 +159,11 @@ impl<'a> Reading<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// How many connections were lost before the messages that have been given so far.
+    pub fn breaks(&self) -> u64 {
+        self.consumers.iter().map(|it| it.context().count()).sum()
     }
 
     /// A message from either consumer, but rather from the one that is behind.
@@ -194,7 +200,7 @@ impl<'a> Reading<'a> {
 
 /// Where each of these partitions starts, or where it ends.
 pub fn offsets_of(
-    consumer: &BaseConsumer,
+    consumer: &TopicConsumer,
     topic: &str,
     partitions: &[i32],
     which: Offset,

@@ -7,11 +7,12 @@
 use std::time::Duration;
 
 use rdkafka::ClientConfig;
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
 use skewproof_log::{Brokers, Topic as LogTopic};
 use skewproof_query::{SqlError, Topic};
 
+use crate::breaks::{Breaks, TopicConsumer};
 use crate::describe::{TopicError, describe};
 
 /// How long a request to the brokers may take.
@@ -32,7 +33,7 @@ impl Topics {
         &self,
         topic: &Topic,
         settings: &[(&str, &str)],
-    ) -> Result<BaseConsumer, SqlError> {
+    ) -> Result<TopicConsumer, SqlError> {
         let is_own =
             log_prefix_of(&topic.name).is_some_and(|it| Some(it) == self.log_prefix.as_deref());
         if is_own || topic.name.starts_with("__") {
@@ -52,7 +53,9 @@ impl Topics {
         for (name, value) in settings {
             config.set(*name, *value);
         }
-        config.create().map_err(|error| unreadable(topic, error))
+        (config.set_log_level(Breaks::LOG_LEVEL))
+            .create_with_context(Breaks::default())
+            .map_err(|error| unreadable(topic, error))
     }
 
     /// Fails unless a new stream can read the topic now. This blocks for up to a few seconds.
