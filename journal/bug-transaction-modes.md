@@ -1,0 +1,15 @@
+# A transaction's time and mode, and two settings, differ from PostgreSQL's
+
+**How it showed.**
+
+- `now()` moves from statement to statement after a plain `BEGIN`.
+- `SET TRANSACTION READ ONLY; DELETE FROM t` deletes, if there is no `BEGIN`.
+- After its first read, a transaction can be made `READ WRITE` or `READ COMMITTED`. It then reads newer versions. PostgreSQL refuses that with 25001.
+- `SET client_encoding = 'LATIN1'` and `SET quote_all_identifiers = on` are accepted, and ignored.
+
+**The cause.** [The session](../crates/front/postgres/src/session.rs) keeps a transaction's start only with its version, drops a mode when no transaction is open, and adopts any other.
+The two settings are not among [those that change answers](../crates/front/postgres/src/settings.rs).
+
+**The fix.** None yet. Keep the start in the transaction, and refuse the rest.
+
+**The test.** `test_now_is_the_start_of_the_transaction`, `test_a_transaction_keeps_to_its_mode`, `test_a_setting_that_changes_answers_is_obeyed_or_refused` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
