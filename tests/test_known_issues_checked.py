@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from differential.compare import Failure, is_refusal, run
-from harness import eventually, patiently
+from harness import Cluster, eventually, patiently
 from postgres import Postgres
 from stalls import known_issue
 
@@ -76,13 +76,12 @@ def test_a_window_has_postgresqls_rows(ours, theirs, call):
     assert_rows(ask(ours, query), run(theirs, query).rows)
 
 
-def ask_until_kept(connection, query, sign):
-    """The answer once something is kept whose text has `sign`, or else after many askings."""
+def ask_until_kept(connection, query):
+    """The answer once the read is kept, or else after many askings."""
     do(connection, "SET keep_reads = 1")
-    kept = f"SELECT 1 FROM skewproof.kept_reads WHERE state = 'live' AND hidden_view IS NULL AND query LIKE '%{sign}%'"
     for _ in range(300):
         ask(connection, query)
-        if ask(connection, kept).rows:
+        if any(line.startswith("kept") and "(live)" in line for (line,) in ask(connection, f"EXPLAIN {query}").rows):
             break
     return ask(connection, query)
 
@@ -90,7 +89,7 @@ def ask_until_kept(connection, query, sign):
 @known_issue("a kept aggregate tests a condition after it has grouped equal keys")
 def test_a_kept_aggregate_filters_rows_and_not_groups(ours, theirs):
     query = "SELECT count(*) FROM t WHERE scale(n) = 2 GROUP BY n"
-    assert_rows(ask_until_kept(ours, query, "kept#"), run(theirs, query).rows)
+    assert_rows(ask_until_kept(ours, query), run(theirs, query).rows)
 
 
 def make_spans(connection, name):
@@ -106,7 +105,7 @@ def make_spans(connection, name):
 def test_a_kept_read_follows_a_change_to_an_equal_value(ours):
     make_spans(ours, "polled")
     query = "SELECT DATE '2024-01-01' + span FROM polled"
-    ask_until_kept(ours, query, "polled")
+    ask_until_kept(ours, query)
     do(ours, "UPDATE polled_parts SET months = 0, days = 30")
     for _ in range(5):
         assert_rows(ask(ours, query), [("2024-01-31 00:00:00",)])
@@ -227,3 +226,35 @@ def test_a_setting_that_changes_answers_is_obeyed_or_refused(ours, theirs, state
 def test_a_parameter_keeps_its_declared_type(ours, theirs, query, values, oid):
     found, expected = (it.pgconn.exec_params(query.encode(), values, [oid] * len(values)) for it in (ours, theirs))
     assert b"not supported" in found.error_message or found.get_value(0, 0) == expected.get_value(0, 0)
+
+
+@known_issue("a hidden view does not look at a sum that it does not read")
+def test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips(ours):
+    do(
+        ours,
+        "CREATE TABLE huge (k INT, d DOUBLE PRECISION)",
+        "INSERT INTO huge VALUES (1, 1e308), (1, 1e308), (2, 1)",
+        "CREATE MATERIALIZED VIEW sums WITH (on_error = 'skip') AS SELECT k, sum(d) FROM huge GROUP BY k",
+    )
+    assert_rows(ask_until_kept(ours, "SELECT count(*) AS groups, max(k) FROM sums"), [("1", "2")])
+
+
+@known_issue("CASCADE from a table or a stream never asks for FORCE")
+def test_dropping_a_table_spares_the_only_record_of_a_stream(tmp_path):
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 300) as cluster, cluster.connect() as ours:
+        do(
+            ours,
+            "CREATE STREAM visits (k INT) WITH (retention = '1 second')",
+            "CREATE TABLE pages (k INT PRIMARY KEY)",
+            "CREATE MATERIALIZED VIEW history AS SELECT count(*) FROM visits JOIN pages USING (k)",
+            "INSERT INTO pages VALUES (1)",
+        )
+
+        def is_trimmed():
+            do(ours, "INSERT INTO visits VALUES (1)", "DROP MATERIALIZED VIEW IF EXISTS late FORCE")
+            outcome = ask(ours, "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM visits")
+            return isinstance(outcome, Failure) and "trimmed" in outcome.message
+
+        eventually(is_trimmed)
+        ask(ours, "DROP TABLE pages CASCADE")
+        assert ask(ours, "SELECT 1 FROM pg_matviews WHERE matviewname = 'history'").rows
