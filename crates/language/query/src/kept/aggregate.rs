@@ -11,7 +11,7 @@ use super::text::sql;
 use crate::compile::is_liftable;
 use crate::plan::{Query, Source};
 use crate::{
-    Aggregation, Catalog, Expr, Function, GroupedCall, Operator, Row, Selection, SortKey,
+    Aggregation, Catalog, Expr, Function, GroupedCall, OnError, Operator, Row, Selection, SortKey,
     Statement, Type, Value, View, parse, quote_identifier,
 };
 
@@ -167,7 +167,28 @@ impl<'a> KeptAggregate<'a> {
                 _ => None,
             }
         };
-        bound().is_some_and(|bound| bound == self.grouping)
+        !self.may_count_skipped_groups(catalog) && bound().is_some_and(|it| it == self.grouping)
+    }
+
+    /// A view on a view does not look at a sum that it does not read. So it would count a group that
+    /// a plain read skips because that sum has outgrown its type.
+    fn may_count_skipped_groups(&self, catalog: &Catalog) -> bool {
+        let (
+            view,
+            Grouping {
+                conditions,
+                keys,
+                calls,
+            },
+        ) = (&self.asked.rows.view, &self.grouping);
+        let of_calls = (calls.iter()).flat_map(|it| it.filter.iter().chain([&it.argument]));
+        let read = (conditions.iter().chain(keys).chain(of_calls)).flat_map(Expr::columns);
+        let used = Vec::from_iter(read.flat_map(|at| view.outputs[at].columns()));
+        let mut sums = (view.aggregates.iter().zip(view.group_keys..)).filter(|(it, _)| {
+            matches!(it.function, Function::Sum | Function::Avg) && !it.ty.is_integer()
+        });
+        catalog.options(view.id).on_error == OnError::Skip
+            && sums.any(|(_, at)| !used.contains(&at))
     }
 
     /// The read of `view`, which was compiled from [`query`](Self::query), that gives the groups
