@@ -25,7 +25,7 @@ def test_an_ordinary_view_can_be_created_over_a_quiet_key_that_is_too_large_for_
             sizes = cluster.sql("SELECT state_bytes FROM skewproof.workers WHERE view = 'v' AND cells = 1")
             return [0 < size >> 20 < LIMIT_MIB for (size,) in sizes] == [True] * 4
 
-        eventually(is_spread)
+        eventually(is_spread, 30)
         cluster.await_rows("SELECT count(*) FROM v", [(200_000,)])
 
 

@@ -2,25 +2,37 @@
 //!
 //! The control state shows that for most views, and is checked again when the statement is logged. But a
 //! view of a recent range may need a trimmed record whose time lay in the future, and only routers
-//! read what is known of trimmed records. So one of them is asked before the statement is logged.
+//! read what is known of trimmed records. So one of them is asked before the statement is logged,
+//! and the entry has no effect if more has been trimmed by the time that it arrives.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
-use skewproof_control::{ControlState, timing};
+use skewproof_control::{ControlState, Premise, timing};
 use skewproof_net::{Call, Reply};
-use skewproof_query::{SqlError, View};
+use skewproof_query::{Defined, SqlError, View};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::{Client, unavailable};
 
+/// The error of a `DROP` that has had no effect, because it could not be checked for this reason.
+pub(crate) fn undecided(why: String) -> SqlError {
+    unavailable(format!("{why}: add FORCE to drop it all the same"))
+}
+
 impl Client {
-    /// Fails if one of `views`, which are in `state`, may be the only record of some input.
+    /// Fails if a statement, which has been `tried` in `state`, drops a view that may be the only record of
+    /// some input. Otherwise returns the premise under which it must be logged, if it needs one.
     pub(crate) async fn check_droppable(
         &self,
         state: &ControlState,
-        views: &[Arc<View>],
-    ) -> Result<(), SqlError> {
+        tried: &Defined,
+    ) -> Result<Option<Premise>, SqlError> {
+        // Even one that finds nothing to drop now may find a view when it reaches the log.
+        if !(tried.tag.starts_with("DROP") && tried.tag.ends_with("VIEW")) {
+            return Ok(None);
+        }
+        let (views, mut checked) = (&tried.unforced, BTreeSet::new());
         (views.iter()).try_for_each(|view| state.check_rebuildable(view))?;
         for view in views.iter().filter(|view| state.may_be_only_record(view)) {
             if let Err(why) = self.ask_routers(view, state.mark.offset).await? {
@@ -31,8 +43,12 @@ impl Client {
                 );
                 return Err(SqlError::new("55000", message));
             }
+            checked.insert(view.id);
         }
-        Ok(())
+        Ok(Some(Premise::Rebuildable {
+            views: checked,
+            origin: state.new_origin(),
+        }))
     }
 
     /// The first answer that a router gives. They are tried in turn.
@@ -57,9 +73,8 @@ impl Client {
                 Reply::Rebuildable(answer) => return Ok(answer),
                 other if Instant::now() > deadline => {
                     let (name, why) = (&view.name, other.into_error());
-                    return Err(unavailable(format!(
-                        "{why}, so it is not known whether view \"{name}\" could be built again: \
-                         add FORCE to drop it all the same"
+                    return Err(undecided(format!(
+                        "{why}, so it is not known whether view \"{name}\" could be built again"
                     )));
                 }
                 _ => backoff.pause().await,

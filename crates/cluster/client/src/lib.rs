@@ -46,7 +46,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 pub use skewproof_control::Owner;
-use skewproof_control::{Command, ControlState, Lifecycle, Version, timing, try_definition};
+use skewproof_control::{
+    Command, ControlState, Lifecycle, OUTDATED, Premise, Version, timing, try_definition,
+};
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
@@ -269,10 +271,21 @@ impl Client {
     }
 
     async fn command(&self, command: Command) -> Result<Option<Defined>, SqlError> {
+        self.command_if(None, command).await
+    }
+
+    async fn command_if(
+        &self,
+        premise: Option<Premise>,
+        command: Command,
+    ) -> Result<Option<Defined>, SqlError> {
         let unknown = "the control log does not answer, so the statement may yet take effect";
-        timeout(timing::LOG_DEADLINE, self.0.control.command(command))
-            .await
-            .map_err(|_| SqlError::new(OUTCOME_UNKNOWN, unknown))?
+        timeout(
+            timing::LOG_DEADLINE,
+            self.0.control.command_if(premise, command),
+        )
+        .await
+        .map_err(|_| SqlError::new(OUTCOME_UNKNOWN, unknown))?
     }
 
     fn remote<'a>(&'a self, pin: &'a Pin) -> Remote<'a> {
@@ -307,16 +320,26 @@ impl Client {
         sql: &str,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
-        // Trying it here first keeps mistakes out of the log.
-        let state = self.fresh_state().await?;
-        let (catalog, tried) = try_definition(&state.catalog, sql)?;
-        if let Some(author) = &author {
-            (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
-        }
-        self.check_droppable(&state, &tried.unforced).await?;
-        self.check_topic(&tried).await?;
-        submission.begin();
-        let answer = self.command(Command::Define(sql.into(), author)).await;
+        let deadline = Instant::now() + timing::DROP_CHECK_DEADLINE;
+        let answer = loop {
+            // Trying it here first keeps mistakes out of the log.
+            let state = self.fresh_state().await?;
+            let (catalog, tried) = try_definition(&state.catalog, sql)?;
+            if let Some(author) = &author {
+                (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
+            }
+            let premise = self.check_droppable(&state, &tried).await?;
+            self.check_topic(&tried).await?;
+            submission.begin();
+            let command = Command::Define(sql.into(), author.clone());
+            match self.command_if(premise, command).await {
+                Err(refusal) if refusal.code == OUTDATED && Instant::now() > deadline => {
+                    return Err(dropping::undecided(refusal.message));
+                }
+                Err(refusal) if refusal.code == OUTDATED => {}
+                answer => break answer,
+            }
+        };
         if let (Err(_), Some(broken)) = (&answer, self.catalog().broken_by(sql)) {
             // A concurrent definition made this one fail in the log, which left a broken view. The
             // caller gets the error, so the broken view is removed.
@@ -385,7 +408,8 @@ impl Client {
                 Some(false) => {}
                 None => return Err(outcome_unknown(refusal)),
             }
-            (self.command(Command::Discard(view.id)).await).map_err(outcome_unknown)?;
+            let discarding = self.command_if(state.stoppage(view.id), Command::Discard(view.id));
+            discarding.await.map_err(outcome_unknown)?;
             if self.catalog().views().any(|it| it.id == view.id) {
                 return Err(outcome_unknown(refusal));
             }

@@ -12,12 +12,12 @@ use skewproof_hash::Seed;
 use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
-    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Purpose,
-    SnapshotPiece, Version, ViewId, WorkerId,
+    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Premise,
+    Purpose, SnapshotPiece, Version, ViewId, WorkerId,
 };
 
 /// One entry of the control log. Changing its encoding requires a new [`STORED`](crate::STORED)
-/// number.
+/// number. A new variant at the end does not, since it leaves every existing log as it was.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// A coordinator takes the lead. The claim is ignored if another claim or a decision has taken
@@ -41,6 +41,13 @@ pub enum Entry {
     Snapshot(Box<ControlState>),
     /// A part of a snapshot that is too large for one entry.
     SnapshotPiece(SnapshotPiece),
+    /// A command that is refused unless its premise holds. [`Premise::guard`] makes one.
+    Conditional {
+        /// What its author has checked.
+        premise: Premise,
+        /// The encoding of the [`Entry::Command`], as it would be logged by itself.
+        entry: Vec<u8>,
+    },
 }
 
 /// A request that any node may log. Unlike a decision, it needs no leader.

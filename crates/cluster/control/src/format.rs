@@ -21,7 +21,7 @@ pub enum Unreadable {
     #[error("it has format {0:?}, and this build reads format {1}")]
     Format(Option<u8>, u8),
     /// They are not a value of the expected type.
-    #[error("it is malformed: {0}")]
+    #[error("it is malformed, or of a kind that only a later build knows: {0}")]
     Malformed(#[from] postcard::Error),
 }
 

@@ -34,6 +34,7 @@ mod layout;
 mod lifecycle;
 mod node;
 mod owners;
+mod premises;
 mod replacing;
 mod replicas;
 mod retention;
@@ -62,6 +63,7 @@ pub use layout::{
 pub use lifecycle::{Lifecycle, Purpose};
 pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};
+pub use premises::{OUTDATED, Premise};
 pub use retention::{Archiving, Origin, Retention, TrimPoint};
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};

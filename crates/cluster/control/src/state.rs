@@ -35,8 +35,8 @@ use crate::retention::Retention;
 use crate::sharing::Sharing;
 use crate::{
     Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
-    Mark, Member, Migration, Node, Owner, Owners, Position, Version, ViewId, WorkerId,
-    try_definition,
+    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version, ViewId,
+    WorkerId, try_definition,
 };
 
 /// How many recent definitions and drains are remembered, so that a repeat of one can be
@@ -187,6 +187,13 @@ impl ControlState {
         }
         match entry {
             Entry::Command { id, command } => return Some((id, self.execute(id, command)?)),
+            Entry::Conditional { premise, entry } => {
+                let Ok(Entry::Command { id, command }) = STORED.decode(&entry) else {
+                    tracing::error!("control entry {offset} holds no command, and does not count");
+                    return None;
+                };
+                return Some((id, self.execute_if(&premise, id, command)?));
+            }
             Entry::Claim { node, follows } if follows == self.chain => {
                 self.leader = Some((node, offset));
             }
@@ -247,8 +254,7 @@ impl ControlState {
                 Ok(None)
             }
             Command::Define(..) | Command::Drain(_) if self.executed.contains(&id) => {
-                let (_, answer) = self.answers.iter().find(|(command, _)| *command == id)?;
-                answer.clone()
+                self.first_answer(id)?
             }
             Command::Define(sql, author) => {
                 let before = self.catalog.clone();
@@ -286,6 +292,22 @@ impl ControlState {
                 Ok(None)
             }
         })
+    }
+
+    /// Runs a command, or refuses it for good if its premise does not hold.
+    fn execute_if(&mut self, premise: &Premise, id: u64, command: Command) -> Option<Answer> {
+        if self.executed.contains(&id) {
+            return self.first_answer(id);
+        }
+        match self.check_premise(premise, &command) {
+            Ok(()) => self.execute(id, command),
+            Err(refusal) => Some(self.remember(id, Err(refusal))),
+        }
+    }
+
+    fn first_answer(&self, id: u64) -> Option<Answer> {
+        let (_, answer) = self.answers.iter().find(|(command, _)| *command == id)?;
+        Some(answer.clone())
     }
 
     fn remember(&mut self, command: u64, answer: Answer) -> Answer {
@@ -473,7 +495,6 @@ pub(crate) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, boun
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::STORED;
 
     #[test]
     fn a_view_that_cannot_be_applied_keeps_its_name_and_its_id_until_it_is_dropped() {

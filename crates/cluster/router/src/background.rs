@@ -218,8 +218,14 @@ impl Background {
         let (blobs, control) = (self.blobs.clone(), self.control.clone());
         let endpoint = self.endpoint.clone();
         let checking = async move {
-            let state = control.until(|state| state.mark.offset >= offset).await;
-            origin::check(&blobs, &state, view).await
+            loop {
+                let state = control.until(|state| state.mark.offset >= offset).await;
+                let answer = origin::check(&blobs, &state, view).await;
+                // The blobs of an origin that has been left may have been deleted while they were read.
+                if answer.is_ok() || control.state().new_origin() == state.new_origin() {
+                    return answer;
+                }
+            }
         };
         self.checks += 1;
         let job = Job::Check(self.checks % MAX_CHECKS);

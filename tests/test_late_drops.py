@@ -1,10 +1,9 @@
-"""A drop whose append is itself delayed is not checked again in full. See journal/bug-delayed-drop.md."""
+"""A drop whose append is delayed has no effect if what it rests on has changed. See journal/bug-delayed-drop.md."""
 
 import re
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import PATIENCE, Cluster, patiently
-from stalls import known_issue
 from test_dropping import FLAGS, RECENT, await_refusal, reroute, use_and_suspend
 from test_late_gateways import Relay, catch_up, names
 
@@ -26,7 +25,6 @@ class Discards(Relay):
             pass
 
 
-@known_issue("the log cannot tell that a ranged view needs a trimmed record")
 def test_a_delayed_drop_spares_a_ranged_view_that_has_become_the_only_record(tmp_path):
     with Cluster(tmp_path, *FLAGS, workers=1) as cluster, ThreadPoolExecutor() as pool:
         cluster.sql("CREATE STREAM s (at TIMESTAMPTZ) WITH (retention = '2 seconds')")
@@ -42,7 +40,6 @@ def test_a_delayed_drop_spares_a_ranged_view_that_has_become_the_only_record(tmp
         assert "recent" in names(cluster)
 
 
-@known_issue("the log cannot tell that a suspended view has been resumed and used")
 def test_the_delayed_removal_of_a_refused_view_spares_it_once_it_has_been_used(tmp_path):
     with Cluster(tmp_path, *FLAGS, workers=1) as cluster, ThreadPoolExecutor() as pool:
         cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW source WITH (memory_limit = '1 GB') AS SELECT k FROM s")

@@ -1,0 +1,99 @@
+//! Commands that take effect only if what their author has checked is still so.
+//!
+//! A gateway knows more than the control state does: what times the trimmed records had, and whether a
+//! view was ever live. But its append may be delayed for any length of time, and cannot be taken back.
+//! So the entry names the part of the state on which the gateway's finding rests, and every node
+//! compares that with the state at the entry's place in the log.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::SqlError;
+
+use crate::{Command, ControlState, Entry, STORED, Version, ViewId, try_definition};
+
+/// The code of the answer to a command whose premise no longer held. It has had no effect.
+pub const OUTDATED: &str = "40001";
+
+/// What must still be so when a command is applied.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Premise {
+    /// Of the views that a `DROP` removes without `FORCE`, any that may be the only record of some input
+    /// is one that has been checked, and no more input has been given up since.
+    Rebuildable {
+        /// The views that a router has found could be built again.
+        views: BTreeSet<ViewId>,
+        /// The value of [`ControlState::new_origin`] before the router was asked.
+        origin: Option<Version>,
+    },
+    /// What kept `view` from being read has done so ever since.
+    Stopped {
+        /// The view that is to be discarded.
+        view: ViewId,
+        /// The deployment that was suspended or had failed: the view's own, or one that it reads.
+        cause: ViewId,
+        /// That one's [`emptied_at`](crate::Deployment::emptied_at), which changes when it is resumed.
+        since: u64,
+    },
+}
+
+impl Premise {
+    /// The entry that runs `command`, which is a definition or a discard, under this premise.
+    pub fn guard(self, id: u64, command: Command) -> Entry {
+        let entry = STORED.encode(&Entry::Command { id, command }).into();
+        Entry::Conditional {
+            premise: self,
+            entry,
+        }
+    }
+}
+
+impl ControlState {
+    /// The version of the origin for a view that is defined now.
+    pub fn new_origin(&self) -> Option<Version> {
+        (self.retention.origin_for(None)).map(|origin| origin.point.version)
+    }
+
+    /// The premise that `view` stays stopped as it is now, if it is.
+    pub fn stoppage(&self, view: ViewId) -> Option<Premise> {
+        let (cause, since) = self.stopping(view).next()?;
+        Some(Premise::Stopped { view, cause, since })
+    }
+
+    /// The deployments that `view` needs and that are suspended or have failed, each with since when.
+    fn stopping(&self, view: ViewId) -> impl Iterator<Item = (ViewId, u64)> {
+        let provider = self.provider(view);
+        let sources = (provider.into_iter()).flat_map(|it| self.layout.all_sources(it));
+        (provider.into_iter().chain(sources))
+            .filter(|it| !it.lifecycle.is_active())
+            .map(|it| (it.view.id, it.emptied_at))
+    }
+
+    pub(crate) fn check_premise(
+        &self,
+        premise: &Premise,
+        command: &Command,
+    ) -> Result<(), SqlError> {
+        let why = match (premise, command) {
+            (Premise::Rebuildable { views, origin }, Command::Define(sql, _)) => {
+                let is_checked = |view| views.contains(&view) && *origin == self.new_origin();
+                // A statement that fails anyway gives its own error.
+                let defined = try_definition(&self.catalog, sql).map(|(_, defined)| defined);
+                let unforced = defined.map(|it| it.unforced).unwrap_or_default();
+                let mut at_risk = unforced.iter().filter(|it| self.may_be_only_record(it));
+                (at_risk.find(|it| !is_checked(it.id))).map(|view| {
+                    let name = &view.name;
+                    format!("input of view \"{name}\" was trimmed while the statement was logged")
+                })
+            }
+            (Premise::Rebuildable { .. }, _) => None,
+            (Premise::Stopped { view, cause, since }, _) => {
+                let exists = self.catalog.views().any(|it| it.id == *view);
+                let is_stopped = self.stopping(*view).any(|it| it == (*cause, *since));
+                (exists && !is_stopped)
+                    .then(|| "the view could not be built, but has since been resumed".into())
+            }
+        };
+        why.map_or(Ok(()), |why| Err(SqlError::new(OUTDATED, why)))
+    }
+}
