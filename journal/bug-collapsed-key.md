@@ -45,7 +45,19 @@ and the leader waits as long for it to arrive.
 **The cost.** A view that is too large may be built up to four times before it is suspended, and the suspension may come 2 s later. While a view that has been live is built again, it is lagging,
 so its streams' input is refused if they have no other view. No format has changed.
 
+## A view that had only just been spread was suspended
+
+**How it showed.** One large request on a hot key started a migration, and also took the old cell past its worker's limit just as the new cells took over. The view was suspended, although it needed a third of each worker. That happened in about one run in fifteen.
+
+**The cause.** The leader compared other plans with the one in force. That was already the good one, so none was emptier.
+
+**The fix.** If the leader hears of the overflow within 5 s of a hand-over, it is enough that the workers together have room for the sampled rows. The view is then built again, which counts among its three attempts.
+
+**The test.** The race cannot be forced on real processes, so the test in [`overflows.rs`](../crates/cluster/coordinator/src/overflows.rs) covers the decision alone.
+
+**The cost.** Rows that no plan can divide may be built once more before their view is suspended.
+
 ## What remains
 
-No plan can divide rows that agree on every variable of the join. A view whose history has many large keys, one after another, may use up its three attempts, and then needs `RESUME` or another `CREATE`.
+No plan can divide rows that agree on every variable of the join. A leader that takes over between a hand-over and the overflow does not know of the hand-over. A view whose history has many large keys, one after another, may use up its three attempts, and then needs `RESUME` or another `CREATE`.
 A value that is split for its stored rows alone is listed for a few seconds as a heavy hitter named `(unknown)`.

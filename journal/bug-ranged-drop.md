@@ -15,4 +15,4 @@ The leader uses the old check too, to [suspend a slow shared view early](../crat
 
 **The cost.** The format of messages is 17; nothing stored has changed. Such a `DROP` needs a router and the checkpoint store. Without them it fails with 57P03 after 30 to 40 s. `FORCE` needs neither.
 
-**What remains.** The router's answer is not checked again if [the statement is delayed](bug-delayed-drop.md) on its way to the log.
+A statement that is [delayed](bug-delayed-drop.md) on its way to the log is checked again.

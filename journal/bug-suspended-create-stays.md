@@ -25,4 +25,4 @@ If the follower has had to skip to a snapshot, and so cannot tell, the view stay
 
 **The cost.** Each follower keeps the ids of the views that it has seen created. No format has changed.
 
-**What remains.** A clean-up that is [itself delayed](bug-delayed-drop.md) drops a view that has since been resumed and suspended again.
+A clean-up that is [itself delayed](bug-delayed-drop.md) has no effect on a view that has since been resumed.

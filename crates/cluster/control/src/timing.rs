@@ -118,6 +118,8 @@ pub const STORED_SAMPLES_AWAITED_FOR: Duration = Duration::from_secs(10);
 /// A worker that is just over its memory limit waits this long for a cell's first sample before it drops
 /// that cell. The leader then waits as long for the sample to arrive.
 pub const LAST_SAMPLE_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// An overflow that is heard of this soon after a hand-over may be that of a cell which was replaced.
+pub const OLD_CELLS_BLAMED_FOR: Duration = Duration::from_secs(5);
 /// For this long, overfilling a worker counts against a view's chances of being built again.
 pub const OVERFLOWS_COUNTED_FOR: Duration = Duration::from_secs(600);
 /// A coordinator keeps a sample that is not repeated for at least this long.

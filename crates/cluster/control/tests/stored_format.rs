@@ -2,6 +2,7 @@
 //!
 //! The encoding does not describe itself. After a field or a variant has been added, removed or
 //! moved, an old log would decode to something else. The format's number must therefore change too.
+//! Only a new variant at the end of its enum is harmless.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -24,7 +24,7 @@ use crate::builds::Extent;
 use crate::gauges::Gauges;
 use crate::laggards::Laggards;
 use crate::liveness::Liveness;
-use crate::overflows::{Overflows, Remedy};
+use crate::overflows::{Outlook, Overflows, Remedy};
 use crate::placement::CellCounts;
 use crate::reshape_delay::ReshapeDelay;
 use crate::stored::StoredSamples;
@@ -144,11 +144,17 @@ impl ViewController {
         let mut dropped = grid.cells.iter().filter(|cell| is_full(cell.worker));
         let is_sampled = dropped.any(|cell| self.stored.has(cell.id));
         let workers = CellCounts::new(layout, &Suspects::new(layout, liveness)).workers();
-        let fits = || {
+        let outlook = || {
             self.stored.tell(&mut self.planner, grid);
-            workers > 1 && self.planner.would_fit_if_rebuilt(workers)
+            if workers > 1 && self.planner.would_fit_if_rebuilt(workers) {
+                Outlook::BetterPlan
+            } else if (1..=workers).contains(&self.planner.workers_for_memory()) {
+                Outlook::EnoughRoom
+            } else {
+                Outlook::NoRoom
+            }
         };
-        let remedy = (self.overflows).judge(grid.id, liveness.now, is_sampled, fits);
+        let remedy = (self.overflows).judge(grid.id, liveness.now, is_sampled, outlook);
         if remedy == Remedy::Rebuild {
             self.width.widen(workers);
         }
@@ -335,6 +341,9 @@ impl ViewController {
         match ending.last()? {
             Change::FinishBuild { .. } => {
                 self.retry_pause = Duration::ZERO;
+                if deployment.serving().is_some() {
+                    self.overflows.note_hand_over(liveness.now);
+                }
                 if let Lifecycle::Recovering(_) = deployment.lifecycle {
                     self.next_planning = liveness.now + timing::PLANNING_PAUSE_AFTER_RECOVERY;
                 }

@@ -24,27 +24,49 @@ pub enum Remedy {
 
 /// One view's recent overflows. Each is known by its grid, since a decision may have to be made twice.
 #[derive(Default)]
-pub struct Overflows(BTreeMap<GridId, Duration>);
+pub struct Overflows {
+    heard_at: BTreeMap<GridId, Duration>,
+    /// When new cells last took over from old ones.
+    handed_over_at: Option<Duration>,
+}
+
+/// What the samples of a view's cells show.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outlook {
+    /// Another plan would fit, and is clearly emptier than the one in force.
+    BetterPlan,
+    /// There is no such plan, but the workers together have room for the rows.
+    EnoughRoom,
+    NoRoom,
+}
 
 impl Overflows {
-    /// The remedy for the overflow of `grid`. `fits` says whether the samples show a plan that would fit.
+    pub fn note_hand_over(&mut self, now: Duration) {
+        self.handed_over_at = Some(now);
+    }
+
+    /// The remedy for the overflow of `grid`.
     pub fn judge(
         &mut self,
         grid: GridId,
         now: Duration,
         is_sampled: bool,
-        fits: impl FnOnce() -> bool,
+        outlook: impl FnOnce() -> Outlook,
     ) -> Remedy {
-        (self.0).retain(|_, at| now < *at + timing::OVERFLOWS_COUNTED_FOR);
-        let since = *self.0.entry(grid).or_insert(now);
-        if self.0.len() > MAX_REBUILDS {
-            Remedy::Suspend
+        (self.heard_at).retain(|_, at| now < *at + timing::OVERFLOWS_COUNTED_FOR);
+        let since = *self.heard_at.entry(grid).or_insert(now);
+        if self.heard_at.len() > MAX_REBUILDS {
+            return Remedy::Suspend;
         } else if !is_sampled && now < since + timing::LAST_SAMPLE_AWAITED_FOR {
-            Remedy::Wait
-        } else if fits() {
-            Remedy::Rebuild
-        } else {
-            Remedy::Suspend
+            return Remedy::Wait;
+        }
+        // The plan in force may already be the better one, and a cell of the last have filled the worker.
+        let may_be_old_cell =
+            (self.handed_over_at).is_some_and(|at| since < at + timing::OLD_CELLS_BLAMED_FOR);
+        match outlook() {
+            Outlook::BetterPlan => Remedy::Rebuild,
+            Outlook::EnoughRoom if may_be_old_cell => Remedy::Rebuild,
+            Outlook::EnoughRoom | Outlook::NoRoom => Remedy::Suspend,
         }
     }
 }
@@ -57,7 +79,7 @@ mod tests {
     fn a_view_that_keeps_overflowing_is_suspended_whatever_is_predicted() {
         use Remedy::*;
         let mut overflows = Overflows::default();
-        let mut judge = |grid, now| overflows.judge(grid, now, true, || true);
+        let mut judge = |grid, now| overflows.judge(grid, now, true, || Outlook::BetterPlan);
         let remedies = [1, 1, 2, 3, 4].map(|grid| judge(grid, Duration::ZERO));
         assert_eq!(remedies, [Rebuild, Rebuild, Rebuild, Rebuild, Suspend]);
         assert_eq!(judge(5, timing::OVERFLOWS_COUNTED_FOR), Rebuild);
@@ -66,8 +88,21 @@ mod tests {
     #[test]
     fn a_sample_is_awaited_only_for_a_while() {
         let mut overflows = Overflows::default();
-        let mut judge = |now| overflows.judge(1, now, false, || false);
+        let mut judge = |now| overflows.judge(1, now, false, || Outlook::NoRoom);
         assert_eq!(judge(Duration::ZERO), Remedy::Wait);
         assert_eq!(judge(timing::LAST_SAMPLE_AWAITED_FOR), Remedy::Suspend);
+    }
+
+    #[test]
+    fn a_view_that_has_only_just_been_spread_is_not_suspended_for_its_old_cell() {
+        let judge = |now, outlook| {
+            let mut overflows = Overflows::default();
+            overflows.note_hand_over(Duration::ZERO);
+            overflows.judge(1, now, true, || outlook)
+        };
+        let later = timing::OLD_CELLS_BLAMED_FOR;
+        assert_eq!(judge(Duration::ZERO, Outlook::EnoughRoom), Remedy::Rebuild);
+        assert_eq!(judge(Duration::ZERO, Outlook::NoRoom), Remedy::Suspend);
+        assert_eq!(judge(later, Outlook::EnoughRoom), Remedy::Suspend);
     }
 }
