@@ -55,3 +55,21 @@ def test_the_delayed_removal_of_a_refused_view_spares_it_once_it_has_been_used(t
         wait([creating])
         catch_up(cluster)
         assert "v" in names(cluster)
+
+
+def test_a_routers_answer_does_not_hold_for_input_that_is_trimmed_after_it(tmp_path):
+    with Cluster(tmp_path, *FLAGS, workers=1) as cluster, ThreadPoolExecutor() as pool:
+        cluster.sql("CREATE STREAM s (at TIMESTAMPTZ) WITH (retention = '2 seconds')")
+        cluster.sql(f"CREATE MATERIALIZED VIEW recent AS {RECENT}")
+        await_refusal(cluster, "SELECT count(*) FROM s")
+        relay = reroute(cluster, Relay)
+        with relay.server:
+            with relay.holding(b"DROP MATERIALIZED VIEW recent"):
+                dropping = pool.submit(cluster.sql, "DROP MATERIALIZED VIEW recent", gateway=1)
+                assert relay.is_holding.wait(PATIENCE)
+                patiently(lambda: cluster.sql("INSERT INTO s VALUES ('2999-01-01')"))
+                await_refusal(cluster, RECENT)
+            # On a slow machine, the gateway gives up waiting for the log.
+            assert dropping.exception().sqlstate in ("55000", "08007")
+            catch_up(cluster)
+        assert "recent" in names(cluster)
