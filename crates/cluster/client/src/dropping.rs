@@ -29,12 +29,12 @@ impl Client {
         tried: &Defined,
     ) -> Result<Option<Premise>, SqlError> {
         // Even one that finds nothing to drop now may find a view when it reaches the log.
-        if !(tried.tag.starts_with("DROP") && tried.tag.ends_with("VIEW")) {
+        if !tried.tag.starts_with("DROP") {
             return Ok(None);
         }
         let (views, mut checked) = (&tried.unforced, BTreeSet::new());
         (views.iter()).try_for_each(|view| state.check_rebuildable(view))?;
-        for view in views.iter().filter(|view| state.may_be_only_record(view)) {
+        for view in state.views_at_risk(tried) {
             if let Err(why) = self.ask_routers(view, state.mark.offset).await? {
                 let name = &view.name;
                 let message = format!(

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::SqlError;
+use skewproof_query::{Defined, SqlError, Stream, View};
 
 use crate::{Command, ControlState, Entry, STORED, Version, ViewId, try_definition};
 
@@ -54,6 +54,20 @@ impl ControlState {
         (self.retention.origin_for(None)).map(|origin| origin.point.version)
     }
 
+    /// The views that a statement drops without `FORCE`, and that may be the only record of input
+    /// which it does not drop.
+    pub fn views_at_risk<'a>(&'a self, defined: &'a Defined) -> impl Iterator<Item = &'a View> {
+        let is_bereft = |it: &Stream| {
+            it.retention_micros.is_some()
+                && self.retention.has_passed(it.id)
+                && !defined.dropped.contains(&it.id)
+        };
+        let cascaded =
+            (defined.cascaded.iter()).filter(move |it| it.logged_streams().any(is_bereft));
+        let views = defined.unforced.iter().chain(cascaded).map(|it| &**it);
+        views.filter(|it| self.may_be_only_record(it))
+    }
+
     /// The premise that `view` stays stopped as it is now, if it is.
     pub fn stoppage(&self, view: ViewId) -> Option<Premise> {
         let (cause, since) = self.stopping(view).next()?;
@@ -79,8 +93,8 @@ impl ControlState {
                 let is_checked = |view| views.contains(&view) && *origin == self.new_origin();
                 // A statement that fails anyway gives its own error.
                 let defined = try_definition(&self.catalog, sql).map(|(_, defined)| defined);
-                let unforced = defined.map(|it| it.unforced).unwrap_or_default();
-                let mut at_risk = unforced.iter().filter(|it| self.may_be_only_record(it));
+                let defined = defined.unwrap_or_default();
+                let mut at_risk = self.views_at_risk(&defined);
                 (at_risk.find(|it| !is_checked(it.id))).map(|view| {
                     let name = &view.name;
                     format!("input of view \"{name}\" was trimmed while the statement was logged")

@@ -268,7 +268,7 @@ fn drop(parser: &mut Parser, kind: Kind) -> Result<Definition, SqlError> {
         .map(syntax::relation_name)
         .collect::<Result<_, _>>()?;
     let cascade = !parse_word(parser, "RESTRICT") && parse_word(parser, "CASCADE");
-    let force = kind.is_view() && parse_word(parser, "FORCE");
+    let force = parse_word(parser, "FORCE");
     Ok(Definition::Drop {
         kind,
         names,

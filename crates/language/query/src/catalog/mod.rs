@@ -62,6 +62,9 @@ pub struct Defined {
     pub dropped: Vec<u64>,
     /// Those views among them that may be dropped only if they could be built again.
     pub unforced: Vec<Arc<View>>,
+    /// The views that go with a stream or a table, unless it was forced. They too may be the only record
+    /// of a stream that stays. Old logs have drops that ignore that, so it is checked before logging.
+    pub cascaded: Vec<Arc<View>>,
     /// The id of the [`Replacement`] that it began.
     pub replacement: Option<u64>,
 }
@@ -389,9 +392,11 @@ impl Catalog {
             } => {
                 defined.tag = format!("DROP {kind}").to_uppercase();
                 let doomed = self.doomed(kind, &names, if_exists, cascade)?;
-                let needs_force =
-                    |it: &&Arc<View>| kind.is_view() && !force && doomed.contains(&it.id);
-                defined.unforced = self.views().filter(needs_force).cloned().collect();
+                let unforced = self.views().filter(|it| !force && doomed.contains(&it.id));
+                match kind.is_view() {
+                    true => defined.unforced = unforced.cloned().collect(),
+                    false => defined.cascaded = unforced.cloned().collect(),
+                }
                 self.streams
                     .retain(|_, stream| !doomed.contains(&stream.id));
                 self.views.retain(|_, view| !doomed.contains(&view.id));
