@@ -21,6 +21,11 @@ In the case above the subscriber now gets 624 versions in 25 s, and the gateway 
 [`distinct.rs`](../crates/engine/serve/tests/reads/distinct.rs) limits the bytes that cells send. [`random.rs`](../crates/engine/serve/tests/reads/random.rs) checks every version
 against a model under deletions, expiry, heavy keys, failing expressions, migrations and lost messages, with even the smallest groups kept.
 
+That file also tests the limit of 54000, at 5,000 values. The model's in-place repartitions split values that its rows really have: they used to be given integers in place of fingerprints.
+
+**Checked again.** A router counted a group that it keeps merged as no work, so one step could finish any number of them, though a percentile goes through all its values.
+Each now counts as the values that it goes through, and at least one ([`merger_tests.rs`](../crates/engine/derive/src/merger_tests.rs)).
+
 **The cost.** Messages have format 17. Nothing stored has changed.
 
 - Kept shares take a worker's memory, which is not charged to the view. That is nearly nothing for one `COUNT(DISTINCT)` whose values the plan confines, if rows cannot leave.
@@ -30,5 +35,6 @@ against a model under deletions, expiry, heavy keys, failing expressions, migrat
 **What is left.**
 
 - Values that may lie in several cells are held twice by the gateway, at about 160 bytes each, for each different subscription. Only an exchange among workers would avoid that.
+  The limit of 20 million is for each subscription, and is checked once a round's answers have come. The expected failure is in [`test_known_issues_distinct.py`](../tests/test_known_issues_distinct.py).
 - Each different subscription keeps its own shares. One lane has room in each cell for 64 MiB of them, or for at least two subscriptions to every group if that is more. Beyond it a group is gathered again as before.
 - A new subscription, and one whose cells are replaced, reads those cells' values once.

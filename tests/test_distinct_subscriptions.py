@@ -11,16 +11,12 @@ def load(cluster, values, step=500_000):
 
 
 def cpu_for_four_records(cluster, subscriber, values):
-    """The least of several measurements, since a checkpoint or a migration may add its own time to some."""
     eventually(lambda: subscriber.rows_from(0) == [(values,)])
-    times = []
-    for first in range(values, values + 32, 4):
-        before = cpu_seconds(cluster)
-        for n in range(first, first + 4):
-            cluster.produce("hits", "p", n, csv("request", [n]), CSV)
-            eventually(lambda: subscriber.rows_from(0) == [(n + 1,)])
-        times.append(cpu_seconds(cluster) - before)
-    return min(times)
+    before = cpu_seconds(cluster)
+    for n in range(values, values + 4):
+        cluster.produce("hits", "p", n, csv("request", [n]), CSV)
+        eventually(lambda: subscriber.rows_from(0) == [(n + 1,)])
+    return cpu_seconds(cluster) - before
 
 
 def test_a_new_record_costs_a_subscribed_distinct_count_little(tmp_path):

@@ -6,19 +6,12 @@ from collections import Counter
 from urllib.parse import quote, urlsplit
 
 import psycopg
-import pytest
 
 from harness import CSV, PATIENCE, Cluster, eventually
 from stalls import csv, memory_mib
 
 GROUPS = 50_000
 BUDGET_MIB = 256
-
-
-@pytest.fixture(autouse=True)
-def freed_memory_is_given_back(monkeypatch):
-    """Otherwise a gateway keeps it for a minute, and even a single subscriber seems to take most of the budget."""
-    monkeypatch.setenv("MIMALLOC_PURGE_DELAY", "0")
 
 
 def create_view(cluster):
@@ -65,7 +58,6 @@ def wake(reader, last_cpu):
     return reader.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE).decode()
 
 
-@pytest.mark.alone
 def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
         create_view(cluster)
@@ -74,7 +66,6 @@ def test_subscribers_that_stop_reading_take_little_of_a_gateways_memory(tmp_path
         assert any(wake(reader, 29) == "53200" for reader in readers)
 
 
-@pytest.mark.alone
 def test_so_do_subscribers_to_events(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster, contextlib.ExitStack() as stack:
         create_view(cluster)

@@ -1,6 +1,8 @@
 //! The process's allocator, and how soon it gives memory back.
 
+use std::convert::Infallible;
 use std::ffi::{c_int, c_long};
+use std::time::Duration;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -10,11 +12,16 @@ const PURGE_DELAY: c_int = 15;
 /// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
 /// rows at each one.
 const KEPT_MILLISECONDS: c_long = 60_000;
+/// A gateway keeps no freed memory while the backlogs of its slow readers take more than this.
+const BACKLOG_MARK_BYTES: usize = 8 << 20;
+/// How often it looks at them, and so how long it then keeps what is freed.
+const BACKLOG_CHECK: Duration = Duration::from_millis(50);
 
 #[allow(unsafe_code)]
 // SAFETY: these are mimalloc's declarations, and it ignores an option that it does not know.
 unsafe extern "C" {
     safe fn mi_option_set_default(option: c_int, value: c_long);
+    safe fn mi_collect(force: bool);
     #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;
 }
@@ -23,6 +30,18 @@ unsafe extern "C" {
 /// after a second, and each page must be faulted in and cleared again.
 pub fn keep_freed_memory() {
     mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
+}
+
+/// Gives freed memory back whenever `backlog_bytes` is over a mark. Backlogs are built up and discarded in
+/// bursts, and a minute's worth of that would take much more than their limits allow.
+pub async fn give_back_beside_backlogs(backlog_bytes: impl Fn() -> usize) -> Infallible {
+    loop {
+        tokio::time::sleep(BACKLOG_CHECK).await;
+        if backlog_bytes() > BACKLOG_MARK_BYTES {
+            // This fails only if the process is stopping.
+            let _ = tokio::task::spawn_blocking(|| mi_collect(true)).await;
+        }
+    }
 }
 
 #[cfg(test)]

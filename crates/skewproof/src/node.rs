@@ -337,6 +337,10 @@ async fn play(args: &Args) -> Result<()> {
             let topics = args.source_topics()?;
             skewproof_connectors::check_new_topics(&client, topics.clone());
             let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
+            let served = client.clone();
+            tokio::spawn(crate::allocator::give_back_beside_backlogs(move || {
+                served.slow_readers_bytes()
+            }));
             tokio::select! {
                 outcome = tokio::spawn(copying) => outcome??,
                 outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,

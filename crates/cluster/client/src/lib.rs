@@ -478,6 +478,11 @@ impl Client {
         self.subscribe_to(None).await
     }
 
+    /// About the memory that the backlogs of this client's slow subscribers take.
+    pub fn slow_readers_bytes(&self) -> usize {
+        self.0.slow_readers.bytes()
+    }
+
     async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
         let not_before = self.fresh_state().await?.head();
         let (subscriber, subscription) =

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use skewproof_aggregate::{Group, Partial, RunningPartial, add_value, remove_value};
 use skewproof_hypercube::CellIndex;
-use skewproof_query::{Value, View};
+use skewproof_query::{Argument, Function, Value, View};
 
 use crate::protocol::part_bytes;
 
@@ -19,15 +19,23 @@ pub(crate) struct LargeGroup {
     pub merged: Group,
     /// About how much memory the parts and their values take.
     pub bytes: usize,
+    /// For each percentile, which of the merged group's sets of values it reads.
+    percentiles: Vec<usize>,
 }
 
 impl LargeGroup {
     pub fn new(view: &View) -> Self {
+        let percentiles =
+            (view.aggregates.iter()).filter_map(|it| match (&it.function, &it.argument) {
+                (Function::Percentile(_), Argument::Distinct(key)) => Some(key - view.group_keys),
+                _ => None,
+            });
         Self {
             parts: BTreeMap::new(),
             total: RunningPartial::new(view, true),
             merged: Group::empty(view),
             bytes: 0,
+            percentiles: percentiles.collect(),
         }
     }
 
@@ -55,6 +63,13 @@ impl LargeGroup {
             }
             self.parts.insert(name, new);
         }
+    }
+
+    /// How many parts and values it takes to settle and finish it, which is at least one. A count
+    /// needs none of its values, but a percentile goes through them all.
+    pub fn work(&self) -> usize {
+        let walked = (self.percentiles.iter()).map(|&at| self.merged.distinct[at].len());
+        (walked.sum::<usize>() + self.total.unmerged()).max(1)
     }
 
     pub fn settle(&mut self) {

@@ -70,7 +70,7 @@ impl Merger {
     }
 
     /// Replaces what the cell at this index contributes to a group. Later calls win. Returns how many
-    /// parts it had to look at, which is all of the group's at the first call in a version.
+    /// parts it had to look at, which may be all of the group's at the first call in a version.
     pub fn update(&mut self, derivation: &Derivation, cell: CellIndex, part: Part) -> usize {
         let Part {
             mut key, partial, ..
@@ -85,7 +85,7 @@ impl Merger {
         self.bytes += bytes;
         let mut work = 1;
         if !std::mem::replace(&mut parts.is_changed, true) {
-            work += parts.list.len();
+            work += parts.work();
             let before = parts.finish(derivation, &key, self.on_error);
             self.changed.push((key.into(), before));
         }
@@ -134,7 +134,7 @@ impl Merger {
     }
 
     /// Completes changed groups until they have had `limit` parts, and shows each with what it
-    /// contributed before. A group of a ranking or a distinct count can have thousands.
+    /// contributed before. A group of a ranking or a percentile can have thousands.
     fn settle(
         &mut self,
         limit: usize,
@@ -150,7 +150,7 @@ impl Merger {
             let Some(parts) = self.groups.get_mut(&key) else {
                 continue;
             };
-            work += parts.list.len();
+            work += parts.work();
             self.bytes -= parts.bytes;
             parts.settle(&key);
             self.bytes += parts.bytes;
@@ -167,6 +167,11 @@ impl Merger {
 }
 
 impl Parts {
+    /// How many parts or values it takes to finish the group.
+    fn work(&self) -> usize {
+        (self.large.as_deref()).map_or(self.list.len(), LargeGroup::work)
+    }
+
     /// Keeps the last replacement of each part, and drops the parts that have gone.
     fn settle(&mut self, key: &[Value]) {
         self.is_changed = false;

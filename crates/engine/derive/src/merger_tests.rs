@@ -9,13 +9,16 @@ use crate::{Derivation, Merger, Part};
 const GROUPS: i64 = 30;
 const PARTS: i64 = 100;
 
-#[test]
-fn groups_with_many_parts_are_finished_a_few_at_a_time() {
+/// Adds two parts to each of some groups that have many. Checks the work that the first takes, and in how
+/// many steps of `limit` the groups are then finished.
+fn assert_steps(aggregate: &str, first_work: i64, limit: i64, expected_steps: i64) {
     let mut catalog = Catalog::default();
-    let schema = "CREATE STREAM s (k INT, x INT);
-        CREATE MATERIALIZED VIEW apart AS SELECT k, count(DISTINCT x) AS n FROM s GROUP BY k;
-        CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM apart";
-    catalog.apply_all(schema).expect("it is valid");
+    let schema = format!(
+        "CREATE STREAM s (k INT, x INT);
+        CREATE MATERIALIZED VIEW apart AS SELECT k, {aggregate} AS n FROM s GROUP BY k;
+        CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM apart"
+    );
+    catalog.apply_all(&schema).expect("it is valid");
     let [source, dependent] = ["apart", "total"].map(|it| catalog.view(it).expect("it is defined"));
     let derivation = Derivation::new(source, Program::new(dependent.clone()));
     let mut merger = Merger::new(&derivation, 0, OnError::Fail);
@@ -37,9 +40,24 @@ fn groups_with_many_parts_are_finished_a_few_at_a_time() {
     while merger.skip_changes(usize::MAX) {}
 
     for k in 0..GROUPS {
-        assert_eq!(add(&mut merger, k, -1), PARTS + 1);
+        assert_eq!(add(&mut merger, k, -1), first_work);
         assert_eq!(add(&mut merger, k, -2), 1);
     }
-    let steps = std::iter::from_fn(|| merger.take_changes(&derivation, 3 * PARTS as usize));
-    assert_eq!(steps.count() as i64, GROUPS / 3);
+    let steps = std::iter::from_fn(|| merger.take_changes(&derivation, limit as usize));
+    assert_eq!(steps.count() as i64, expected_steps);
+}
+
+#[test]
+fn groups_with_many_parts_are_finished_a_few_at_a_time() {
+    assert_steps(
+        "approx_percentile(x, 0.5)",
+        PARTS + 1,
+        3 * PARTS,
+        GROUPS / 3,
+    );
+}
+
+#[test]
+fn a_distinct_count_that_is_kept_merged_counts_as_one_part() {
+    assert_steps("count(DISTINCT x)", 2, 3, GROUPS / 3);
 }

@@ -90,6 +90,11 @@ impl<K: Ord> RunningPartial<K> {
         self.extremes.iter().map(BTreeMap::len).sum::<usize>() + self.unusual.len()
     }
 
+    /// How many partials [`Self::total`] must merge one by one.
+    pub fn unmerged(&self) -> usize {
+        self.unusual.len()
+    }
+
     /// The merge of the partials that it has now.
     pub fn total(&self) -> Partial {
         let mut total = self.ordinary.clone();

@@ -32,6 +32,11 @@ pub(super) struct Backlog {
 }
 
 impl Backlogs {
+    /// About the memory that they take together.
+    pub fn bytes(&self) -> usize {
+        lock(&self.by_reader).values().map(|it| it.bytes).sum()
+    }
+
     pub(super) fn new_id(&self) -> u64 {
         self.last_id.fetch_add(1, Ordering::Relaxed)
     }

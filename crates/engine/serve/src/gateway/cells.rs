@@ -6,7 +6,7 @@ use std::time::Duration;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{OnError, SqlError};
 
-use crate::{Request, Response};
+use crate::{MAX_ROWS, Request, Response};
 
 /// One view's cells at one version.
 pub trait Cells: Sync {
@@ -29,6 +29,12 @@ pub trait Cells: Sync {
 
     /// Reads a clock that never goes back. It only divides time, and no answer depends on it.
     fn clock(&self) -> Duration;
+
+    /// The most distinct values that one search may hold of groups that span cells. Only tests need
+    /// other than the default.
+    fn max_listed_values(&self) -> usize {
+        MAX_ROWS
+    }
 
     /// Sends the requests at once, to be answered at this version or the later one held. If the
     /// round trip fails or is cancelled, any of them may have arrived, or may still arrive.

@@ -9,7 +9,7 @@ use crate::{Map, values_bytes};
 pub(crate) type Changes = Vec<(Row, i64)>;
 
 /// Leaves each row that changes at all once, in order, with removals first.
-pub(crate) fn net(mut changes: Changes) -> Changes {
+pub(crate) fn net<R: Ord>(mut changes: Vec<(R, i64)>) -> Vec<(R, i64)> {
     changes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     changes.dedup_by(|later, kept| {
         let is_same = later.0 == kept.0;
@@ -32,29 +32,18 @@ pub(crate) fn change_bytes(row: &Row) -> usize {
 #[derive(Debug, Default)]
 pub(crate) struct Bag {
     copies: Map<Row, i64>,
-    bytes: usize,
 }
 
 impl Bag {
-    pub fn is_empty(&self) -> bool {
-        self.copies.is_empty()
-    }
-
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn apply(&mut self, changes: &Changes) {
         for (row, copies) in changes.iter().filter(|(_, copies)| *copies != 0) {
             match self.copies.entry_ref::<[Value]>(row) {
                 EntryRef::Occupied(mut entry) => match entry.get().saturating_add(*copies) {
-                    0 => self.bytes -= change_bytes(&entry.remove_entry().0),
+                    0 => drop(entry.remove()),
                     sum => *entry.get_mut() = sum,
                 },
                 EntryRef::Vacant(entry) => {
                     entry.insert(*copies);
-                    self.bytes += change_bytes(row);
                 }
             }
         }

@@ -7,7 +7,7 @@ use skewproof_query::{Shape, SqlError, Value, View};
 use crate::gateway::changes::{Changes, net};
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
-use crate::{Key, MAX_ROWS, Map};
+use crate::{Key, Map};
 
 /// The merge of a group's parts is kept if they list at least this many values.
 const MIN_VALUES_KEPT_MERGED: usize = 32;
@@ -140,9 +140,9 @@ impl Held {
         true
     }
 
-    /// Fails if the parts list more distinct values than a search may hold.
-    fn check_listed_values(&mut self) -> Result<(), SqlError> {
-        if self.listed_values > MAX_ROWS {
+    /// Fails if the parts list more distinct values than `most`.
+    pub fn check_listed_values(&mut self, most: usize) -> Result<(), SqlError> {
+        if self.listed_values > most {
             let parts = self
                 .groups
                 .values()
@@ -152,9 +152,9 @@ impl Held {
                 });
             self.listed_values = parts.map(|(_, part)| part.listed_values()).sum();
         }
-        if self.listed_values > MAX_ROWS {
+        if self.listed_values > most {
             let message = format!(
-                "this result needs more than {MAX_ROWS} distinct values to be merged from \
+                "this result needs more than {most} distinct values to be merged from \
                  several workers; add a filter, or count the rows of a SELECT DISTINCT in the view"
             );
             return Err(SqlError::new("54000", message));
@@ -164,7 +164,6 @@ impl Held {
 
     /// Brings every row up to date. Call it only when all the parts asked for have come.
     pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
-        self.check_listed_values()?;
         let mut groups = std::mem::take(&mut self.groups);
         for key in std::mem::take(&mut self.stale) {
             let Some(HeldGroup {

@@ -6,7 +6,7 @@
 //! | `aggregate` | a one-off aggregate over a view's rows, which the cells compute |
 //! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
 //! | `lane` | which subscriptions are too costly to share their rounds with the rest |
-//! | `subscription`, `updates`, `changes`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
+//! | `subscription`, `updates`, `changes`, `missed`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
 //! | `compile`, `slices` | from a selection to the search that cells run |
 //! | `tracker` | one selection: decides whether its answer is known, and what to ask next |
 //! | `held`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
@@ -22,6 +22,7 @@ mod held;
 mod lane;
 mod limit;
 mod links;
+mod missed;
 mod select;
 mod shared_selection;
 mod slices;

@@ -5,7 +5,7 @@
 //! delays other selections very little.
 //!
 //! Each reader has an inbox that holds a few updates. Older ones are merged, and changes that
-//! cancel are dropped. A slow reader's backlog is therefore bounded by the size of the result that
+//! cancel are dropped. A slow reader's backlog is therefore about the size of the result that
 //! it last read plus that of a later result, besides those few updates. [`Backlogs`] bounds their sum.
 
 use std::collections::VecDeque;
@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::gateway::backlogs::{Backlog, Backlogs};
 use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::missed::Missed;
 use crate::gateway::updates::{SharedUpdate, Step, Update};
 
 /// The updates that wait in an inbox as they are, for the reader itself to merge.
@@ -33,7 +34,7 @@ pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[derive(Debug, Default)]
 struct Unread {
     /// The steps before `earlier`.
-    merged: Bag,
+    merged: Missed,
     /// The steps before `last`, but for those that are empty.
     earlier: VecDeque<Arc<Step>>,
     last: Option<Arc<SharedUpdate>>,
@@ -57,10 +58,13 @@ impl Unread {
         self.ignored += 1;
         let previous = self.last.replace(update).map(|it| it.step.clone());
         self.earlier.extend(previous.filter(|step| !step.is_empty));
-        if self.earlier.len() == MAX_UNMERGED
-            && let Some(oldest) = self.earlier.pop_front()
-        {
-            self.merged.apply(oldest.changes());
+        // Once merging has begun, steps that waited would only take memory.
+        let due = match self.merged.is_empty() {
+            true => usize::from(self.earlier.len() == MAX_UNMERGED),
+            false => self.earlier.len(),
+        };
+        if due > 0 {
+            self.merged.add(self.earlier.drain(..due).collect());
         }
         self.is_counted |= self.ignored > MAX_UNMERGED || !self.merged.is_empty();
         self.is_counted.then(|| self.measure())
@@ -208,12 +212,11 @@ impl Subscription {
         if unread.earlier.is_empty() && unread.merged.is_empty() {
             return Ok(Some(last));
         }
-        let merged = std::mem::take(&mut unread.merged);
-        let mut steps = Vec::from(std::mem::take(&mut unread.earlier));
+        let mut steps = std::mem::take(&mut unread.merged).into_steps();
+        steps.extend(std::mem::take(&mut unread.earlier));
         drop(unread);
         steps.extend((!last.step.is_empty).then(|| last.step.clone()));
-        let sum = Step::sum(merged.rows(), steps);
-        Ok(Some(SharedUpdate::new(last.version(), sum)))
+        Ok(Some(SharedUpdate::new(last.version(), Step::sum(steps))))
     }
 }
 

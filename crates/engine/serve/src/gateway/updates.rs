@@ -78,7 +78,7 @@ impl SharedUpdate {
 pub(super) struct Step {
     /// Whether it is known to be empty without adding it up.
     pub is_empty: bool,
-    /// Taken to make `changes`.
+    /// Taken to make `changes`: either a list, or the steps that it is the sum of.
     parts: Mutex<(Changes, Vec<Arc<Step>>)>,
     changes: OnceLock<Changes>,
     bytes: OnceLock<usize>,
@@ -107,10 +107,10 @@ impl Step {
         })
     }
 
-    /// One step that does what `listed` and `steps` do together.
-    pub fn sum(listed: Changes, steps: Vec<Arc<Self>>) -> Arc<Self> {
-        let Some(last) = steps.last().filter(|_| listed.is_empty()).cloned() else {
-            return Self::of_parts(listed, steps);
+    /// One step that does what `steps` do together.
+    pub fn sum(steps: Vec<Arc<Self>>) -> Arc<Self> {
+        let Some(last) = steps.last().cloned() else {
+            return Self::new(Changes::new());
         };
         if steps.len() == 1 {
             return last;
@@ -123,7 +123,7 @@ impl Step {
             return known;
         }
         let of = steps.iter().map(Arc::downgrade).collect();
-        let sum = Self::of_parts(listed, steps);
+        let sum = Self::of_parts(Changes::new(), steps);
         let step = Arc::downgrade(&sum);
         sums.push(Sum { of, step });
         sum
@@ -131,17 +131,25 @@ impl Step {
 
     pub fn changes(&self) -> &Changes {
         self.changes.get_or_init(|| {
-            let (mut listed, steps) = std::mem::take(&mut *lock(&self.parts));
-            for step in steps {
-                listed.extend_from_slice(step.changes());
-            }
-            let mut changes = net(listed);
+            let (listed, steps) = std::mem::take(&mut *lock(&self.parts));
+            let mut changes = if steps.is_empty() {
+                net(listed)
+            } else {
+                // Most of them may cancel, so only the rest are copied.
+                let all = steps.iter().flat_map(|step| step.changes());
+                let mut all = Vec::from_iter(all.map(|(row, copies)| (row, *copies)));
+                // This sort makes use of each step's order.
+                all.sort_by_key(|(row, _)| *row);
+                let left = net(all);
+                Vec::from_iter(left.into_iter().map(|(row, copies)| (row.clone(), copies)))
+            };
             changes.shrink_to_fit();
             changes
         })
     }
 
-    fn bytes(&self) -> usize {
+    /// About the memory that its changes take.
+    pub fn bytes(&self) -> usize {
         let rows = || self.changes().iter().map(|(row, _)| row);
         *self.bytes.get_or_init(|| rows().map(change_bytes).sum())
     }

@@ -1,6 +1,8 @@
-//! What cells send for a subscription to a large COUNT(DISTINCT).
+//! What cells send for a subscription to a large COUNT(DISTINCT), and how much of it a gateway holds.
 
+use futures::FutureExt;
 use skewproof_hypercube::Plan;
+use skewproof_serve::ReadError;
 
 use crate::world::{World, record, sorted};
 
@@ -61,4 +63,46 @@ fn values_that_lie_in_several_cells_are_sent_once() {
             "{sql}: {first}, then {later} bytes"
         );
     }
+}
+
+#[test]
+fn a_gateway_holds_only_so_many_values_however_many_have_come_and_gone() {
+    const MOST: i64 = 5000;
+    let sql = "SELECT * FROM v";
+    let mut world = World::with_signed(&format!("SELECT count(DISTINCT x) AS n {JOINED}"), &["a"]);
+    let mut plans = (0..10_000).map(|seed| Plan::arbitrary(&world.grid.graph, seed, 16, &[]));
+    let divides_tasks = |plan: &Plan| plan.cells() >= 8 && plan.is_decided_by(&[0]);
+    world.migrate(plans.find(divides_tasks).expect("some plan does"));
+    world.grid.max_listed_values = MOST as usize;
+    world.insert(
+        "b",
+        Vec::from_iter((0..4).map(|t| record(t, 0, 0, 0)[..3].to_vec())),
+    );
+    let records = |values: std::ops::Range<i64>| values.map(|x| record(0, 0, x % 4, x)).collect();
+    let mut reader = world.subscribe(sql);
+    for step in 0..4 {
+        world.remove("a", |_, _| true);
+        world.insert("a", records(step * MOST..(step + 1) * MOST));
+        world.publish();
+        assert_eq!(reader.read(), world.expected(sql));
+        assert_eq!(world.select(sql), Ok(world.expected(sql)));
+    }
+
+    world.insert("a", vec![record(0, 0, 0, -1)]);
+    world.publish();
+    let ended = reader.subscription.next().now_or_never();
+    assert!(
+        matches!(&ended, Some(Err(error)) if error.code == "54000"),
+        "{ended:?}"
+    );
+    let read = world.select(sql);
+    assert!(
+        matches!(&read, Err(ReadError::Sql(error)) if error.code == "54000"),
+        "{read:?}"
+    );
+
+    world.remove("a", |position, _| position == 0);
+    let mut reader = world.subscribe(sql);
+    world.publish();
+    assert_eq!(reader.read(), world.expected(sql));
 }

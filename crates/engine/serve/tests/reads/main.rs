@@ -6,6 +6,7 @@ mod falls;
 mod heavy;
 mod lanes;
 mod lookups;
+mod missed;
 mod model;
 mod random;
 mod readers;

@@ -319,7 +319,10 @@ fn migrate(dice: &mut StdRng, world: &mut World, step: usize) {
         ));
     }
     while dice.random_ratio(1, 4) {
-        let (grid, values) = (&world.grid, [0, 1, 2, 3, 4, 5]);
+        let (grid, values) = (
+            &world.grid,
+            [0, 1, 2, 3, 4, 5].map(crate::support::fingerprint),
+        );
         world.migrate((grid.plan()).arbitrary_repartition(&grid.graph, dice.random(), &values));
     }
 }

@@ -96,6 +96,7 @@ pub struct Grid {
     pub round_trip: Duration,
     pub on_error: OnError,
     pub limits: PageLimits,
+    pub max_listed_values: usize,
     /// Which of a cell's responders is asked. Each lane of subscriptions has its own.
     pub lane: usize,
     policy: HeavyPolicy,
@@ -115,6 +116,7 @@ impl Grid {
             round_trip: Duration::from_secs(1),
             on_error: OnError::Fail,
             limits: PageLimits::default(),
+            max_listed_values: usize::MAX,
             lane: 0,
             policy: HeavyPolicy::default(),
             network: Mutex::default(),
@@ -290,6 +292,10 @@ impl Cells for Grid {
 
     fn identity(&self, cell: CellIndex) -> u64 {
         self.identities[cell]
+    }
+
+    fn max_listed_values(&self) -> usize {
+        self.max_listed_values
     }
 
     fn hold_later(&self) -> Option<u64> {

@@ -87,6 +87,8 @@ pub(crate) struct Links {
     /// The cell that has the view's failed records, if they would fail it. It must always be asked.
     failed_records: Option<CellIndex>,
     pub on_error: OnError,
+    /// See [`Cells::max_listed_values`].
+    pub max_listed_values: usize,
     /// By the latest answer of each cell that has any.
     scoped_failures: Map<CellIndex, Vec<(Scope, SqlError)>>,
 }
@@ -107,6 +109,7 @@ impl Links {
             asks_all: any_cell_can_fail(view, on_error),
             failed_records: cell_of_failed_records(view, cells.plan(), on_error),
             on_error,
+            max_listed_values: cells.max_listed_values(),
             scoped_failures: Map::default(),
         }
     }

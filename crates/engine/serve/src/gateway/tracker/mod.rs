@@ -349,6 +349,7 @@ impl Tracker {
         if self.is_scanning() {
             return Ok(Progress::Scanning);
         }
+        self.held.check_listed_values(links.max_listed_values)?;
         self.held.finish(&self.selection.view, &self.search)?;
         let has_enough = self.tighten();
         match self.cheaper_parts(version, links) {
