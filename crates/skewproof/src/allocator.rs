@@ -12,10 +12,10 @@ const PURGE_DELAY: c_int = 15;
 /// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
 /// rows at each one.
 const KEPT_MILLISECONDS: c_long = 60_000;
-/// A gateway keeps no freed memory while the backlogs of its slow readers take more than this.
-const BACKLOG_MARK_BYTES: usize = 8 << 20;
+/// A gateway keeps no freed memory while its subscribers' backlogs and updates take more than this.
+const LOAD_MARK_BYTES: usize = 8 << 20;
 /// How often it looks at them, and so how long it then keeps what is freed.
-const BACKLOG_CHECK: Duration = Duration::from_millis(50);
+const LOAD_CHECK: Duration = Duration::from_millis(50);
 
 #[allow(unsafe_code)]
 // SAFETY: these are mimalloc's declarations, and it ignores an option that it does not know.
@@ -32,12 +32,12 @@ pub fn keep_freed_memory() {
     mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
 }
 
-/// Gives freed memory back whenever `backlog_bytes` is over a mark. Backlogs are built up and discarded in
-/// bursts, and a minute's worth of that would take much more than their limits allow.
-pub async fn give_back_beside_backlogs(backlog_bytes: impl Fn() -> usize) -> Infallible {
+/// Gives freed memory back whenever `load_bytes` is over a mark. Large updates and backlogs come and go
+/// in bursts, and keeping what they free for a minute would take much more than their limits allow.
+pub async fn give_back_under_load(load_bytes: impl Fn() -> usize) -> Infallible {
     loop {
-        tokio::time::sleep(BACKLOG_CHECK).await;
-        if backlog_bytes() > BACKLOG_MARK_BYTES {
+        tokio::time::sleep(LOAD_CHECK).await;
+        if load_bytes() > LOAD_MARK_BYTES {
             // This fails only if the process is stopping.
             let _ = tokio::task::spawn_blocking(|| mi_collect(true)).await;
         }

@@ -338,8 +338,8 @@ async fn play(args: &Args) -> Result<()> {
             skewproof_connectors::check_new_topics(&client, topics.clone());
             let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
             let served = client.clone();
-            tokio::spawn(crate::allocator::give_back_beside_backlogs(move || {
-                served.slow_readers_bytes()
+            tokio::spawn(crate::allocator::give_back_under_load(move || {
+                served.take_subscribers_load()
             }));
             tokio::select! {
                 outcome = tokio::spawn(copying) => outcome??,

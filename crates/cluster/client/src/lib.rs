@@ -478,9 +478,9 @@ impl Client {
         self.subscribe_to(None).await
     }
 
-    /// About the memory that the backlogs of this client's slow subscribers take.
-    pub fn slow_readers_bytes(&self) -> usize {
-        self.0.slow_readers.bytes()
+    /// About the memory of its subscribers' backlogs, and of their largest update since the last call.
+    pub fn take_subscribers_load(&self) -> usize {
+        self.0.slow_readers.take_load()
     }
 
     async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {

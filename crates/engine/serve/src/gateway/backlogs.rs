@@ -6,7 +6,7 @@
 //! who is alone in being behind is never ended.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, Weak};
 
 use crate::gateway::subscription::{Inbox, lock};
@@ -21,6 +21,8 @@ const ALL_BYTES: usize = 1 << 30;
 pub struct Backlogs {
     last_id: AtomicU64,
     by_reader: Mutex<BTreeMap<u64, Backlog>>,
+    /// The memory of the largest update that any reader has taken since [`Backlogs::take_load`].
+    largest_update: AtomicUsize,
 }
 
 #[derive(Debug)]
@@ -32,9 +34,14 @@ pub(super) struct Backlog {
 }
 
 impl Backlogs {
-    /// About the memory that they take together.
-    pub fn bytes(&self) -> usize {
-        lock(&self.by_reader).values().map(|it| it.bytes).sum()
+    /// About the memory that they take together, plus that of the largest update since the last call.
+    pub fn take_load(&self) -> usize {
+        let waiting: usize = lock(&self.by_reader).values().map(|it| it.bytes).sum();
+        waiting + self.largest_update.swap(0, Ordering::Relaxed)
+    }
+
+    pub(super) fn note_update(&self, bytes: usize) {
+        self.largest_update.fetch_max(bytes, Ordering::Relaxed);
     }
 
     pub(super) fn new_id(&self) -> u64 {

@@ -176,6 +176,9 @@ impl Subscription {
         loop {
             if let Some(update) = self.take()? {
                 self.condition.as_ref().map_or(Ok(()), |holds| holds())?;
+                if let Some((backlogs, _)) = &self.inbox.counted {
+                    backlogs.note_update(update.bytes());
+                }
                 return Ok(update);
             }
             self.inbox.filled.notified().await;
