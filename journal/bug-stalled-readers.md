@@ -12,6 +12,14 @@ for five versions may take 64 MiB, and all together 1 GiB. Past either, the subs
 at that rate, which is many versions. So a reader whose backlog is mostly the update that it is writing out counts as stopped only after 30 s.
 
 **The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, nor those that pause in a large first version, and that every version which any is sent is exact.
-Its gateway gives freed memory back at once. With the usual delay of a minute, one subscriber alone seemed to take 199 MiB of the 256 allowed, and 80 took from 164 to 279. Without it they take from 113 to 188, and up to 205 on crowded cores, so those tests run alone.
+
+**Checked a third time.** With default settings, 80 stalled readers still grew a gateway by 164 to 279 MiB, where the test allows 256. There were two causes.
+
+- A gateway kept freed memory for a minute, so even one subscriber seemed to take 199 MiB. It now [gives it back](../crates/skewproof/src/allocator.rs) every 50 ms while its subscribers' backlogs and latest update take over 8 MiB.
+- Each reader that fell behind merged a copy of its own, and until it counted as stopped only the limit of 1 GiB applied. Readers that have missed the same versions now [share one sum](../crates/engine/serve/src/gateway/missed.rs),
+  though each is still charged for all of it. A sum copies only the rows that do not cancel, and a reader that has one keeps no unmerged updates.
+
+On 16 cores at a load of over 200, the gateway then grew by 124 to 183 MiB in 15 runs, and by 68 to 105 for subscribers over HTTP. [`missed.rs`](../crates/engine/serve/tests/reads/missed.rs) checks that the sum is shared and exact.
 
 **The cost.** A subscriber that is far behind, among many, may have to subscribe again. So may one of a few that each miss over 64 MiB of changes, though it reads on slowly. The error can come in the middle of a version, which is then never closed.
+While a gateway gives memory back, it must fault its buffers in again. A backlog may hold about a third more rows than its net change, and each changed row is copied several times as its sums are added together.
