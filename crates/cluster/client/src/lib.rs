@@ -502,6 +502,11 @@ impl Client {
         self.subscribe_to(None).await
     }
 
+    /// About the memory of its subscribers' backlogs, and of their largest update since the last call.
+    pub fn take_subscribers_load(&self) -> usize {
+        self.0.slow_readers.take_load()
+    }
+
     async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
         let not_before = self.fresh_state().await?.head();
         let (subscriber, subscription) =

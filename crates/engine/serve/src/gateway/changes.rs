@@ -1,7 +1,7 @@
 //! Changes to a bag of rows: as a list, which is cheap to make, or added up by row.
 
 use hashbrown::Equivalent;
-use skewproof_query::{ExactRow, Row};
+use skewproof_query::{ExactRow, Row, Value};
 
 use crate::{Map, values_bytes};
 
@@ -9,7 +9,7 @@ use crate::{Map, values_bytes};
 pub(crate) type Changes = Vec<(Row, i64)>;
 
 /// Leaves each row that changes at all once, in order, with removals first.
-pub(crate) fn net(mut changes: Changes) -> Changes {
+pub(crate) fn net<R: AsRef<[Value]>>(mut changes: Vec<(R, i64)>) -> Vec<(R, i64)> {
     changes.sort_unstable_by(|a, b| ExactRow(&a.0).cmp(&ExactRow(&b.0)));
     changes.dedup_by(|later, kept| {
         let is_same = ExactRow(&later.0) == ExactRow(&kept.0);
@@ -42,32 +42,19 @@ impl Equivalent<ExactRow<Row>> for Sought<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct Bag {
     copies: Map<ExactRow<Row>, i64>,
-    bytes: usize,
 }
 
 impl Bag {
-    pub fn is_empty(&self) -> bool {
-        self.copies.is_empty()
-    }
-
-    /// About the memory that it takes.
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
     pub fn apply(&mut self, changes: &Changes) {
         for (row, copies) in changes.iter().filter(|(_, copies)| *copies != 0) {
             let sought = Sought(ExactRow(row));
             let Some(held) = self.copies.get_mut(&sought) else {
                 self.copies.insert(ExactRow(row.clone()), *copies);
-                self.bytes += change_bytes(row);
                 continue;
             };
             *held = held.saturating_add(*copies);
-            if *held == 0
-                && let Some((gone, _)) = self.copies.remove_entry(&sought)
-            {
-                self.bytes -= change_bytes(&gone.0);
+            if *held == 0 {
+                self.copies.remove(&sought);
             }
         }
     }
