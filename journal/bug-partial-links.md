@@ -20,18 +20,32 @@ A step passes only when *both* ends have read all their messages. So a peer that
 A peer counts as heard while a long message of its own [is still arriving](../crates/cluster/net/src/tcp.rs). Without that, one read of 15 MB at 20 Mbit/s got a healthy worker evicted.
 
 The leader then [chooses](../crates/cluster/coordinator/src/cover.rs) whom to do without: the node with most bad links, and among equals a router before a worker before a gateway. It keeps the last router,
-the last gateway and half of the workers, and chooses again if a spare dies. It keeps all its workers while one holds over half of its `--memory-limit-mib`: without that, a gateway's bad link got a view suspended.
+the last gateway and half of the workers, and chooses again if a spare dies. It keeps a worker whose cells [might not fit](#half-full-workers) on the others: without that, a gateway's bad link got a view suspended.
 A gateway that is left with a broken link answers `/readyz` with 503. The ends go on pinging, and a node comes back when
 its links have worked for 2 s. That doubles with each failure, up to 64 s.
 
 An idle cluster also cuts versions quickly for a moment after a draining worker's cells have moved. Releasing them took over 3 s, which made the `drain` case take 11 s.
 
-**The test.** The four cases of [`test_partial_links.py`](../tests/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
+**The test.** The cases of [`test_partial_links.py`](../tests/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
 [`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs) for the nodes that must *not* be left out.
 The test in `tcp.rs` sends a message slowly.
 
 **The cost.** Messages have format 16, so all nodes must be upgraded together. Nothing stored has changed. A broken link stalls what depends on it for 3 to 5 s. A worker that is evicted for a link is
 lost like a dead one: its cells are rebuilt on the others, which need the memory for them, and transactions that read them fail. That happens even if the link's other end was at fault.
+
+## Half-full workers
+
+**How it showed.** With four workers at 60% of their `--memory-limit-mib`, one that reached no gateway stalled reads for as long as its links were cut.
+
+**The cause.** No worker was evicted for a link while any held over half of its limit. A recovery puts a lost cell on one worker, whole, and that worker would have been at 120%.
+
+**The fix.** Workers report their limits, and the leader [works out](../crates/cluster/coordinator/src/room.rs) whether each that stays would be under 90%. If the lost cells fit as they are, it evicts as usual.
+If they fit only when the large views are spread over the remaining workers, it detaches those views in the same entry as the eviction, so they are built again under a plan for fewer workers.
+No second worker goes for a link until they have caught up, since their size is not known meanwhile.
+
+**The test.** The case `half_full` of [`test_partial_links.py`](../tests/test_partial_links.py), which also reads the large view afterwards, and `links_tests.rs`.
+
+**The cost.** All of such a view's cells are built again, and it cannot be read meanwhile. A heartbeat has the limit in place of a flag.
 
 ## A broker
 
@@ -61,5 +75,5 @@ New entries are then on two disks, and if another broker fails, appends wait for
 (see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). So does one that accepts a node's
 connections and then gives no answers, to nodes alone. Mend the link or stop that broker.
 
-**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full, which the same file of tests shows. The leader would have to know that the cells fit.
-A router that loses at most half of the workers can still get those evicted once, for falling behind, just before its links are judged. A link that loses most packets but lets a message through every few seconds counts as working.
+**Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and its cells might not fit.
+That includes a large view whose plan copies rows between cells, or splits a hot key, since its size under another plan is not predicted. The same file of tests shows that. A link that loses most packets but lets a message through every few seconds counts as working.

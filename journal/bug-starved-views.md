@@ -14,7 +14,7 @@ The large views have steps that cannot be interrupted, and a twentieth of the ti
 | fan-out | A router takes in changes, probably as its table of groups grows. | 170 ms |
 | fan-out | A worker finds all the changed groups again for each page of changes. | 70 ms |
 
-A router that is held up for 3 s is also evicted as stuck, even if it is the only one, which adds 4 s or more. Clearing huge pages took a third of the fan-out's time, but the steps were still long without them.
+A router that was held up for 3 s was also [evicted as stuck](bug-needless-evictions.md), even if it was the only one, which added 4 s or more. Clearing huge pages took a third of the fan-out's time, but the steps were still long without them.
 
 **The fix.** Only the first is fixed. A router's [steps](../crates/cluster/router/src/derived/source.rs) are now bounded by the number of parts, at 512 or one group. That helps distinct counts too.
 Beside the ranking, 1 tick of 150 took over 2 s (2.3 s), and the router was not evicted. Before, ticks took up to 15 s. With 2,048 parts in a step, some still took 8 s or more, probably because

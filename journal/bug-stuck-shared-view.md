@@ -7,8 +7,8 @@ then showed only after about 11 s, or after 61 s in a cluster that has no other 
 
 **The cause.** The shared view leaves out the constant's filter, so it joins every record. The views are built by themselves only once it has been suspended: see [the rules](../docs/isolation.md#what-is-not-kept-apart).
 
-**The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/stuck_sharing.rs) once a worker has spent longer on its waiting input than building all its views should take, and at least 0.75 s.
-Waiting for a paused worker, or for other views, does not count. In single runs on a busy machine, a view's records showed after:
+**The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/stuck_sharing.rs) once a worker has spent longer on one version of it than building all its views should take, and at least 0.75 s.
+Waiting for a paused worker, for a busy host or for other views does not count. In single runs on a busy machine, a view's records showed after:
 
 | views | earlier records | workers | time |
 |---|---|---|---|
@@ -16,7 +16,10 @@ Waiting for a paused worker, or for other views, does not count. In single runs 
 | 60 | none | 3 | 1.8 s |
 | 8 | 500,000 | 3 | 12.6 s |
 
-**The cost.** No format or message changes. Views that leave a shared view are never shared again, and a costly burst of a second now has that effect on a short log. They then take the memory
+At first an ordinary `INSERT` of two million rows unshared three views, because a version's records are counted only once it has been applied. So the rule now leaves out large statements, and allows
+any version a microsecond for each of its bytes, which is about twice what a join was seen to take. It does not apply if a copy of the shared view for each of its views would pass a worker's memory limit.
+
+**The cost.** Heartbeats say how large the running version is. Views that leave a shared view are never shared again, and one small version that takes a second now has that effect on a short log. They then take the memory
 and time of separate views.
 
 **What is left.** The estimate allows a microsecond for each record and view, and counts a record once for each cell and alias that it reaches. That is far more than the builds of the last row took.
@@ -25,8 +28,8 @@ But a lower figure would also give up shared views that are only taking in an or
 Building the views' own cells *beside* the shared view would make a wrong guess harmless, but needs a new kind of control entry. And with a long log, any build takes more than 2 s. The cure is for the shared view to
 set aside the rows of constants that no view selects, and to join them only when a view asks for them. Neither was tried.
 
-**The tests.** [`test_stuck_shared_view.py`](../tests/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, and
-[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing. `test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_not_select` in
-[`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py) now has a long log, and is still expected to fail.
+**The tests.** [`test_stuck_shared_view.py`](../tests/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, that a large statement unshares nothing, and that the rule of 10 s still applies.
+[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing. `test_a_view_of_a_long_log_stays_fresh_when_its_shared_view_is_stuck` in
+[`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py) is expected to fail.
 
 **Until then,** create the view with a `memory_limit`, which keeps it out of any shared view.

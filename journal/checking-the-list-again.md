@@ -33,7 +33,7 @@ A sixth run was given up, because the host could not keep moving its 90 views.
 - **C3.** Eight workers had four loopback addresses, which count as four machines. All the workers of one address were killed at once, four times. Each time, a transaction went on reading all ten views
   that had two copies, and lost the view that had one.
 - **A7.** A debugger made one call panic in a running node. The node went on, and the views were exact, for a panic in applying or sealing a version, in answering a read, in projecting records (two places) and in merging a view's changes.
-  A panic in `Responder::begin`, which takes a read's request before any of its work, ends the worker. No input is known that causes one.
+  A panic in `Responder::begin`, which takes a read's request before any of its work, ended the worker, which has [since been fixed](bug-panic-in-request.md). No input is known that causes one.
 
 ## What was broken
 

@@ -23,6 +23,6 @@ def test_the_cluster_goes_on_beside_an_unreachable_broker_that_holds_a_topics_on
     assert_goes_on("needed_broker", tmp_path)
 
 
-@known_issue("no worker is evicted for a link while its cells might not fit on the others")
-def test_a_half_full_cluster_goes_on_beside_a_worker_that_reaches_no_gateway(tmp_path):
-    assert_goes_on("half_full", tmp_path)
+@known_issue("no worker is evicted for a link if a large view copies rows between cells, since its size under another plan is not predicted")
+def test_a_cluster_half_full_of_a_cross_join_goes_on_beside_a_worker_that_reaches_no_gateway(tmp_path):
+    assert_goes_on("half_full_of_copies", tmp_path)

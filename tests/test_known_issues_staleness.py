@@ -15,7 +15,7 @@ FRESH_SECONDS = 2
 
 
 @known_issue("views of a long log lag together with their shared view, since building them anew may take longer still")
-def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_not_select(tmp_path):
+def test_a_view_of_a_long_log_stays_fresh_when_its_shared_view_is_stuck(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         define_alike(cluster)
         cluster.produce("alerts", "old", 0, csv("service,at", (f"{n},0" for n in range(10, 500_000))), CSV)

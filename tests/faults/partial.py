@@ -29,6 +29,8 @@ class Client(Cluster):
     def __init__(self, rig):
         self.sql_urls, self.http_urls = rig.sql, rig.http
         self.rounds = 0
+        # Queries whose answers the remedy must not cost.
+        self.must_remain = {}
 
     def states(self):
         try:
@@ -60,16 +62,23 @@ def worker(rig, client):
     return rig.named("worker-1").cut_off("from connections out", only=rig.all("gateway")), client.write_and_read
 
 
-def half_full(rig, client):
+def half_full(rig, client, query="SELECT k, x FROM t"):
     """The same, while the workers hold over half of their memory limit."""
     client.sql("CREATE STREAM t (k INT, x TEXT)")
-    client.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x FROM t")
+    client.sql(f"CREATE MATERIALIZED VIEW big AS {query}")
     rows = 0
     while client.sql("SELECT max(state_bytes) FROM skewproof.workers")[0][0] < (MEMORY_MIB << 20) * 0.6:
         client.produce("t", "p", rows, ndjson({"k": rows + k, "x": os.urandom(1500).hex()} for k in range(500)))
         rows += 500
         client.await_rows("SELECT count(*) FROM big", [(rows,)])
+    client.must_remain = {"SELECT count(*) FROM big": [(rows,)]}
     return worker(rig, client)
+
+
+def half_full_of_copies(rig, client):
+    """The same, with a view whose plan sends some rows to several cells."""
+    client.sql("CREATE STREAM one (n INT); INSERT INTO one VALUES (1)")
+    return half_full(rig, client, "SELECT k, x, n FROM t, one")
 
 
 def drain(rig, client):
@@ -101,7 +110,7 @@ def needed_broker(rig, client):
     return broker(rig, client)
 
 
-CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, broker, needed_broker)}
+CASES = {case.__name__: case for case in (router, gateway, worker, half_full, half_full_of_copies, drain, broker, needed_broker)}
 
 
 def ends_within(seconds, action):
@@ -126,7 +135,7 @@ def ends_within(seconds, action):
 def goes_on(case, directory):
     rig = Rig(directory, kafka=case in (broker, needed_broker))
     for host in rig.hosts:
-        host.start(*(["--memory-limit-mib", MEMORY_MIB] if case is half_full and host.role == "worker" else []))
+        host.start(*(["--memory-limit-mib", MEMORY_MIB] if case in (half_full, half_full_of_copies) and host.role == "worker" else []))
     rig.await_brokers()
     client = Client(rig)
     members = [host.name for host in rig.nodes if host.role != "log"]
@@ -140,6 +149,9 @@ def goes_on(case, directory):
         began = time.monotonic()
         has_ended = ends_within(SECONDS_TO_GO_ON, action)
         print(f"waited for {time.monotonic() - began:.1f} s")
+        if has_ended:
+            for query, rows in client.must_remain.items():
+                client.await_rows(query, rows)
         return has_ended
 
 

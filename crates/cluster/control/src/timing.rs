@@ -36,6 +36,8 @@ pub const PROBES_EXCUSED_FOR: Duration = Duration::from_secs(1);
 pub const REPLACED_AFTER: Duration = Duration::from_millis(300);
 /// A node that sends heartbeats but gets no versions for this long is cut off from its peers.
 pub const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
+/// The same for a worker that does not hear a router, while that router may be the one at fault.
+pub const CUT_OFF_BESIDE_BAD_LINK_AFTER: Duration = Duration::from_secs(8);
 /// A coordinator that has heard no node of a role for this long may be the one that is cut off.
 pub const IN_TOUCH_WITHIN: Duration = Duration::from_secs(1);
 /// A node that is cut off from its peers is given no work for this long. It doubles each time.
@@ -192,9 +194,11 @@ pub const DELIVERY_STALLED_AFTER: Duration = Duration::from_secs(2);
 pub const SHARED_PATIENCE_A_VIEW: Duration = Duration::from_millis(300);
 /// The least that this adds up to.
 pub const MIN_SHARED_PATIENCE: Duration = Duration::from_secs(10);
-/// A shared view is given up sooner if a worker has spent this long on input that is still waiting,
-/// and also as long as building all its views should take, by the next two.
+/// A shared view is given up sooner if a worker has spent this long on one version of it, and also longer
+/// than that version's size explains and than building all its views should take, by the next three.
 pub const STUCK_SHARED_AFTER: Duration = Duration::from_millis(750);
+/// Each byte of ordinary input takes less than this to apply.
+pub const ORDINARY_TIME_A_BYTE: Duration = Duration::from_micros(1);
 /// What one more build takes when the log is empty.
 pub const LEAST_BUILD_TIME: Duration = Duration::from_millis(10);
 /// What each record of the log adds to that.

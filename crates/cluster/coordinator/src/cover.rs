@@ -5,8 +5,8 @@
 //! and nor are more than half of the workers. If a node cannot be spared, the peers that it has lost
 //! are left out instead. If they cannot all be spared either, none of them is, since that would not help.
 //!
-//! No working worker is left out while one is half full. The others might lack room for its cells,
-//! and that would get a view suspended, which can cost the view for good.
+//! No working worker is left out unless the others have room for its cells (`room.rs`). Otherwise a
+//! view would be suspended, which can cost the view for good.
 //!
 //! The choice is made afresh at every review. So a node comes back at once if its spare dies.
 
@@ -26,7 +26,6 @@ pub struct Candidate {
     /// Whether it could take over from another node of its role.
     pub is_spare: bool,
     pub is_draining: bool,
-    pub is_half_full: bool,
 }
 
 #[derive(Default)]
@@ -36,29 +35,29 @@ pub struct Cover {
     pub irreplaceable: BTreeSet<Node>,
 }
 
-pub fn choose(mut candidates: BTreeMap<Node, Candidate>) -> Cover {
+/// `has_room` says whether some workers could hold all the cells.
+pub fn choose(
+    mut candidates: BTreeMap<Node, Candidate>,
+    has_room: impl Fn(&BTreeSet<&Node>) -> bool,
+) -> Cover {
     let mut cover = Cover::default();
     let is_counted = |it: &Candidate| !it.is_draining && (it.is_spare || !it.broken.is_empty());
     let workers =
         (candidates.iter()).filter(|(node, it)| node.role == Role::Worker && is_counted(it));
-    let mut workers_needed = workers.count().div_ceil(2).max(1);
+    let workers_needed = workers.count().div_ceil(2).max(1);
     let spares = candidates.iter().filter(|(_, it)| it.is_spare);
     let mut spares = BTreeSet::from_iter(spares.map(|(node, _)| node.clone()));
-    if (candidates.values()).any(|it| it.is_spare && it.is_half_full) {
-        let working = spares.iter().filter(|node| node.role == Role::Worker);
-        workers_needed = workers_needed.max(working.count());
-    }
     while let Some((worst, peers)) = worst(&candidates) {
         let can_spare = |leaving: &BTreeSet<Node>| {
             let roles = BTreeSet::from_iter(leaving.iter().map(|node| node.role));
             roles.into_iter().all(|role| {
                 let staying = spares.difference(leaving).filter(|node| node.role == role);
-                let needed = if role == Role::Worker {
-                    workers_needed
-                } else {
-                    1
-                };
-                staying.count() >= needed
+                let staying = BTreeSet::from_iter(staying);
+                if role != Role::Worker {
+                    return !staying.is_empty();
+                }
+                let moves_cells = spares.intersection(leaving).any(|node| node.role == role);
+                staying.len() >= workers_needed && (!moves_cells || has_room(&staying))
             })
         };
         let alone = BTreeSet::from([worst]);

@@ -15,7 +15,7 @@ use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
 use crate::views::Views;
-use crate::{Policy, checkpoints, cuts, histories, membership, witnesses};
+use crate::{Policy, checkpoints, cuts, histories, membership, room, witnesses};
 
 pub struct Decider {
     node: Node,
@@ -260,6 +260,7 @@ impl Decider {
             changes.retain(|change| !matches!(change, Change::Admit(_)));
         }
         if !changes.is_empty() {
+            changes.extend(room::make_for_evictions(state, liveness, &changes));
             return changes;
         }
         let reports = state

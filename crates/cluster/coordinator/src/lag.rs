@@ -208,7 +208,10 @@ impl LagMonitor {
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
             self.excused.extend(reported.is_excused.then_some(id));
-            if self.stuck_sharing.should_give_up(state, view) && state.layout.may_suspend(view) {
+            if !reported.is_excused
+                && self.stuck_sharing.should_give_up(state, view)
+                && state.layout.may_suspend(view)
+            {
                 let why = "its input takes it longer than building its views by themselves would";
                 changes.push(Change::Lag(id, LagChange::Suspend(why.into())));
                 continue;

@@ -36,6 +36,7 @@ mod overview;
 mod placement;
 mod reservations;
 mod reshape_delay;
+mod room;
 mod snapshots;
 mod starvation;
 mod stored;

@@ -14,11 +14,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use skewproof_control::{Address, Layout, Node, Role, timing};
+use skewproof_control::{Address, ControlState, Node, Role, timing};
 use skewproof_net::{LinkTest, NodeReport};
 
 use crate::cover::{self, Candidate, Cover};
 use crate::liveness::Liveness;
+use crate::room::Room;
 
 /// Twice as many while hosts are short of CPU time.
 const STEPS_TO_BREAK: u32 = 8;
@@ -105,7 +106,7 @@ fn living(liveness: &Liveness) -> impl Iterator<Item = &Node> {
 
 impl Links {
     /// Takes in the newest heartbeats, and chooses again whom to do without.
-    pub fn review(&mut self, layout: &Layout, liveness: &Liveness) {
+    pub fn review(&mut self, state: &ControlState, liveness: &Liveness) {
         if liveness.now < self.next_review {
             return;
         }
@@ -125,7 +126,7 @@ impl Links {
             link.advance(ends, [one, other], steps_to_break);
             link.is_remembered()
         });
-        self.cover = self.choose(&living, layout, liveness);
+        self.cover = self.choose(&living, state, liveness);
     }
 
     fn add_reported(&mut self, living: &BTreeSet<&Node>, liveness: &Liveness) {
@@ -140,8 +141,8 @@ impl Links {
         }
     }
 
-    fn choose(&self, living: &BTreeSet<&Node>, layout: &Layout, liveness: &Liveness) -> Cover {
-        let members = BTreeMap::from_iter(layout.workers.values().map(|it| (&it.node, it)));
+    fn choose(&self, living: &BTreeSet<&Node>, state: &ControlState, liveness: &Liveness) -> Cover {
+        let members = BTreeMap::from_iter(state.layout.workers.values().map(|it| (&it.node, it)));
         let describe = |node: &&Node| {
             let is_draining = members.get(node).is_some_and(|member| member.draining);
             let has_place = node.role != Role::Worker || members.contains_key(node);
@@ -150,7 +151,6 @@ impl Links {
                 is_out: !is_working || self.cover.left_out.contains(*node),
                 is_spare: is_working && !is_draining,
                 is_draining,
-                is_half_full: liveness.report(node).is_some_and(|it| it.is_half_full),
                 ..Candidate::default()
             };
             (Node::clone(node), candidate)
@@ -168,7 +168,19 @@ impl Links {
                 });
             }
         }
-        cover::choose(candidates)
+        let room = Room::new(state, liveness);
+        cover::choose(candidates, |staying| room.suffices(staying))
+    }
+
+    /// Whether `worker` does not hear a router, which has been blamed for that or may yet be.
+    pub fn may_blame_a_router_for(&self, worker: &Node) -> bool {
+        let is_excuse = |ends: &[Node; 2], link: &Link, end: usize| {
+            let peer = &ends[1 - end];
+            (&ends[end], peer.role) == (worker, Role::Router)
+                && link.silences[end].is_some()
+                && (!link.is_broken || self.leave_out(peer))
+        };
+        (self.links.iter()).any(|(ends, link)| (0..2).any(|end| is_excuse(ends, link, end)))
     }
 
     /// Whether `node` is to have no work, because of its links.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use skewproof_control::{ControlState, Member, Node, Role, timing};
-use skewproof_net::{Heartbeat, NodeReport, SilentPeer, Usage};
+use skewproof_control::{ControlState, Cut, Member, Node, Role, timing};
+use skewproof_net::{Heartbeat, NodeReport, SilentPeer, Usage, ViewWork};
 
 use crate::liveness::Liveness;
 
@@ -20,7 +20,10 @@ struct Cluster {
     busy: Vec<&'static str>,
     /// Whether the silent peers are in fact heard now and then.
     trickles: bool,
-    half_full: Vec<&'static str>,
+    /// The percentages of their memory limits that some workers hold.
+    held: Vec<(&'static str, u64)>,
+    /// These get no further version.
+    behind: Vec<&'static str>,
 }
 
 impl Cluster {
@@ -56,7 +59,19 @@ impl Cluster {
         for _ in 0..rounds {
             self.round += 1;
             self.liveness.now += timing::LINK_ROUND;
+            let cut = Cut {
+                version: self.round,
+                ..Cut::default()
+            };
+            self.state.cuts = [cut.into()].into();
             for node in &self.nodes {
+                let held = self.held.iter().filter(|(name, _)| **name == *node.name);
+                let work = held.map(|&(_, bytes)| ViewWork {
+                    state_bytes: bytes,
+                    limited_bytes: bytes,
+                    ..ViewWork::default()
+                });
+                let mut members = self.state.layout.workers.iter();
                 let silent = self.silent.iter().filter(|(end, _)| **end == *node.name);
                 let silent = silent.map(|(_, peer)| SilentPeer {
                     address: (*peer).into(),
@@ -65,7 +80,10 @@ impl Cluster {
                 let report = NodeReport {
                     round: self.round * u64::from(!self.busy.contains(&&*node.name)),
                     silent_peers: silent.collect(),
-                    is_half_full: self.half_full.contains(&&*node.name),
+                    version: self.round * u64::from(!self.behind.contains(&&*node.name)),
+                    member: members.find(|(_, it)| it.node == *node).map(|(id, _)| *id),
+                    views: work.collect(),
+                    memory_limit: Some(100),
                     ..NodeReport::default()
                 };
                 self.liveness.hear(Heartbeat {
@@ -111,7 +129,7 @@ fn the_last_of_a_role_and_half_of_the_workers_stay() {
 fn no_worker_goes_while_another_may_lack_room_for_its_cells() {
     let left_out = |silent| {
         let mut cluster = Cluster::new(ALL, silent);
-        cluster.half_full = vec!["w3"];
+        cluster.held = vec![("w1", 50), ("w2", 50), ("w3", 51)];
         cluster.run(40)
     };
     assert_eq!(left_out(&[("g1", "w1")]), "g1");
@@ -126,7 +144,7 @@ fn a_worker_stays_out_when_its_cells_have_filled_another_by_half() {
     assert_eq!(cluster.run(40), "w1");
     let layout = std::sync::Arc::make_mut(&mut cluster.state.layout);
     layout.workers.retain(|_, it| &*it.node.name != "w1");
-    cluster.half_full = vec!["w3"];
+    cluster.held = vec![("w3", 95)];
     assert!((0..40).all(|_| cluster.run(1) == "w1"));
 }
 
@@ -163,4 +181,52 @@ fn a_link_must_work_for_longer_each_time_that_it_has_broken() {
         (1..1000).find(|_| cluster.run(1).is_empty())
     });
     assert_eq!(waits, [8, 16, 32].map(Some));
+}
+
+#[test]
+fn a_worker_goes_if_its_cells_fit_although_another_is_half_full() {
+    let mut cluster = Cluster::new(ALL, &[("g1", "w1"), ("g2", "w1")]);
+    cluster.held = vec![("w1", 20), ("w3", 60)];
+    assert_eq!(cluster.run(40), "w1");
+}
+
+#[test]
+fn a_router_that_is_behind_goes_only_for_one_that_is_not() {
+    let left_out = |names, behind: &[&'static str]| {
+        let mut cluster = Cluster::new(names, &[]);
+        cluster.behind = behind.into();
+        cluster.run(100)
+    };
+    assert_eq!(left_out("g1 r1 w1", &["r1"]), "");
+    assert_eq!(left_out(ALL, &["r1", "r2"]), "");
+    assert_eq!(left_out(ALL, &["r1"]), "r1");
+}
+
+/// A cluster in which `w1` has got no version for 3.5 s, and has named these links for the last 2 s.
+fn with_a_worker_behind(silent: &[(&'static str, &'static str)]) -> (Cluster, String) {
+    let mut cluster = Cluster::new(ALL, &[]);
+    cluster.behind = vec!["w1"];
+    assert_eq!(cluster.run(7), "");
+    cluster.silent = silent.into();
+    let left_out = cluster.run(8);
+    (cluster, left_out)
+}
+
+#[test]
+fn a_worker_that_misses_one_router_stays_while_that_is_judged_and_replaced() {
+    let (mut cluster, left_out) = with_a_worker_behind(&[("w1", "r1")]);
+    assert_eq!(left_out, "");
+    assert_eq!(cluster.run(8), "r1");
+    cluster.behind.clear();
+    assert_eq!(cluster.run(100), "r1");
+}
+
+#[test]
+fn a_worker_that_is_behind_for_any_other_reason_still_goes() {
+    assert_eq!(with_a_worker_behind(&[]).1, "w1");
+    assert_eq!(with_a_worker_behind(&[("r1", "w1")]).1, "w1");
+    let (mut cluster, _) = with_a_worker_behind(&[("w1", "r1"), ("w1", "r2")]);
+    assert_eq!(cluster.run(2), "w1");
+    let (mut cluster, _) = with_a_worker_behind(&[("w1", "r1")]);
+    assert_eq!(cluster.run(20), "r1 w1");
 }

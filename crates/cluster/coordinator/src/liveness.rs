@@ -15,7 +15,8 @@
 //!
 //! A node that sends heartbeats may still be cut off from its peers. It then falls behind them or,
 //! if it is a router, reports that no worker answers it. Such a node is *quarantined* for a while.
-//! So is one end of a broken link, until the link works again (`links.rs`).
+//! So is one end of a broken link, until the link works again (`links.rs`). A router is quarantined
+//! only for the sake of a better one, and a worker that misses a router waits for that link's judgement.
 //!
 //! A node is *fit* to keep its duties if it is neither dead nor quarantined. It is *available* for
 //! new ones if it has also been heard very recently. *In touch* serves a different purpose: a
@@ -176,6 +177,11 @@ impl Liveness {
         let admitted: BTreeSet<_> = members.values().map(|member| &member.node).collect();
         let hears = |router| self.report(router).is_some_and(|report| !report.isolated);
         let some_router_hears = self.available(Role::Router).any(hears);
+        let keeps_up = |(node, heard): (&Node, &Heard)| {
+            let is_recent = now < heard.at.min(heard.kept_up_at) + timing::IN_TOUCH_WITHIN;
+            node.role == Role::Router && is_recent
+        };
+        let some_router_keeps_up = self.heard.iter().any(keeps_up);
         for (node, heard) in &mut self.heard {
             // An isolated router may still be able to send frames, so it is quarantined only if a
             // better one exists.
@@ -191,6 +197,9 @@ impl Liveness {
                 heard.kept_up_at = now;
             } else if heard.at > heard.kept_up_at + timing::CUT_OFF_AFTER
                 && now >= heard.quarantined_until
+                && (node.role != Role::Router || some_router_keeps_up)
+                && (heard.at > heard.kept_up_at + timing::CUT_OFF_BESIDE_BAD_LINK_AFTER
+                    || !self.links.may_blame_a_router_for(node))
             {
                 heard.last_quarantine = (heard.last_quarantine * 2)
                     .clamp(timing::FIRST_QUARANTINE, timing::MAX_QUARANTINE);
@@ -198,7 +207,7 @@ impl Liveness {
             }
         }
         let mut links = std::mem::take(&mut self.links);
-        links.review(&state.layout, self);
+        links.review(state, self);
         self.links = links;
     }
 

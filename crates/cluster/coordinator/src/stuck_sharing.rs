@@ -2,8 +2,9 @@
 //!
 //! A shared view joins rows that none of its views selects, and those may be very costly. Suspending
 //! it only has each view built by itself. But the views cannot be read meanwhile, and are never shared
-//! again. So only the time that a worker has spent on the shared view itself counts, and not a wait for
-//! a paused worker or for other views. Ordinary input never reaches the limit, which grows with the log.
+//! again. So only the CPU time that a worker has spent on one version of the shared view counts, and not
+//! a backlog of versions, or a wait for a busy host or for other views. The limit grows with that
+//! version and with the log. It does not apply if the views might lack the memory to be apart.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use skewproof_control::{ControlState, Deployment, Subject, ViewId, timing};
 use skewproof_net::ViewWork;
 
-use crate::liveness::Liveness;
+use crate::liveness::{Heard, Liveness};
 
 /// The work of the shared views, by view and worker.
 #[derive(Default)]
@@ -22,19 +23,43 @@ pub struct StuckSharing(BTreeMap<ViewId, BTreeMap<Arc<str>, Effort>>);
 #[derive(Clone, Copy)]
 struct Effort {
     last: ViewWork,
-    /// The time that it has spent on the view while the view's oldest input has been waiting.
+    /// The CPU time of its whole process when the view reached its version.
+    cpu_seconds_before: f64,
+    /// The time that it has spent on the view's next version.
     spent: Duration,
+    /// The memory that it has left, if it has a limit.
+    room: Option<u64>,
 }
 
 impl Effort {
-    fn then(self, work: ViewWork) -> Self {
-        let more = Duration::try_from_secs_f64(work.apply_seconds - self.last.apply_seconds);
+    fn new(work: ViewWork, heard: &Heard, earlier: Option<&Self>) -> Self {
+        let held = heard.report.views.iter().map(|it| it.limited_bytes).sum();
+        let first = Self {
+            last: work,
+            cpu_seconds_before: heard.usage.cpu_seconds,
+            spent: Duration::ZERO,
+            room: (heard.report.memory_limit).map(|limit| limit.saturating_sub(held)),
+        };
+        let Some(earlier) = earlier.filter(|it| it.last.version == work.version) else {
+            return first;
+        };
+        let cpu = Duration::try_from_secs_f64(heard.usage.cpu_seconds - earlier.cpu_seconds_before);
+        let more = Duration::try_from_secs_f64(work.apply_seconds - earlier.last.apply_seconds);
         // A worker that was paused in the middle of a slice charges all that time to the view.
         let more = more.unwrap_or_default().min(2 * timing::HEARTBEAT_INTERVAL);
         Self {
-            last: work,
-            spent: (self.spent + more).min(work.waited),
+            cpu_seconds_before: earlier.cpu_seconds_before,
+            spent: (earlier.spent + more)
+                .min(work.waited)
+                .min(cpu.unwrap_or_default()),
+            ..first
         }
+    }
+
+    /// Whether the version is taking longer than its size explains.
+    fn is_stuck(&self) -> bool {
+        let ordinary = timing::ORDINARY_TIME_A_BYTE.as_secs_f64() * self.last.applying_bytes as f64;
+        self.spent >= timing::STUCK_SHARED_AFTER && self.spent.as_secs_f64() >= ordinary
     }
 }
 
@@ -46,14 +71,12 @@ impl StuckSharing {
         let is_shared =
             |work: &&ViewWork| (views.get(&work.view)).is_some_and(|it| !it.view.lifted.is_empty());
         for member in state.layout.workers.values() {
-            let (name, report) = (&member.node.name, liveness.report(&member.node));
-            for &work in report.iter().flat_map(|it| &it.views).filter(is_shared) {
-                let first = Effort {
-                    last: work,
-                    spent: Duration::ZERO,
-                };
+            let (name, Some(heard)) = (&member.node.name, liveness.heard(&member.node)) else {
+                continue;
+            };
+            for &work in heard.report.views.iter().filter(is_shared) {
                 let known = before.get(&work.view).and_then(|it| it.get(name));
-                let effort = known.unwrap_or(&first).then(work);
+                let effort = Effort::new(work, heard, known);
                 (self.0.entry(work.view).or_default()).insert(name.clone(), effort);
             }
         }
@@ -62,10 +85,10 @@ impl StuckSharing {
     /// Whether `view` is a shared view whose views would be better off by themselves.
     pub fn should_give_up(&self, state: &ControlState, view: &Deployment) -> bool {
         let efforts = || (self.0.get(&view.view.id).into_iter()).flat_map(BTreeMap::values);
-        let spent = efforts().map(|it| it.spent).max().unwrap_or_default();
-        if spent < timing::STUCK_SHARED_AFTER {
+        let stuck = efforts().filter(|it| it.is_stuck());
+        let Some(spent) = stuck.map(|it| it.spent).max() else {
             return false;
-        }
+        };
         // The newest checkpoint may be from before a burst, and workers count only since they started.
         let checkpoint = state.checkpoints.newest(Subject::Partitions);
         let logged = checkpoint.iter().flat_map(|it| it.records.values());
@@ -74,7 +97,13 @@ impl StuckSharing {
         let one_build = timing::LEAST_BUILD_TIME.as_secs_f64()
             + timing::BUILD_TIME_A_RECORD.as_secs_f64() * records;
         let readers = readers(state, view.view.id);
+        // Each view may take as much as the shared view, if it keeps some input whole.
+        let has_room = |it: &Effort| {
+            let more = (it.last.limited_bytes).saturating_mul(u64::from(readers) - 1);
+            it.room.is_none_or(|room| more < room)
+        };
         readers > 0
+            && efforts().all(has_room)
             && spent.as_secs_f64() >= one_build * f64::from(readers)
             && state.check_rebuildable(&view.view).is_ok()
     }

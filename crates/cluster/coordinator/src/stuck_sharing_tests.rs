@@ -41,6 +41,15 @@ fn cluster(worker: &Node) -> ControlState {
 /// Whether the shared view is given up within `seconds`, if it has been sent so many records. At each
 /// time, `heard` gives the seconds that the worker has spent on it, and that its input has waited.
 fn is_given_up(seconds: u64, records: u64, heard: impl Fn(f64) -> (f64, f64)) -> bool {
+    is_given_up_with(seconds, |now, heartbeat| {
+        let ((spent, waited), work) = (heard(now), &mut heartbeat.report.views[0]);
+        (work.records, work.apply_seconds) = (records, spent);
+        work.waited = Duration::from_secs_f64(waited);
+    })
+}
+
+/// The same for a view that is stuck from the start, but for what `alter` changes at each time.
+fn is_given_up_with(seconds: u64, alter: impl Fn(f64, &mut Heartbeat)) -> bool {
     let node = Node {
         name: "worker".into(),
         incarnation: 1,
@@ -55,13 +64,12 @@ fn is_given_up(seconds: u64, records: u64, heard: impl Fn(f64) -> (f64, f64)) ->
     let is_suspension = |it: &Change| matches!(it, Change::Lag(_, LagChange::Suspend(_)));
     (0..10 * seconds).any(|beat| {
         liveness.now += timing::LAG_REVIEW_INTERVAL;
-        let (apply_seconds, waited) = heard(liveness.now.as_secs_f64());
+        let now = liveness.now.as_secs_f64();
         let work = ViewWork {
             view,
             cells: 1,
-            records,
-            apply_seconds,
-            waited: Duration::from_secs_f64(waited),
+            apply_seconds: now,
+            waited: liveness.now,
             ..ViewWork::default()
         };
         let report = NodeReport {
@@ -70,12 +78,15 @@ fn is_given_up(seconds: u64, records: u64, heard: impl Fn(f64) -> (f64, f64)) ->
             views_epoch: state.layout.epoch,
             ..NodeReport::default()
         };
-        liveness.hear(Heartbeat {
+        let mut heartbeat = Heartbeat {
             node: node.clone(),
             beat,
             usage: Usage::default(),
             report,
-        });
+        };
+        heartbeat.usage.cpu_seconds = now;
+        alter(now, &mut heartbeat);
+        liveness.hear(heartbeat);
         let changes = monitor.changes(&state, &liveness, &Policy::default());
         changes.iter().any(is_suspension)
     })
@@ -94,4 +105,36 @@ fn a_shared_view_is_not_blamed_for_other_delays_or_for_being_busy() {
     // The worker was paused in the middle of the view's slice.
     let paused = |now| if now < 5.0 { (0.0, 0.0) } else { (5.0, now) };
     assert!(!is_given_up(9, 0, paused));
+}
+
+#[test]
+fn a_shared_view_is_kept_through_a_backlog_of_quick_versions() {
+    let advance = |now: f64, it: &mut Heartbeat| it.report.views[0].version = (2.0 * now) as u64;
+    assert!(!is_given_up_with(9, advance));
+}
+
+#[test]
+fn a_shared_view_is_kept_through_a_large_version_or_statement() {
+    let of_bytes = |bytes| is_given_up_with(9, |_, it| it.report.views[0].applying_bytes = bytes);
+    assert!(of_bytes(1 << 10));
+    assert!(!of_bytes(64 << 20));
+    assert!(!is_given_up_with(9, |_, it| it.report.large_statement = 1));
+}
+
+#[test]
+fn a_shared_view_is_not_blamed_for_a_host_that_is_short_of_cpu_time() {
+    let starve = |now, it: &mut Heartbeat| it.usage.cpu_seconds = now / 20.0;
+    assert!(!is_given_up_with(9, starve));
+}
+
+#[test]
+fn a_shared_view_is_kept_if_its_views_might_not_fit_by_themselves() {
+    let within = |limit| {
+        is_given_up_with(9, |_, it| {
+            it.report.views[0].limited_bytes = 100;
+            it.report.memory_limit = Some(limit);
+        })
+    };
+    assert!(within(1000));
+    assert!(!within(100));
 }

@@ -372,8 +372,8 @@ pub struct NodeReport {
     pub round: u64,
     /// The peers from which the node has been waiting in vain to hear, as of that round.
     pub silent_peers: Vec<SilentPeer>,
-    /// Whether a worker holds over half of its memory limit, and so may lack room for a peer's cells.
-    pub is_half_full: bool,
+    /// The most memory that a worker's views may take.
+    pub memory_limit: Option<u64>,
     /// The membership that a worker's `version` belongs to.
     pub member: Option<WorkerId>,
     /// The newest layout that a worker has.
@@ -502,7 +502,9 @@ pub struct ViewWork {
     pub version: Version,
     /// How long the next version has been waiting there.
     pub waited: Duration,
-    /// Whether that version lacks rows that a router has deferred.
+    /// The encoded size of the rows that the cells are in the middle of applying.
+    pub applying_bytes: u64,
+    /// Whether the next version lacks rows that a router has deferred.
     pub awaits_rows: bool,
     /// Time spent answering reads.
     pub read_seconds: f64,

@@ -23,7 +23,7 @@ use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, Load, Section, Setback, ViewWork, Work,
 };
 use skewproof_query::ViewOptions;
-use skewproof_serve::{Request, Responder};
+use skewproof_serve::{Answering, Responder};
 use skewproof_slice::contain;
 use tokio::time::Instant;
 
@@ -362,25 +362,25 @@ impl Cells {
     }
 
     /// Starts on a request. A subscription's cache is taken out of the cell until the request has
-    /// been answered, so dropping a request that is half answered drops that too.
+    /// been answered, so dropping a request that is half answered drops that too. A one-off read has
+    /// no `reader`. Returns `None` if `begin` panics, which costs only the read and that cache.
     pub fn begin_read(
         &mut self,
         cell: CellId,
-        reader: u64,
+        reader: Option<u64>,
         version: Version,
-        request: Request,
-    ) -> Box<CellRead> {
-        let reader = request.is_standing().then_some(reader);
+        begin: impl FnOnce(&mut Responder) -> Answering,
+    ) -> Option<Box<CellRead>> {
         let cache = (self.cells.get_mut(&cell).zip(reader))
             .and_then(|(hosted, reader)| hosted.readers.remove(&reader));
         let mut responder = cache.map_or_else(Responder::default, |(responder, _)| responder);
-        Box::new(CellRead {
+        Some(Box::new(CellRead {
             cell,
             reader,
             version,
-            answering: responder.begin(version, request),
+            answering: contain(|| begin(&mut responder))?,
             responder,
-        })
+        }))
     }
 
     /// Works on a request for one slice of time.
@@ -586,6 +586,7 @@ impl Cells {
         for hosted in self.cells.values_mut() {
             let (work, (bytes, rows)) = (work.entry(hosted.view).or_default(), hosted.measure());
             work.cells += 1;
+            work.applying_bytes += hosted.applying_bytes() as u64;
             work.repartition = work.repartition.max(hosted.newest_repartition());
             work.state_bytes += bytes as u64;
             work.stored_rows += rows as u64;

@@ -54,6 +54,8 @@ struct Queued {
     cut: Rc<CutInfo>,
     received_at: Instant,
     sections: Vec<Section>,
+    /// The size of the rows that a task has taken from `sections`.
+    taken_bytes: usize,
     /// The partitions whose rows a router has deferred and has yet to deliver, each with its next part.
     awaited: BTreeMap<u32, usize>,
     /// Whether some partition's rows come in several parts.
@@ -239,6 +241,7 @@ impl Hosted {
             cut,
             received_at: now,
             sections: Vec::with_capacity(sections.len()),
+            taken_bytes: 0,
             awaited: awaited.into_iter().map(|it| (it, 0)).collect(),
             has_large_statement: false,
             gained,
@@ -328,6 +331,11 @@ impl Hosted {
         self.queue.front().map(|queued| queued.cut.version)
     }
 
+    /// The encoded size of the rows that it is in the middle of applying.
+    pub fn applying_bytes(&self) -> usize {
+        self.queue.front().map_or(0, |queued| queued.taken_bytes)
+    }
+
     /// When the oldest version that has not been applied was received.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.queue.front().map(|queued| queued.received_at)
@@ -394,6 +402,7 @@ impl Hosted {
         };
         let (from, cut) = (self.from, next.cut.clone());
         let mut sections = std::mem::take(&mut next.sections);
+        next.taken_bytes = sections.iter().map(|it| it.rows.len()).sum();
         sections.sort_by_key(|section| section.alias);
         let gained = std::mem::take(&mut next.gained).into_values();
         let gained = Vec::from_iter(gained.flat_map(|it| it.inputs));

@@ -503,7 +503,7 @@ impl Worker {
         let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
         let mut report = self.endpoint.report();
         report.too_old = too_old;
-        report.is_half_full = self.memory_limit.is_some_and(|limit| held > limit / 2);
+        report.memory_limit = self.memory_limit;
         report.backpressure = self.backpressure(&views);
         (report.views, report.views_epoch) = (views, self.layout.epoch);
         report.view_seconds = self.background.pace.charges(&self.layout);

@@ -179,11 +179,17 @@ impl Read {
 
     /// Runs one slice. Returns the reply once there is nothing more to do.
     fn advance(&mut self, cells: &mut Cells, endpoint: &Endpoint) -> Option<Reply> {
-        let begun = self.begun.take().or_else(|| {
-            let (cell, request) = self.requests.next()?;
-            Some(cells.begin_read(cell, self.reader, self.version, request))
-        });
-        match begun.map(|begun| cells.resume_read(begun, endpoint.host())) {
+        if self.begun.is_none()
+            && let Some((cell, request)) = self.requests.next()
+        {
+            let reader = request.is_standing().then_some(self.reader);
+            let begin = |responder: &mut Responder| responder.begin(self.version, request);
+            self.begun = cells.begin_read(cell, reader, self.version, begin);
+            if self.begun.is_none() {
+                return Some(Reply::Refused("the read met an internal error".into()));
+            }
+        }
+        match (self.begun.take()).map(|begun| cells.resume_read(begun, endpoint.host())) {
             Some(ReadSlice::Unfinished(begun)) => self.begun = Some(begun),
             Some(ReadSlice::Answered(response)) => self.responses.push(response),
             Some(ReadSlice::Refused) => {
@@ -194,5 +200,20 @@ impl Read {
         }
         let is_done = self.cells().next().is_none();
         is_done.then(|| Reply::Read(std::mem::take(&mut self.responses)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_in_taking_a_request_costs_only_that_read() {
+        skewproof_slice::enable_containment();
+        let mut cells = Cells::default();
+        let failed = cells.begin_read(1, Some(2), 3, |_| panic!("a bug"));
+        assert!(failed.is_none());
+        let next = cells.begin_read(1, Some(2), 3, |it| it.begin(3, Request::default()));
+        assert!(next.is_some());
     }
 }
