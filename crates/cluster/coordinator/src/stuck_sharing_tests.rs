@@ -11,6 +11,7 @@ use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 use crate::Policy;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
+use crate::overflows::Remedy;
 
 /// Nine views of one template, of which the last is read from their shared view at once.
 fn cluster(worker: &Node) -> ControlState {
@@ -87,7 +88,9 @@ fn is_given_up_with(seconds: u64, alter: impl Fn(f64, &mut Heartbeat)) -> bool {
         heartbeat.usage.cpu_seconds = now;
         alter(now, &mut heartbeat);
         liveness.hear(heartbeat);
-        let changes = monitor.changes(&state, &liveness, &Policy::default());
+        let changes = monitor.changes(&state, &liveness, &Policy::default(), |_, _| {
+            Remedy::Suspend
+        });
         changes.iter().any(is_suspension)
     })
 }
