@@ -12,5 +12,5 @@ If the worker turns out to be the end to do without, it goes as soon as that is 
 **The tests.** `a_router_that_is_behind_goes_only_for_one_that_is_not` and `a_worker_that_misses_one_router_stays_while_that_is_judged_and_replaced` in
 [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs).
 
-**The cost.** A worker that hears no router at all is evicted about 0.6 s later. If the only router is stuck, `skewproof.nodes` shows it as up, and `/readyz` fails once versions or input have stalled.
+**The cost.** A worker that hears no router at all is evicted about 0.6 s later. If the only router is stuck, `skewproof.nodes` shows it as up, so `/readyz` now also fails once versions have not reached the workers for 4 s.
 No format or message changes.

@@ -12,7 +12,7 @@ from faults.partial import STALLED
 DRAIN = pytest.param("drain", marks=pytest.mark.alone)
 
 
-@pytest.mark.parametrize("case", ["router", "gateway", "worker", "half_full", DRAIN])
+@pytest.mark.parametrize("case", ["router", "gateway", "worker", "half_full", "stuck_routers", DRAIN])
 def test_the_cluster_goes_on_beside_a_bad_link(tmp_path, case):
     command = [sys.executable, "-m", "faults.partial", case, tmp_path]
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode

@@ -81,6 +81,15 @@ def half_full_of_copies(rig, client):
     return half_full(rig, client, "SELECT k, x, n FROM t, one")
 
 
+def stuck_routers(rig, client):
+    """No router reaches the log. They must keep their partitions, and the gateway must say that it cannot serve."""
+
+    def await_unready():
+        eventually(lambda: b"not reaching the workers" in client.request("GET", "/readyz")[1])
+
+    return rig.all("log")[0].cut_off(only=rig.all("router")), await_unready
+
+
 def drain(rig, client):
     """No other worker reaches one worker, and a third is drained."""
 
@@ -110,7 +119,7 @@ def needed_broker(rig, client):
     return broker(rig, client)
 
 
-CASES = {case.__name__: case for case in (router, gateway, worker, half_full, half_full_of_copies, drain, broker, needed_broker)}
+CASES = {case.__name__: case for case in (router, gateway, worker, half_full, half_full_of_copies, stuck_routers, drain, broker, needed_broker)}
 
 
 def ends_within(seconds, action):

@@ -78,6 +78,8 @@ pub use crate::writer::Writer;
 
 const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";
 const MAX_WAITING: usize = 4096;
+/// More than are on their way to the workers when the log stops.
+const MANY_UNDELIVERED_VERSIONS: Version = 16;
 
 /// See the [module's documentation](self). Clones share everything.
 #[derive(Clone)]
@@ -98,6 +100,8 @@ struct Shared {
     confirmations: MarkerQueue,
     /// The newest version that this gateway knows, and when it learnt of it.
     newest: Mutex<(Version, Instant)>,
+    /// The same for the newest version that every worker has received.
+    delivered: Mutex<(Version, Instant)>,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     topic_check: OnceLock<TopicCheck>,
 }
@@ -173,6 +177,7 @@ impl Client {
             markers,
             confirmations,
             newest: Mutex::new((0, Instant::now())),
+            delivered: Mutex::new((0, Instant::now())),
             subscribers,
             topic_check: OnceLock::new(),
         };
@@ -206,7 +211,7 @@ impl Client {
                 state = changes.changed() => {
                     self.0.pins.report();
                     self.report_lag(&state);
-                    self.note_version(state.head());
+                    self.note_versions(&state);
                 }
                 // Replies go straight to their callers, and only other gateways call a gateway.
                 incoming = self.0.endpoint.receive(&mut inbox) => {
@@ -507,10 +512,13 @@ impl Client {
         }
     }
 
-    fn note_version(&self, version: Version) {
-        let mut newest = lock(&self.0.newest);
-        if newest.0 != version {
-            *newest = (version, Instant::now());
+    fn note_versions(&self, state: &ControlState) {
+        let (newest, delivered) = (&self.0.newest, &self.0.delivered);
+        for (known, version) in [(newest, state.head()), (delivered, state.frontier())] {
+            let mut known = lock(known);
+            if known.0 != version {
+                *known = (version, Instant::now());
+            }
         }
     }
 
@@ -529,6 +537,9 @@ impl Client {
             views.find(|view| view.serving().is_some_and(|grid| !layout.is_readable(grid)));
         // Even an idle cluster cuts several versions a second.
         let standstill = lock(&self.0.newest).1.elapsed();
+        // The only router keeps its partitions even if it is stuck.
+        let is_undelivered = lock(&self.0.delivered).1.elapsed() > timing::UNDELIVERED_AFTER
+            && state.head() >= state.frontier() + MANY_UNDELIVERED_VERSIONS;
         if state.head() == 0 {
             Err("there is no version yet".into())
         } else if !self.0.control.is_log_confirmed(&state) {
@@ -549,7 +560,9 @@ impl Client {
             ))
         } else {
             let full = state.backpressure.values().next().cloned();
-            full.or_else(|| self.overload(&state)).map_or(Ok(()), Err)
+            let stuck = || is_undelivered.then(|| "versions are not reaching the workers".into());
+            let why = full.or_else(|| self.overload(&state)).or_else(stuck);
+            why.map_or(Ok(()), Err)
         }
     }
 }

@@ -275,6 +275,8 @@ pub const FRAME_INQUIRY_INTERVAL: Duration = Duration::from_millis(300);
 pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
 /// A statement fails if the control log has not answered in this time.
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
+/// A gateway is not ready once versions have been cut for this long without reaching the workers.
+pub const UNDELIVERED_AFTER: Duration = Duration::from_secs(4);
 /// A router that has not found out in this time whether a view could be built again is asked anew.
 pub const REBUILD_CHECK_DEADLINE: Duration = Duration::from_secs(5);
 /// A `DROP` fails if no router has said so in this time.
