@@ -39,7 +39,7 @@ lost like a dead one: its cells are rebuilt on the others, which need the memory
 
 **The cause.** No worker was evicted for a link while any held over half of its limit. A recovery puts a lost cell on one worker, whole, and that worker would have been at 120%.
 
-**The fix.** Workers report their limits, and the leader [works out](../crates/cluster/coordinator/src/room.rs) whether each that stays would be under 90%. If the lost cells fit as they are, it evicts as usual.
+**The fix.** Workers report their limits, and the leader [works out](../crates/cluster/coordinator/src/room.rs) whether each that stays would be under 95%. If the lost cells fit as they are, it evicts as usual.
 If they fit only when the large views are spread over the remaining workers, it detaches those views in the same entry as the eviction, so they are built again under a plan for fewer workers.
 No second worker goes for a link until they have caught up, since their size is not known meanwhile.
 

@@ -62,23 +62,33 @@ def worker(rig, client):
     return rig.named("worker-1").cut_off("from connections out", only=rig.all("gateway")), client.write_and_read
 
 
-def half_full(rig, client, query="SELECT k, x FROM t"):
-    """The same, while the workers hold over half of their memory limit."""
-    client.sql("CREATE STREAM t (k INT, x TEXT)")
-    client.sql(f"CREATE MATERIALIZED VIEW big AS {query}")
-    rows = 0
+def fill(client, rows=0):
+    """Adds to the `rows` of the view `big` until a worker holds over half of its memory limit."""
     while client.sql("SELECT max(state_bytes) FROM skewproof.workers")[0][0] < (MEMORY_MIB << 20) * 0.6:
         client.produce("t", "p", rows, ndjson({"k": rows + k, "x": os.urandom(1500).hex()} for k in range(500)))
         rows += 500
         client.await_rows("SELECT count(*) FROM big", [(rows,)])
     client.must_remain = {"SELECT count(*) FROM big": [(rows,)]}
+    return rows
+
+
+def half_full(rig, client):
+    """As `worker`, while the workers hold over half of their memory limit."""
+    client.sql("CREATE STREAM t (k INT, x TEXT)")
+    client.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x FROM t")
+    fill(client)
     return worker(rig, client)
 
 
 def half_full_of_copies(rig, client):
     """The same, with a view whose plan sends some rows to several cells."""
-    client.sql("CREATE STREAM one (n INT); INSERT INTO one VALUES (1)")
-    return half_full(rig, client, "SELECT k, x, n FROM t, one")
+    client.sql("CREATE STREAM t (k INT, x TEXT); CREATE STREAM one (n INT)")
+    client.sql("INSERT INTO one VALUES (1)")
+    client.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x, n FROM t, one")
+    rows = fill(client)
+    time.sleep(3)  # The first plan is only a guess, and the next takes less memory.
+    fill(client, rows)
+    return worker(rig, client)
 
 
 def stuck_routers(rig, client):
