@@ -82,7 +82,7 @@ def test_views_stay_shared_through_a_large_statement(tmp_path):
         for owner in range(3):
             cluster.sql(f"CREATE MATERIALIZED VIEW v{owner} AS {query.format(owner)}")
         cluster.await_rows(shared, [(3,)])
-        cluster.sql("INSERT INTO jobs SELECT i, i FROM generate_series(0, 999) i")
-        cluster.sql("INSERT INTO usage SELECT i % 1000, i, i % 97 FROM generate_series(1, 1000000) i")
-        cluster.await_rows("SELECT count(*) FROM v0", [(1000,)])
+        cluster.sql("INSERT INTO jobs SELECT i, i % 4 FROM generate_series(0, 999) i")
+        cluster.sql("INSERT INTO usage SELECT i % 1000, i, i % 97 FROM generate_series(1, 2000000) i")
+        cluster.await_rows("SELECT count(*) FROM v0", [(500_000,)])
         assert cluster.sql(shared) == [(3,)]

@@ -85,9 +85,9 @@ def half_full_of_copies(rig, client):
     client.sql("CREATE STREAM t (k INT, x TEXT); CREATE STREAM one (n INT)")
     client.sql("INSERT INTO one VALUES (1)")
     client.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x, n FROM t, one")
-    rows = fill(client)
-    time.sleep(3)  # The first plan is only a guess, and the next takes less memory.
-    fill(client, rows)
+    client.produce("t", "p", 0, ndjson({"k": -k, "x": ""} for k in range(1, 20_001)))
+    time.sleep(10)  # The first plan is only a guess, and its cells count until they are released.
+    fill(client, 20_000)
     return worker(rig, client)
 
 
