@@ -35,6 +35,7 @@ def test_a_copy_that_advertises_the_addresses_of_its_original_leaves_it_alone(tm
             eventually(lambda: all(f"evicted worker-{at}" in said(copy, "coordinator-0") for at in range(2)))
             feed(original, 1)
             assert_holds(original, 2)
+        assert "evicted" not in said(original, "coordinator-0")
         with ThreadPoolExecutor(1) as pool:
             try:
                 pool.submit(original.sql, VIEW.format("later")).result(PATIENCE)

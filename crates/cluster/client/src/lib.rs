@@ -90,6 +90,7 @@ struct Shared {
     polls: Polls,
     slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
+    write_memory: Arc<memory::Pool>,
     connections: Connections,
     appender: Appender,
     backlog: Arc<Backlog>,
@@ -167,6 +168,7 @@ impl Client {
             polls,
             slow_readers: Arc::default(),
             memory: Arc::default(),
+            write_memory: Arc::new(memory::Pool::new(writer::WRITE_LIMIT_BYTES)),
             connections: Connections::default(),
             appender,
             backlog,
@@ -309,7 +311,8 @@ impl Client {
     ) -> Result<Defined, SqlError> {
         // Trying it here first keeps mistakes out of the log.
         let state = self.fresh_state().await?;
-        let (catalog, tried) = try_definition(&state.catalog, sql)?;
+        let (catalog, tried) =
+            skewproof_query::within_effort(|| try_definition(&state.catalog, sql))?;
         if let Some(author) = &author {
             (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
         }

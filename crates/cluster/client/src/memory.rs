@@ -1,5 +1,5 @@
 //! Counts the memory that one-off reads take for what they fetch from workers, against one limit for
-//! the whole gateway.
+//! the whole gateway. Statements that write have a pool of their own.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -18,14 +18,18 @@ pub(crate) struct Pool {
 
 impl Default for Pool {
     fn default() -> Self {
-        Self {
-            limit_bytes: DEFAULT_LIMIT_BYTES.into(),
-            taken_bytes: 0.into(),
-        }
+        Self::new(DEFAULT_LIMIT_BYTES)
     }
 }
 
 impl Pool {
+    pub fn new(limit_bytes: usize) -> Self {
+        Self {
+            limit_bytes: limit_bytes.into(),
+            taken_bytes: 0.into(),
+        }
+    }
+
     pub fn set_limit(&self, bytes: usize) {
         self.limit_bytes.store(bytes, Relaxed);
     }

@@ -6,13 +6,18 @@
 use arrow::array::RecordBatch;
 use skewproof_control::timing;
 use skewproof_input::{MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Receipt, Records, Refusal};
-use skewproof_query::SqlError;
+use skewproof_query::{MAX_WRITTEN_BYTES, SqlError, too_much_written};
+use skewproof_serve::Memory;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, OUTCOME_UNKNOWN, Submission};
+use crate::{Client, OUTCOME_UNKNOWN, ReadMemory, Submission};
 
 /// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
 const SLICE_BYTES: usize = 2 << 20;
+/// What all of a gateway's statements may hold before they are saved.
+pub(crate) const WRITE_LIMIT_BYTES: usize = 1 << 30;
+
+const _: () = assert!(MAX_WRITTEN_BYTES == MAX_TOGETHER_BYTES);
 
 /// The writes of one statement to one stream.
 pub struct Writer {
@@ -21,6 +26,7 @@ pub struct Writer {
     submission: Submission,
     records: Vec<Records>,
     bytes: usize,
+    memory: ReadMemory,
 }
 
 impl Client {
@@ -32,6 +38,7 @@ impl Client {
             submission: submission.clone(),
             records: Vec::new(),
             bytes: 0,
+            memory: ReadMemory::new(self.0.write_memory.clone()),
         }
     }
 }
@@ -60,14 +67,20 @@ impl Writer {
             }
         }
         if self.bytes > MAX_TOGETHER_BYTES {
-            let message = format!(
-                "nothing was saved: a statement may write at most {} MiB, so divide the rows among several \
-                 (to empty a large table, DELETE with a WHERE clause, a part at a time)",
-                MAX_TOGETHER_BYTES >> 20
-            );
-            return Err(SqlError::new("54000", message));
+            return Err(too_much_written());
         }
-        Ok(())
+        self.hold(0)
+    }
+
+    /// Counts its records against the gateway's memory, with `more_bytes` that will become records.
+    pub fn hold(&self, more_bytes: usize) -> Result<(), SqlError> {
+        self.memory.set(self.bytes + more_bytes).map_err(|error| {
+            let message = format!(
+                "nothing was saved: out of memory: the statements that a gateway has yet to save may hold {} MiB together",
+                WRITE_LIMIT_BYTES >> 20
+            );
+            SqlError { message, ..error }
+        })
     }
 
     /// Saves all the records or none, and returns once a read would see them.

@@ -134,6 +134,16 @@ pub fn spend(units: usize) {
     }
 }
 
+/// Spends a whole step's worth, so that a [`Sliced`] computation pauses.
+pub fn end_step() {
+    spend(STEP_UNITS + 1);
+}
+
+/// Whether [`spend`] can take this thread away from what it is computing.
+pub fn can_pause() -> bool {
+    RUNNING.get().is_some() || IS_ATTEMPT.get()
+}
+
 #[cold]
 #[allow(unsafe_code)]
 fn pause() {

@@ -5,12 +5,17 @@ use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
 use skewproof_net::Status;
 use skewproof_query::plan::{Query, Source};
-use skewproof_query::{Explained, Interval, Shape, SqlError, Value, View, ast};
+use skewproof_query::{
+    Explained, Interval, Shape, SqlError, Value, View, ast, contain, contain_definition,
+    within_effort,
+};
 
 pub(crate) const COLUMN: &str = "QUERY PLAN";
 
 pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<String>, SqlError> {
-    let (view, inner) = client.fresh_catalog().await?.explained(subject)?;
+    let catalog = client.fresh_catalog().await?;
+    // A reader may have any query compiled, so this is as careful as the trial of a definition.
+    let (view, inner) = within_effort(|| contain_definition(|| catalog.explained(subject)))?;
     let status = client.status().await?;
     let (mut lines, view) = match client.sharing(view.id) {
         Some(sharing) => (vec![shared(&sharing)], sharing.shared),
@@ -37,7 +42,7 @@ pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<St
                 )
             }));
         }
-        None => lines.extend(first_plan(&view, &status)),
+        None => lines.extend(contain(|| Ok(first_plan(&view, &status)))?),
     }
     Ok(lines)
 }

@@ -48,11 +48,12 @@ pub(crate) async fn run(
     let catalog = reading.client.fresh_catalog().await?;
     let write = Arc::new(Write::new(&catalog, statement)?);
     let mut writer = reading.client.writer(write.stream.id, submission);
-    let (batches, tag) = match &write.query {
+    let tag = match &write.query {
         None => {
             let (_, batch) = insert_rows(&catalog, statement)?;
             let tag = format!("INSERT 0 {}", batch.num_rows());
-            (vec![batch], tag)
+            writer.add(vec![batch])?;
+            tag
         }
         Some(query) => {
             let found = reading.select(query, settings, engine).await?;
@@ -63,6 +64,7 @@ pub(crate) async fn run(
                 Ok((records.batches.take()?, records.tag, records.new_keys))
             };
             let (batches, tag, new_keys) = engine.apart(convert).await?;
+            writer.add(batches)?;
             if !new_keys.is_empty() {
                 let keys = (reading.select(&*write.keys_query()?, settings, engine)).await?;
                 let check = async move {
@@ -71,10 +73,9 @@ pub(crate) async fn run(
                 };
                 engine.apart(check).await?;
             }
-            (batches, tag)
+            tag
         }
     };
-    writer.add(batches)?;
     writer.save().await.map(|()| tag)
 }
 

@@ -20,8 +20,10 @@ thread_local! {
 /// Runs `work`, and reports a panic in it as an internal error. It must change nothing that
 /// outlives a failure. The constants that it computes count as one statement's.
 pub fn contain<T>(work: impl FnOnce() -> Result<T, SqlError>) -> Result<T, SqlError> {
-    crate::expr::begin_statement();
     let was_contained = IS_CONTAINED.replace(true);
+    if !was_contained {
+        crate::expr::begin_statement();
+    }
     let outcome = stacker::maybe_grow(STACK_BYTES, 2 * STACK_BYTES, || {
         catch_unwind(AssertUnwindSafe(work))
     });

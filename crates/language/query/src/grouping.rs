@@ -3,7 +3,7 @@
 use sqlparser::ast;
 
 use crate::bind::{Binder, FIRST_AGGREGATE, Named, Scope, without_aggregates};
-use crate::{Expr, Shape, SqlError, position_or_push, syntax};
+use crate::{Expr, Shape, SqlError, effort, position_or_push, syntax};
 
 /// The query's shape, and what it groups by, over the columns of its FROM clause.
 pub(crate) fn grouping(
@@ -54,6 +54,7 @@ pub(crate) struct Group<'a> {
 
 impl Group<'_> {
     pub fn rewrite(&self, expr: &Expr) -> Result<Expr, SqlError> {
+        effort::spend(|| effort::COMPARISON * self.grouped_by.len());
         if let Some((key, _)) = self.grouped_by.iter().find(|(_, grouped)| grouped == expr) {
             return Ok(Expr::Column(*key, expr.ty()));
         }

@@ -13,6 +13,7 @@ mod contain;
 mod definition;
 mod derived;
 mod dialect;
+mod effort;
 mod error;
 mod expr;
 mod grouping;
@@ -47,6 +48,7 @@ pub use bind::{Accepted, AggregateCall, accepted};
 pub use catalog::{BrokenView, Catalog, Defined, PlainView, Replacement};
 pub use compile::{Scope, Template, Written};
 pub use contain::{contain, is_contained};
+pub use effort::within_effort;
 pub use error::SqlError;
 pub use expr::{
     Arithmetic, ArrayFunction, Columns, Comparison, Evaluated, Expr, MathFunction, Metered,
@@ -70,10 +72,13 @@ pub use types::{Column, Element, Stream, Type};
 pub use union::{Branch, Input};
 pub use value::{Row, Value};
 pub use view::{Aggregate, Alias, Argument, Function, Shape, Variable, VariableInfo, View};
-pub use write::{Batches, Records, Write, copy_target, insert_rows};
+pub use write::{
+    Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
+};
 
 /// The index of `item` in a list without repeats, to which it is added if it is new.
 fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    effort::spend(|| effort::COMPARISON * list.len());
     list.iter()
         .position(|known| *known == item)
         .unwrap_or_else(|| {

@@ -36,8 +36,8 @@ use sqlparser::ast::{Expr, Visit, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::SqlError;
 use crate::contain::abandon;
+use crate::{SqlError, effort};
 
 /// The most brackets, or operands, that may lie one inside another.
 const MAX_NESTING: usize = 100;
@@ -70,6 +70,7 @@ pub(crate) struct Size {
 
 impl Size {
     pub fn count(&mut self, token: &Token) {
+        effort::spend(|| effort::TOKEN);
         self.tokens += 1;
         self.semicolons += usize::from(*token == Token::SemiColon);
         if matches!(token, Token::Word(word) if word.value.len() > MAX_NAME_BYTES) {

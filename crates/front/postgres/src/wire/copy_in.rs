@@ -48,22 +48,29 @@ async fn read_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Fail
                 return Err(protocol_violation(format!("message type {tag} during COPY")).into());
             }
         }
-        let mut next = || -> Result<bool, SqlError> {
+        let mut next = |batches: &mut Batches| -> Result<bool, SqlError> {
             let Some(fields) = reader.next_row()? else {
                 return Ok(false);
             };
             batches.put(&copy.targets, values(&columns, fields, is_binary)?)?;
             Ok(true)
         };
-        while next().map_err(|mut error| {
+        while next(&mut batches).map_err(|mut error| {
             error.message += &format!(", in row {} of COPY", rows + 1);
             error
         })? {
             rows += 1;
+            // One message can hold gigabytes of records, if they leave out most of their columns.
+            if batches.full() > 0 {
+                copy.writer.add(batches.take()?)?;
+                tokio::task::yield_now().await;
+            }
         }
-        if batches.full() > 0 || reader.is_closed() {
+        if reader.is_closed() {
             copy.writer.add(batches.take()?)?;
         }
+        copy.writer
+            .hold(batches.open_bytes() + reader.unread_bytes())?;
         tokio::task::consume_budget().await;
     }
     Ok(rows)

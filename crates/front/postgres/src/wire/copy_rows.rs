@@ -8,6 +8,8 @@ use skewproof_query::SqlError;
 use crate::command::CopyFormat;
 
 const MAX_ROW_BYTES: usize = 32 << 20;
+/// No stream has this many columns, so the rest of a longer line need not be split to refuse it.
+const MAX_FIELDS: usize = i16::MAX as usize;
 const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 /// A field's bytes, or `None` for NULL.
@@ -51,6 +53,11 @@ impl RowReader {
     /// Notes that no more data will come.
     pub fn close(&mut self) {
         self.is_closed = true;
+    }
+
+    /// The data that is in no row yet.
+    pub fn unread_bytes(&self) -> usize {
+        self.unread.len()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -178,7 +185,7 @@ fn text_fields(line: &[u8], format: &CopyFormat) -> Vec<Field> {
             });
         }
         fields.push((start[..start.len() - rest.len()] != *null).then_some(value));
-        if rest.split_off_first().is_none() {
+        if rest.split_off_first().is_none() || fields.len() > MAX_FIELDS {
             return fields;
         }
     }
@@ -221,7 +228,7 @@ fn csv_fields(line: &[u8], format: &CopyFormat) -> Vec<Field> {
             }
         }
         fields.push((had_quotes || value != null).then_some(value));
-        if rest.split_off_first().is_none() {
+        if rest.split_off_first().is_none() || fields.len() > MAX_FIELDS {
             return fields;
         }
     }

@@ -41,7 +41,7 @@ use term::Term;
 pub(crate) use term::unify_column;
 
 use crate::catalog::MAX_COLUMNS;
-use crate::{Expr, SortKey, SqlError, Type, Value, syntax};
+use crate::{Expr, SortKey, SqlError, Type, Value, effort, syntax};
 
 const MAX_DEPTH: usize = 100;
 
@@ -247,14 +247,19 @@ impl<'a> Binder<'a> {
         match &term {
             Ok(Term::Typed(expr)) => self.admit(expr)?,
             // A WITH query is bound again at each use, which copies its texts.
-            Ok(Term::Untyped(Some(text))) => self.work += text.len() / TEXT_BYTES_PER_WORK,
+            Ok(Term::Untyped(Some(text))) => {
+                effort::spend(|| text.len());
+                self.work += text.len() / TEXT_BYTES_PER_WORK;
+            }
             _ => {}
         }
         term
     }
 
     fn admit(&mut self, expr: &Expr) -> Result<(), SqlError> {
-        self.work += expr.nodes().map(weight).sum::<usize>();
+        let work = expr.nodes().map(weight).sum::<usize>();
+        effort::spend(|| effort::NODE * work);
+        self.work += work;
         if self.work > MAX_WORK || expr.depth() > MAX_DEPTH {
             return Err(SqlError::too_complex());
         }

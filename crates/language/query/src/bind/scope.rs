@@ -5,7 +5,7 @@ use std::cell::Cell;
 use sqlparser::ast::{self, JoinConstraint};
 
 use super::literals::signed_number;
-use crate::{Column, Expr, SqlError, syntax};
+use crate::{Column, Expr, SqlError, effort, syntax};
 
 /// An expression and the name it goes by.
 #[derive(Clone, Debug)]
@@ -51,6 +51,7 @@ impl Scope {
         alias: Option<&ast::TableAlias>,
         mut columns: Vec<Named>,
     ) -> Result<Self, SqlError> {
+        effort::spend(|| effort::NODE * columns.len());
         if let Some(alias) = alias {
             name = syntax::name(&alias.name);
             if alias.columns.len() > columns.len() {
@@ -106,6 +107,7 @@ impl Scope {
     /// Adds the right side of a join. The `merged` columns come first, and hide those of their names.
     pub fn join(&mut self, right: Self, merged: Vec<Named>) -> Result<(), SqlError> {
         self.extend(right)?;
+        effort::spend(|| (effort::NODE + merged.len()) * self.columns.len());
         let is_merged = |column: &Named| merged.iter().any(|each| each.name == column.name);
         self.columns.retain(|column| !is_merged(column));
         self.columns.splice(..0, merged);
@@ -156,12 +158,14 @@ impl Scope {
     }
 
     pub fn has_column(&self, name: &str) -> bool {
+        effort::spend(|| self.columns.len());
         self.columns.iter().any(|column| column.name == name)
     }
 
     pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr, SqlError> {
         self.references.update(|count| count + 1);
         let columns = relation.map_or(Ok(&self.columns[..]), |relation| self.relation(relation))?;
+        effort::spend(|| columns.len());
         let mut found = columns.iter().filter(|column| column.name == name);
         match (found.next(), found.next(), relation) {
             (Some(column), None, _) => Ok(column.expr.clone()),
@@ -184,7 +188,10 @@ pub(crate) fn referred_output<'a>(
     outputs: &'a [Named],
     clause: &str,
 ) -> Result<Option<&'a Expr>, SqlError> {
-    Ok(output_numbered(term, outputs, clause)?.or(output_named(term, outputs)?))
+    let output = output_numbered(term, outputs, clause)?.or(output_named(term, outputs)?);
+    // The caller copies it.
+    effort::spend(|| output.map_or(0, |it| effort::COPY * it.nodes().count()));
+    Ok(output)
 }
 
 /// The output that a term of GROUP BY or ORDER BY refers to by its position, if it does.
@@ -226,6 +233,7 @@ fn output_named<'a>(term: &ast::Expr, outputs: &'a [Named]) -> Result<Option<&'a
     let Some(name) = syntax::bare_name(term) else {
         return Ok(None);
     };
+    effort::spend(|| outputs.len());
     let mut found = outputs
         .iter()
         .filter(|output| output.name == name)

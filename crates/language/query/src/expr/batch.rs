@@ -16,7 +16,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 
-use super::{Arithmetic, Comparison, Expr, MathFunction, Operator, TextFunction, membership};
+use super::{Arithmetic, Comparison, Expr, MathFunction, Operator, TextFunction, cost, membership};
 use crate::value::canonical;
 use crate::{MAX_PRECISION, SqlError, Type, Value, to_array};
 
@@ -153,11 +153,9 @@ fn kernel(operator: Operator, operands: &[Operand], ty: Type, rows: usize) -> Op
             if pattern.is_constant =>
         {
             // Patterns that escape are left to our own matcher, which fails where PostgreSQL's does.
-            let is_plain = !pattern
-                .array
-                .as_string_opt::<i32>()?
-                .value(0)
-                .contains('\\');
+            // So are long ones, since it can be paused.
+            let written = pattern.array.as_string_opt::<i32>()?.value(0);
+            let is_plain = !written.contains('\\') && written.len() <= cost::CHEAP_SIZE;
             is_plain.then(|| like(text, pattern).ok())?
         }
         (Operator::Arithmetic(operator), [left, right]) => {

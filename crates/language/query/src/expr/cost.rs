@@ -31,12 +31,15 @@ const WORKER_COPIES: usize = 64;
 /// the control log, and does nothing else meanwhile.
 const DEFINITION_COST: usize = 2 << 20;
 
+/// A view's search that may cost more than this, some tens of milliseconds, runs on another thread.
+pub(super) const LONG_SEARCH_COST: usize = 2 << 20;
+
 /// What compiling a regular expression takes, and how much more for each of its states.
 const PATTERN_COST: usize = 2 << 10;
 const STATE_COST: usize = 32;
 
 /// An expression is cheap only if it has at most this many nodes, and no constant that costs more.
-const CHEAP_SIZE: usize = 256;
+pub(super) const CHEAP_SIZE: usize = 256;
 
 /// How many steps of matching a pattern count as one unit. Few matches take all that they could.
 const STEPS_PER_UNIT: usize = 4;

@@ -11,6 +11,7 @@ mod format;
 mod inexact;
 mod json;
 mod list;
+mod long_calls;
 mod math;
 mod membership;
 mod number;

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::list::joined;
+use super::long_calls::{Progress, apart};
 use super::pattern::Pattern;
 use super::quote::{quote_identifier, quote_literal};
-use super::{Expr, ill_typed};
-use crate::{SqlError, Value};
+use super::{Expr, Operator, cost, ill_typed};
+use crate::{SqlError, Type, Value};
 
 /// Nested calls would otherwise grow text without bound.
 const MAX_BUILT_BYTES: usize = 16 << 20;
@@ -107,6 +108,21 @@ impl TextFunction {
     }
 
     pub(super) fn apply(self, values: &[Value]) -> Result<Value, SqlError> {
+        if matches!(
+            self,
+            Self::Matches { .. } | Self::Extract | Self::ReplaceMatches
+        ) && skewproof_slice::can_pause()
+            && cost::of_call(Operator::Text(self), values, Type::Text) > cost::LONG_SEARCH_COST
+        {
+            let values = values.to_vec();
+            if let Some(result) = apart(move || self.compute(&values)) {
+                return result;
+            }
+        }
+        self.compute(values)
+    }
+
+    fn compute(self, values: &[Value]) -> Result<Value, SqlError> {
         use Value::{Int, Text};
         let [Text(text), rest @ ..] = values else {
             return Err(ill_typed());
@@ -141,8 +157,8 @@ impl TextFunction {
             (Self::Position, [Text(sought)]) => {
                 Int(text.find(&**sought).map_or(0, |at| length(&text[..at]) + 1))
             }
-            (Self::TrimStart, [Text(set)]) => text.trim_start_matches(|c| set.contains(c)).into(),
-            (Self::TrimEnd, [Text(set)]) => text.trim_end_matches(|c| set.contains(c)).into(),
+            (Self::TrimStart, [Text(set)]) => text.trim_start_matches(member_of(set)).into(),
+            (Self::TrimEnd, [Text(set)]) => text.trim_end_matches(member_of(set)).into(),
             (Self::Replace, [Text(from), Text(to)]) => replace(text, from, to)?,
             (Self::SplitPart, [Text(delimiter), Int(field)]) => {
                 split_part(text, delimiter, *field)?.into()
@@ -253,6 +269,14 @@ fn slice(text: &str, start: i64, end: i64) -> Value {
     text.get(byte(start)..byte(end)).unwrap_or_default().into()
 }
 
+fn member_of(set: &str) -> impl FnMut(char) -> bool {
+    let mut progress = Progress::default();
+    move |c| {
+        progress.add(set.len());
+        set.contains(c)
+    }
+}
+
 fn replace(text: &str, from: &str, to: &str) -> Result<Value, SqlError> {
     if from.is_empty() {
         return Ok(text.into());
@@ -287,8 +311,9 @@ fn split_part<'a>(text: &'a str, delimiter: &str, field: i64) -> Result<&'a str,
 /// Only the latest `%` is ever retried, so the time is at most the product of the lengths.
 fn like(text: &str, pattern: &str, escape: Option<char>) -> Result<bool, SqlError> {
     let (mut text, mut pattern) = (text.chars(), pattern.chars());
-    let mut retry = None;
+    let (mut retry, mut progress) = (None, Progress::default());
     loop {
+        progress.add(1);
         let matched = match pattern.next() {
             Some(c) if Some(c) == escape => match (pattern.next(), text.next()) {
                 (None, Some(_)) => {

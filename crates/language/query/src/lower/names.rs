@@ -13,7 +13,7 @@ use super::{Lowering, quoted};
 use crate::bind::{Named, Scope, referred_output};
 use crate::catalog::MAX_COLUMNS;
 use crate::compile::unique;
-use crate::{SqlError, Type, syntax};
+use crate::{SqlError, Type, effort, syntax};
 
 /// No view can join this many, and the rules recurse once for each.
 pub(super) const MAX_RELATIONS: usize = 100;
@@ -349,7 +349,7 @@ impl Names<'_, '_> {
     }
 
     fn meaning(&self, column: &crate::Expr) -> Expr {
-        self.meanings[column.as_column().unwrap_or_default()].clone()
+        effort::copy(&self.meanings[column.as_column().unwrap_or_default()])
     }
 }
 

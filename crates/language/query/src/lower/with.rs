@@ -8,7 +8,7 @@ use sqlparser::ast::{self, TableAlias, TableFactor, VisitMut, VisitorMut};
 
 use super::joins::is_lateral;
 use super::{Lowering, quoted};
-use crate::{Column, PlainView, SqlError, position_or_push, syntax, time_windows};
+use crate::{Column, PlainView, SqlError, effort, position_or_push, syntax, time_windows};
 
 /// A WITH query is copied at each use, so a short statement could stand for a huge or a deep one.
 const MAX_WRITTEN_BYTES: usize = 1 << 20;
@@ -128,6 +128,7 @@ impl Expansion<'_, '_> {
         };
         let unnamed = defined.columns.iter().skip(alias.columns.len());
         alias.columns.extend(unnamed.cloned());
+        effort::check_depth(&query)?;
         self.written_bytes += query.to_string().len();
         let is_too_long = self.written_bytes > MAX_WRITTEN_BYTES;
         syntax::refuse([(

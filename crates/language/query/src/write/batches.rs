@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::DataType;
 
 use crate::{Row, SqlError, Stream, Value, to_array};
 
@@ -10,6 +11,31 @@ use crate::{Row, SqlError, Stream, Value, to_array};
 const FULL_BATCH_BYTES: usize = 12 << 20;
 /// With [`FULL_BATCH_BYTES`], this keeps a batch within the largest request.
 const MAX_ROW_BYTES: usize = 10 << 20;
+/// The most that one statement's values may take, each at its binary size.
+pub const MAX_WRITTEN_BYTES: usize = 256 << 20;
+
+/// The error of a statement that writes more than [`MAX_WRITTEN_BYTES`].
+pub fn too_much_written() -> SqlError {
+    let message = format!(
+        "nothing was saved: a statement may write at most {} MiB, so divide the rows among several \
+         (to empty a large table, DELETE with a WHERE clause, a part at a time)",
+        MAX_WRITTEN_BYTES >> 20
+    );
+    SqlError::new("54000", message)
+}
+
+/// Refuses this many records before they are made, if they would be too much even as NULLs. A column
+/// that a statement leaves out costs it nothing to write.
+pub(super) fn check_count(stream: &Stream, records: usize) -> Result<(), SqlError> {
+    let bits = stream.columns.iter().map(|column| match column.ty.arrow() {
+        DataType::Utf8 | DataType::Binary => 1 + 32,
+        other => 1 + other.primitive_width().map_or(1, |bytes| 8 * bytes),
+    });
+    match records.saturating_mul(bits.sum()) / 8 {
+        ..=MAX_WRITTEN_BYTES => Ok(()),
+        _ => Err(too_much_written()),
+    }
+}
 
 /// Records for one stream, in order.
 pub struct Batches {
@@ -56,6 +82,11 @@ impl Batches {
             self.end_batch()?;
         }
         Ok(())
+    }
+
+    /// About the memory of the records that are in no batch yet.
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
     }
 
     /// How many batches are full.

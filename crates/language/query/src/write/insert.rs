@@ -3,10 +3,10 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use sqlparser::ast;
 
-use super::batches::checked_batch;
+use super::batches::{check_count, checked_batch};
 use super::{Write, parser, type_for};
 use crate::bind::{Binder, bind_query};
 use crate::catalog::Names;
@@ -38,12 +38,15 @@ fn records(
         return Err(SqlError::syntax("VALUES lists must all be the same length"));
     }
     let targets = targets(stream, &insert.columns, width)?;
+    check_count(stream, rows.len())?;
     let mut text_bytes = 0;
     let arrays = stream.columns.iter().enumerate().map(|(index, column)| {
-        let position = targets.iter().position(|&target| target == index);
+        let Some(position) = targets.iter().position(|&target| target == index) else {
+            return Ok(new_null_array(&column.ty.arrow(), rows.len()));
+        };
         array(
             column,
-            rows.iter().map(|row| row.get(position?)),
+            rows.iter().map(|row| row.get(position)),
             &mut text_bytes,
         )
     });
@@ -107,6 +110,9 @@ pub(super) fn query(
         ast::SetExpr::Select(select) => {
             let mut place = 0;
             for (index, item) in select.projection.iter_mut().enumerate() {
+                if place >= columns.len() {
+                    break;
+                }
                 place += match item {
                     ast::SelectItem::UnnamedExpr(value)
                     | ast::SelectItem::ExprWithAlias { expr: value, .. } => {

@@ -15,9 +15,9 @@ use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-pub use self::batches::Batches;
+pub use self::batches::{Batches, MAX_WRITTEN_BYTES, too_much_written};
 pub use self::insert::insert_rows;
-use crate::{Catalog, Column, Row, SqlError, Stream, Type, contain, syntax};
+use crate::{Catalog, Column, Row, SqlError, Stream, Type, contain, syntax, within_effort};
 
 /// A statement that writes to one stream or table.
 pub struct Write {
@@ -52,7 +52,7 @@ enum Action {
 impl Write {
     /// Checks a statement against the catalog.
     pub fn new(catalog: &Catalog, statement: &ast::Statement) -> Result<Self, SqlError> {
-        contain(|| {
+        within_effort(|| {
             let stream = catalog.require_stream(&Self::target(statement)?)?.clone();
             let (query, action) = match statement {
                 ast::Statement::Insert(insert) => (
@@ -99,6 +99,7 @@ impl Write {
                     insert::targets(&self.stream, names, columns.len())?,
                 );
                 assign(&self.stream, &targets, columns, &mut rows)?;
+                batches::check_count(&self.stream, count)?;
                 let mut batches = Batches::new(self.stream.clone());
                 for row in rows {
                     batches.put(&targets, row)?;

@@ -1,0 +1,71 @@
+//! Lets a view's evaluation pause inside one call whose time is the product of two lengths.
+//!
+//! Views take turns on one thread, and a view's expressions have no limit on their cost. Our own
+//! matchers therefore report their [`Progress`]. The search of a regular expression cannot, so a long
+//! one runs [on another thread](apart) while its view waits. Neither changes any value.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+/// A matcher takes this many steps in a fraction of a millisecond.
+const STEPS_BETWEEN_PAUSES: usize = 1 << 16;
+/// A search goes on when its view has gone, so only this many run at once in a process.
+const MAX_SEARCHES: usize = 2;
+const WAIT_BETWEEN_PAUSES: Duration = Duration::from_micros(200);
+
+static SEARCHES: AtomicUsize = AtomicUsize::new(0);
+
+/// The steps that one call has taken since it last paused.
+#[derive(Default)]
+pub(super) struct Progress(usize);
+
+impl Progress {
+    #[inline]
+    pub fn add(&mut self, steps: usize) {
+        self.0 += steps;
+        if self.0 >= STEPS_BETWEEN_PAUSES {
+            self.0 = 0;
+            skewproof_slice::end_step();
+        }
+    }
+}
+
+/// One of the [`MAX_SEARCHES`] places.
+struct Place;
+
+impl Place {
+    fn take() -> Self {
+        let one_more = |taken: usize| (taken < MAX_SEARCHES).then_some(taken + 1);
+        while SEARCHES.fetch_update(Relaxed, Relaxed, one_more).is_err() {
+            thread::sleep(WAIT_BETWEEN_PAUSES);
+            skewproof_slice::end_step();
+        }
+        Self
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        SEARCHES.fetch_sub(1, Relaxed);
+    }
+}
+
+/// Runs `search` on a thread of its own, and pauses until it has ended. `None` if there is no thread
+/// to be had.
+pub(super) fn apart<T: Send + 'static>(search: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let (place, (sender, result)) = (Place::take(), mpsc::channel());
+    let run = move || {
+        let _place = place;
+        let _ = sender.send(search());
+    };
+    let builder = thread::Builder::new().name("long-search".into());
+    builder.spawn(run).ok()?;
+    loop {
+        match result.recv_timeout(WAIT_BETWEEN_PAUSES) {
+            Err(RecvTimeoutError::Timeout) => skewproof_slice::end_step(),
+            outcome => return outcome.ok(),
+        }
+    }
+}
