@@ -81,7 +81,7 @@ also stays in the gateway's count until its client has taken it. Before, each cl
   now 2 MiB, and counts names and parameter types too, so by proportion about 400 MB; portals may take as much again. The
   statement that passes the limit, and the unnamed one, are bounded only by the size of a request. We went no lower
   because drivers cache hundreds of statements without being asked.
-- A view's own expressions are not limited, so `LIKE` between two columns lets a producer make a worker slow.
+- A view's own expressions are not limited, so `LIKE` between two columns let a producer make a worker slow. It [can now be paused](bug-endless-call.md).
 - Binding cannot be cancelled. The slowest that we found, logarithms of 2,000 digits, now ends after 6 s.
 - After the attack, 36 comparisons of the hand-written statements still differed, none in a value. Five now get PostgreSQL's
   syntax error and 16 are refused by name. [The SQL page](../docs/sql.md#differences-from-postgresql) lists the other 15:

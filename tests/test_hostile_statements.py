@@ -40,6 +40,7 @@ def chained(form, length):
     return f"WITH w0 AS (SELECT k FROM s), {links} SELECT k FROM w{length}"
 
 
+COSTLY_CONSTANT = "repeat('a', 20000) ~~ (repeat('a', 10000) || '#')"
 TOO_COMPLEX = {
     "deep operators": chained("SELECT (SELECT k FROM @)" + " + 1" * 190 + " AS k FROM s", 40),
     "deep parentheses": chained("SELECT k FROM " + "(" * 90 + "SELECT k FROM @" + ")" * 90 + " x", 40),
@@ -47,7 +48,7 @@ TOO_COMPLEX = {
     "an output in GROUP BY": f"SELECT coalesce({listed('a.k', 5000)}) FROM s a LEFT JOIN wide ON true GROUP BY {listed('1', 1000)}",
     "many keys": f"SELECT count(*) FROM s GROUP BY {listed('k + #', 15_000)}",
     "wide joins": "SELECT count(*) FROM wide " + " ".join(f"NATURAL JOIN wide w{at}" for at in range(63)),
-    "constants": "SELECT k FROM s WHERE k IN (" + listed("length(repeat('#', 4000000))", 40) + ")",
+    "constants": f"SELECT k FROM s WHERE true IN ({listed(COSTLY_CONSTANT, 10)})",
 }
 
 
@@ -67,7 +68,7 @@ def test_long_chains_and_wide_joins_still_compile(shared):
 def test_reading_a_plain_view_does_not_renew_the_allowance_for_constants(shared):
     shared.sql("CREATE VIEW plain AS SELECT 1")
     with pytest.raises(errors.StatementTooComplex):
-        shared.sql("SELECT " + listed("repeat('a', 20000) ~~ (repeat('a', 10000) || '#'), (SELECT * FROM plain)", 10))
+        shared.sql("SELECT 1 FROM " + listed(f"(SELECT {COSTLY_CONSTANT} FROM plain) p#", 10))
 
 
 def copy(cluster, target, *messages):

@@ -50,6 +50,15 @@ def test_a_view_with_an_outer_join_resumes_once_its_memory_limit_is_lifted(clust
     assert read(cluster, "SELECT * FROM joined ORDER BY id") == ROWS
 
 
+def test_inner_views_get_the_memory_limit_that_their_view_is_created_with(cluster):
+    try:
+        write(cluster, f"CREATE MATERIALIZED VIEW joined WITH (memory_limit = '1 kB') AS {JOINED}")
+    except errors.ObjectNotInPrerequisiteState as error:
+        assert "memory_limit" in str(error) and "has not been created" in str(error)
+    else:
+        eventually(lambda: read(cluster, "SELECT view FROM skewproof.views WHERE view LIKE 'joined#%' AND state = 'suspended'"))
+
+
 def test_inner_views_get_their_views_second_copies_and_priority(cluster):
     write(cluster, f"CREATE MATERIALIZED VIEW joined AS {JOINED}")
     priorities = "SELECT DISTINCT priority FROM skewproof.views WHERE view LIKE 'joined%'"

@@ -91,6 +91,8 @@ struct Shared {
     slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
     write_memory: Arc<memory::Pool>,
+    /// Held from the trial of a definition by a user who is no administrator until it is in the log.
+    owners_turn: tokio::sync::Mutex<()>,
     connections: Connections,
     appender: Appender,
     backlog: Arc<Backlog>,
@@ -169,6 +171,7 @@ impl Client {
             slow_readers: Arc::default(),
             memory: Arc::default(),
             write_memory: Arc::new(memory::Pool::new(writer::WRITE_LIMIT_BYTES)),
+            owners_turn: tokio::sync::Mutex::default(),
             connections: Connections::default(),
             appender,
             backlog,
@@ -309,17 +312,24 @@ impl Client {
         sql: &str,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
+        // Every node compiles each definition in turn, and makes no version meanwhile.
+        let turn = match author {
+            Some(_) => Some(self.0.owners_turn.lock().await),
+            None => None,
+        };
         // Trying it here first keeps mistakes out of the log.
         let state = self.fresh_state().await?;
         let (catalog, tried) =
             skewproof_query::within_effort(|| try_definition(&state.catalog, sql))?;
         if let Some(author) = &author {
             (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
+            check_owned_name(&tried)?;
         }
         self.check_droppable(&state, &tried.unforced).await?;
         self.check_topic(&tried).await?;
         submission.begin();
         let answer = self.command(Command::Define(sql.into(), author)).await;
+        drop(turn);
         if let (Err(_), Some(broken)) = (&answer, self.catalog().broken_by(sql)) {
             // A concurrent definition made this one fail in the log, which left a broken view. The
             // caller gets the error, so the broken view is removed.
@@ -555,4 +565,19 @@ impl Client {
             full.or_else(|| self.overload(&state)).map_or(Ok(()), Err)
         }
     }
+}
+
+/// A new view takes an existing one for its inner view if that has the name and the text. The owner of
+/// that one could then suspend it, or hide its errors.
+fn check_owned_name(defined: &Defined) -> Result<(), SqlError> {
+    if defined
+        .view
+        .as_ref()
+        .is_some_and(|view| view.name.contains('#'))
+    {
+        let why =
+            "permission denied: only an administrator may put # in a materialized view's name";
+        return Err(SqlError::new("42501", why));
+    }
+    Ok(())
 }

@@ -37,6 +37,10 @@ pub fn open(url: &str, settings: Option<&Path>) -> io::Result<Vec<Arc<dyn Object
     };
     match builder.get_config_value(&AmazonS3ConfigKey::Endpoint) {
         None => Ok(vec![client(builder)?]),
+        // The client's errors quote the endpoint, and are logged.
+        Some(endpoints) if endpoints.contains('@') => Err(io::Error::other(
+            "an endpoint cannot hold a user or a password: set access_key_id and secret_access_key",
+        )),
         Some(endpoints) => (endpoints.split(','))
             .map(|endpoint| client(builder.clone().with_endpoint(endpoint.trim())))
             .collect(),
