@@ -57,5 +57,5 @@ def test_a_password_in_an_s3_endpoint_is_refused_unquoted(tmp_path):
             said = up.communicate(timeout=PATIENCE)[0]
         finally:
             up.terminate()
-    said += "".join(log.read_text() for log in tmp_path.glob("up/logs/*"))
+    said += "".join(log.read_text() for log in tmp_path.glob("up/output/*"))
     assert "cannot hold a user or a password" in said and "hunter2" not in said

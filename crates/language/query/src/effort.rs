@@ -42,13 +42,6 @@ thread_local! {
 pub fn within_effort<T>(work: impl FnOnce() -> Result<T, SqlError>) -> Result<T, SqlError> {
     SPENT.set(Some(0));
     let outcome = contain(work);
-    if SPENT.get() > Some(5_000_000) {
-        eprintln!(
-            "EFFORT {} {}",
-            SPENT.get().unwrap_or(0) / 1_000_000,
-            outcome.is_ok()
-        );
-    }
     // A pass may have taken the error for a reason to try something else.
     match SPENT.take() {
         Some(spent) if spent > MAX_STEPS => Err(too_much()),
