@@ -18,7 +18,7 @@ and a cluster was killed when a node passed 2.5 GB. Beside each statement, anoth
 ## What broke
 
 1. [One `LIKE` stopped the cluster](bug-endless-call.md), also for a reader.
-2. [One `EXPLAIN` ended a gateway, and definitions stalled every node](bug-costly-compilation.md).
+2. [One `EXPLAIN` ended a gateway, and definitions stalled every node](bug-costly-compilation.md). A shorter delay remains.
 3. [Writes filled a gateway's memory](bug-unbounded-writes.md).
 4. [An owner could supply another's inner view](bug-planted-inner-view.md).
 5. [A password in an S3 endpoint was logged](bug-password-in-endpoint.md).

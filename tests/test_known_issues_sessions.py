@@ -1,11 +1,14 @@
-"""Memory that a gateway does not count across connections. See journal/bug-parsed-statements.md."""
+"""What one user's statements can still cost others. See bug-parsed-statements.md and bug-costly-compilation.md in journal/."""
 
 import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from psycopg import pq
 
-from harness import Cluster
+from harness import Cluster, patiently
 from stalls import known_issue, memory_mib
+from test_costly_sql import listed
 
 
 @known_issue("a connection's syntax trees are limited, but not their sum over connections")
@@ -17,3 +20,15 @@ def test_the_prepared_statements_of_many_connections_share_a_limit(tmp_path):
             if connection.pgconn.prepare(b"", sql).status != pq.ExecStatus.COMMAND_OK:
                 break
             assert memory_mib(cluster, "gateway-0") < 2000
+
+
+@known_issue("a node makes no version while it compiles a definition")
+def test_a_costly_definition_delays_no_version(tmp_path):
+    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster, ThreadPoolExecutor(1) as pool:
+        cluster.sql(f"CREATE STREAM s (k INT); CREATE STREAM wide ({listed('c# INT', 1600)})")
+        defining = pool.submit(cluster.sql, f"CREATE VIEW costly AS SELECT 1 FROM wide WHERE 1 IN ({listed('c1599', 45_000)})")
+        while not defining.done():
+            began = time.monotonic()
+            patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
+            assert time.monotonic() - began < 2
+        defining.result()
