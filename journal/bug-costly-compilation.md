@@ -33,4 +33,4 @@ Some very large definitions are refused with `54001`. Owners' definitions wait f
 
 An accepted definition still delays versions while each node compiles it, and so can one more from each further gateway. Beside 16 connections that kept sending costly ones, on a host with
 ten times more work than cores, an `INSERT` waited for 13.6 s before the fix, and for 3.1 and 7.7 s after it. It has not been measured on a quiet host. A lower limit would refuse wide views that work.
-A cure would compile beside the thread that follows the log. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), and is expected to fail.
+A cure would compile beside the thread that follows the log. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py). It is marked as expected to fail, but sends one definition, and passes unless the host is very busy.
