@@ -1,0 +1,34 @@
+"""What one user's statements can still cost others. See bug-parsed-statements.md and bug-costly-compilation.md in journal/."""
+
+import contextlib
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from psycopg import pq
+
+from harness import Cluster, patiently
+from stalls import known_issue, memory_mib
+from test_costly_sql import listed
+
+
+@known_issue("a connection's syntax trees are limited, but not their sum over connections")
+def test_the_prepared_statements_of_many_connections_share_a_limit(tmp_path):
+    sql = b"SELECT 1 IN (%s1)" % (b"1," * 900_000)
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        for _ in range(8):
+            connection = stack.enter_context(cluster.connect())
+            if connection.pgconn.prepare(b"", sql).status != pq.ExecStatus.COMMAND_OK:
+                break
+            assert memory_mib(cluster, "gateway-0") < 2000
+
+
+@known_issue("a node makes no version while it compiles a definition")
+def test_a_costly_definition_delays_no_version(tmp_path):
+    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster, ThreadPoolExecutor(1) as pool:
+        cluster.sql(f"CREATE STREAM s (k INT); CREATE STREAM wide ({listed('c# INT', 1600)})")
+        defining = pool.submit(cluster.sql, f"CREATE VIEW costly AS SELECT 1 FROM wide WHERE 1 IN ({listed('c1599', 45_000)})")
+        while not defining.done():
+            began = time.monotonic()
+            patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
+            assert time.monotonic() - began < 2
+        defining.result()
