@@ -5,6 +5,9 @@
 
 **The cause.** [The catalog](../crates/language/query/src/catalog/mod.rs) asks for `FORCE` only if the statement names a view.
 
-**The fix.** None yet. The gateway should refuse if a dropped view holds trimmed records of a stream that is not dropped. Entries that are already in a log must keep their meaning.
+**The fix.** Such a statement is now checked like the `DROP` of a view, if the view holds trimmed records of a stream that stays. It takes `FORCE` too. Entries that are already in a log keep their meaning.
+`CREATE OR REPLACE` is unchanged, since it asks for the old view to be given up for the new.
 
-**The test.** `test_dropping_a_table_spares_the_only_record_of_a_stream` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_dropping_a_table_spares_the_only_record_of_a_stream` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** Such a `DROP` needs a router and the checkpoint store, and may be refused where it was not. It is logged as [a conditional entry](bug-delayed-drop.md).

@@ -5,6 +5,8 @@ and an array of `REAL`s is read as doubles. Binary parameters of these types are
 
 **The cause.** [A type that is not known](../crates/front/postgres/src/wire/values.rs) counts as none, so its text takes the type that its place needs.
 
-**The fix.** None yet. Such a parameter should be refused by name.
+**The fix.** Such a parameter is refused by name, unless it is NULL, or of a type that reads as a quoted constant does.
 
-**The test.** `test_a_parameter_keeps_its_declared_type` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_a_parameter_keeps_its_declared_type` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** A client that declared one of those types, and happened to get the right answer, must now send text.

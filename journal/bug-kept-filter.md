@@ -5,6 +5,8 @@ The same happens to an interval, since a month equals 30 days.
 
 **The cause.** [A kept aggregate](../crates/language/query/src/kept/aggregate.rs) leaves to its reader any condition that reads only its keys. That is right only if equal keys are identical.
 
-**The fix.** None yet. A condition on a `NUMERIC`, an interval, a double or an array should stay in the hidden view.
+**The fix.** A condition on a `NUMERIC`, an interval, a double or an array stays in the hidden view, unless it only compares the key.
 
-**The test.** `test_a_kept_aggregate_filters_rows_and_not_groups` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_a_kept_aggregate_filters_rows_and_not_groups` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** Reads that differ in such a condition no longer share a hidden view.

@@ -4,6 +4,8 @@
 
 **The cause.** What is kept is a view on that view, and [such a view ignores the aggregates that it does not read](../crates/engine/derive/src/derivation.rs). A plain read computes them all.
 
-**The fix.** None yet. A hidden view should evaluate every sum of its source, or the read should not be kept.
+**The fix.** An aggregate is not kept if its view skips errors and has a sum or an average that it does not read.
 
-**The test.** `test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** Polls of that kind scan their view each time.

@@ -6,6 +6,6 @@ Also, `ntile(k)` is NULL for a whole partition if `k` is NULL in its first row. 
 **The cause.** [`range_bound`](../crates/language/query/src/bind/query/windows.rs) computes exactly only for a `DECIMAL(p,s)`, and takes any other `NUMERIC` for a double.
 [`ntile`](../crates/language/execute/src/window.rs) reads its argument in the first row only.
 
-**The fix.** None yet. Compute the limit as a `NUMERIC`, and refuse an `ntile` whose argument reads a column.
+**The fix.** The limit is computed as a `NUMERIC`. An `ntile` whose argument is NULL in the first row and not in another is refused by name. There is no other cost.
 
-**The test.** `test_a_window_has_postgresqls_rows` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_a_window_has_postgresqls_rows` in [`test_rare_answers.py`](../tests/test_rare_answers.py).

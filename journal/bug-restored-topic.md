@@ -30,7 +30,7 @@ Within an epoch, new messages before that fork are missed if their timestamps ar
 no epochs, or that resume from an image of their memory. Fingerprints at a few offsets only narrow down where the histories part. One for
 every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/test_known_issues_topics.py` shows it.
 
-A copier also overlooks a rewrite that keeps the epoch if some broker answered it throughout, or all were back within about 5 s. And if a restored partition's retention has
+If a restored partition's retention has
 deleted the fingerprinted offsets before any copier returns, what is left of that epoch is taken for the old one.
 
 ## The test

@@ -9,6 +9,8 @@
 **The cause.** [Renaming](../crates/language/query/src/catalog/rename.rs) and [the check of a replacement](../crates/language/query/src/catalog/meaning.rs) look at the query as it was written, and know only ordinary relations.
 [The expansion](../crates/language/query/src/time_windows.rs) drops the clauses that it does not name.
 
-**The fix.** None yet. Expand the windows before both, or refuse.
+**The fix.** Renaming writes the windows out first, and the check of a replacement knows their aliases. The ignored clauses are refused.
 
-**The test.** `test_a_window_of_time_follows_its_renamed_view`, `test_a_replacement_keeps_the_columns_of_a_window_of_time`, `test_a_window_of_time_does_not_ignore_a_sample` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_a_window_of_time_follows_its_renamed_view`, `test_a_replacement_keeps_the_columns_of_a_window_of_time`, `test_a_window_of_time_does_not_ignore_a_sample` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** A plain view's text shows its windows written out once a view that it reads has been renamed.

@@ -10,6 +10,9 @@
 **The cause.** [The session](../crates/front/postgres/src/session.rs) keeps a transaction's start only with its version, drops a mode when no transaction is open, and adopts any other.
 The two settings are not among [those that change answers](../crates/front/postgres/src/settings.rs).
 
-**The fix.** None yet. Keep the start in the transaction, and refuse the rest.
+**The fix.** Every statement of a transaction has its start for `now()`. A change of mode that would let go of a version fails with 25001, and `SET TRANSACTION` of a stricter mode without `BEGIN` with 25P01.
+The two settings are refused. An encoding that is asked for in the greeting is still answered with UTF8, which clients then use.
 
-**The test.** `test_now_is_the_start_of_the_transaction`, `test_a_transaction_keeps_to_its_mode`, `test_a_setting_that_changes_answers_is_obeyed_or_refused` in [`test_known_issues_checked.py`](../tests/test_known_issues_checked.py).
+**The test.** `test_now_is_the_start_of_the_transaction`, `test_a_transaction_keeps_to_its_mode`, `test_a_setting_that_changes_answers_is_obeyed_or_refused` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** PostgreSQL only warns of a `SET TRANSACTION` that comes alone.

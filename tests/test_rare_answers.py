@@ -1,4 +1,4 @@
-"""Silent wrong answers from the third check of the promises. See journal/checking-the-list-a-third-time.md.
+"""Answers that were silently wrong, from the third check of the promises. See journal/checking-the-list-a-third-time.md.
 
 Each test accepts a refusal by name in place of PostgreSQL's answer.
 """
@@ -10,7 +10,6 @@ import pytest
 from differential.compare import Failure, is_refusal, run
 from harness import Cluster, eventually, patiently
 from postgres import Postgres
-from stalls import known_issue
 
 TABLES = """
 CREATE TABLE t (id INT PRIMARY KEY, k INT, n NUMERIC);
@@ -65,7 +64,6 @@ def assert_rows(outcome, expected):
     assert is_refused(outcome) or getattr(outcome, "rows", outcome) == expected
 
 
-@known_issue("a frame over a NUMERIC is computed in doubles, and ntile goes by its first row")
 @pytest.mark.parametrize(
     "call",
     ["count(*) OVER (ORDER BY n RANGE BETWEEN 0.7 PRECEDING AND CURRENT ROW)", "ntile(k) OVER (ORDER BY id)"],
@@ -86,7 +84,6 @@ def ask_until_kept(connection, query):
     return ask(connection, query)
 
 
-@known_issue("a kept aggregate tests a condition after it has grouped equal keys")
 def test_a_kept_aggregate_filters_rows_and_not_groups(ours, theirs):
     query = "SELECT count(*) FROM t WHERE scale(n) = 2 GROUP BY n"
     assert_rows(ask_until_kept(ours, query), run(theirs, query).rows)
@@ -101,7 +98,6 @@ def make_spans(connection, name):
     )
 
 
-@known_issue("a change to an equal value cancels out")
 def test_a_kept_read_follows_a_change_to_an_equal_value(ours):
     make_spans(ours, "polled")
     query = "SELECT DATE '2024-01-01' + span FROM polled"
@@ -129,14 +125,12 @@ def subscribed_rows(cluster, query, change):
         connection.close()
 
 
-@known_issue("a change to an equal value cancels out")
 def test_a_subscription_follows_a_change_to_an_equal_value(cluster, ours):
     make_spans(ours, "followed")
     change = "UPDATE followed_parts SET months = 0, days = 30"
     assert subscribed_rows(cluster, "SELECT span FROM followed", change) == {("30 days",): 1}
 
 
-@known_issue("rows that are equal are sent as copies of one of them")
 def test_a_subscription_tells_equal_values_apart(cluster, postgres):
     assert subscribed_rows(cluster, "SELECT n FROM t WHERE k = 1", "SELECT 1") == {("1.0",): 1, ("1.00",): 2}
 
@@ -149,7 +143,6 @@ def make_events(connection, name, value):
     )
 
 
-@known_issue("a renamed view is not followed into TUMBLE or HOP")
 def test_a_window_of_time_follows_its_renamed_view(ours):
     make_events(ours, "first_events", 1)
     make_events(ours, "other_events", 2)
@@ -163,7 +156,6 @@ def test_a_window_of_time_follows_its_renamed_view(ours):
     assert_rows(ask(ours, "SELECT a FROM hourly"), [("1",)])
 
 
-@known_issue("a replacement swaps the columns that a window of time has renamed")
 def test_a_replacement_keeps_the_columns_of_a_window_of_time(ours):
     make_events(ours, "pairs", 1)
     do(
@@ -175,19 +167,16 @@ def test_a_replacement_keeps_the_columns_of_a_window_of_time(ours):
     assert_rows(ask(ours, "SELECT x FROM renaming"), [("1",)])
 
 
-@known_issue("TABLESAMPLE is ignored after TUMBLE or HOP")
 def test_a_window_of_time_does_not_ignore_a_sample(ours):
     make_events(ours, "sampled", 1)
     assert_rows(ask(ours, "SELECT a FROM TUMBLE(sampled, at, INTERVAL '1 hour') TABLESAMPLE BERNOULLI (0)"), [])
 
 
-@known_issue("now() moves in a transaction that holds no version")
 def test_now_is_the_start_of_the_transaction(ours):
     do(ours, "BEGIN")
     assert_rows(ask(ours, "SELECT now()"), ask(ours, "SELECT now()").rows)
 
 
-@known_issue("a transaction's mode is ignored, or changed after its first read")
 @pytest.mark.parametrize(
     "statements",
     [
@@ -202,7 +191,6 @@ def test_a_transaction_keeps_to_its_mode(ours, theirs, statements):
     assert isinstance(ask(ours, statements), Failure)
 
 
-@known_issue("these settings are accepted and ignored")
 @pytest.mark.parametrize(
     "statements",
     ["SET client_encoding = 'LATIN1'; SHOW client_encoding", "SET quote_all_identifiers = on; SELECT quote_ident('a')"],
@@ -212,7 +200,6 @@ def test_a_setting_that_changes_answers_is_obeyed_or_refused(ours, theirs, state
     assert_rows(ask(ours, statements), run(theirs, statements).rows)
 
 
-@known_issue("a parameter of a type that is missing is read as a constant without a type")
 @pytest.mark.parametrize(
     "query, values, oid",
     [
@@ -228,7 +215,6 @@ def test_a_parameter_keeps_its_declared_type(ours, theirs, query, values, oid):
     assert b"not supported" in found.error_message or found.get_value(0, 0) == expected.get_value(0, 0)
 
 
-@known_issue("a hidden view does not look at a sum that it does not read")
 def test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips(ours):
     do(
         ours,
@@ -239,7 +225,6 @@ def test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips(ours):
     assert_rows(ask_until_kept(ours, "SELECT count(*) AS groups, max(k) FROM sums"), [("1", "2")])
 
 
-@known_issue("CASCADE from a table or a stream never asks for FORCE")
 def test_dropping_a_table_spares_the_only_record_of_a_stream(tmp_path):
     with Cluster(tmp_path, "--checkpoint-interval-ms", 300) as cluster, cluster.connect() as ours:
         do(
