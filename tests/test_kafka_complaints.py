@@ -21,10 +21,11 @@ SECONDS_TO_HEED = 6
 
 
 @pytest.mark.alone
-def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path):
+@pytest.mark.parametrize("case", ["broker", "control_broker"])
+def test_the_cluster_goes_on_beside_a_broker_that_only_brokers_reach(tmp_path, case):
     # Other tests share the download, so it must not be killed if this one is cut short.
     assert subprocess.Popen([ROOT / "scripts/kafka", "fetch"], stdout=subprocess.DEVNULL).wait() == 0
-    command = [sys.executable, "-m", "faults.partial", "broker", tmp_path]
+    command = [sys.executable, "-m", "faults.partial", case, tmp_path]
     code = subprocess.run(command, cwd=Path(__file__).parent).returncode
     assert code != STALLED, "it stalled for as long as the links were cut"
     assert code == 0, "the case could not be set up"

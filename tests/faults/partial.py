@@ -83,6 +83,11 @@ def drain(rig, client):
 
 
 def broker(rig, client):
+    """Only the other brokers reach one broker."""
+    return rig.named("broker-1").cut_off(only=rig.nodes), client.write_and_read
+
+
+def control_broker(rig, client):
     """Only the other brokers reach the one that leads the control partition."""
     admin = AdminClient({"bootstrap.servers": rig.addresses("broker", KAFKA_PORT)})
 
@@ -98,10 +103,11 @@ def needed_broker(rig, client):
     admin = AdminClient({"bootstrap.servers": rig.addresses("broker", KAFKA_PORT)})
     lone = NewTopic("lone", 3, replica_assignment=[[host.number] for host in rig.all("broker")])
     admin.create_topics([lone])["lone"].result()
-    return broker(rig, client)
+    return control_broker(rig, client)
 
 
-CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, broker, needed_broker)}
+ON_KAFKA = (broker, control_broker, needed_broker)
+CASES = {case.__name__: case for case in (router, gateway, worker, half_full, drain, *ON_KAFKA)}
 
 
 def ends_within(seconds, action):
@@ -124,7 +130,7 @@ def ends_within(seconds, action):
 
 
 def goes_on(case, directory):
-    rig = Rig(directory, kafka=case in (broker, needed_broker))
+    rig = Rig(directory, kafka=case in ON_KAFKA)
     for host in rig.hosts:
         host.start(*(["--memory-limit-mib", MEMORY_MIB] if case is half_full and host.role == "worker" else []))
     rig.await_brokers()

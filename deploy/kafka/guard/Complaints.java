@@ -18,18 +18,19 @@ import javassist.NotFoundException;
 import kafka.server.ControllerServer;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.network.Request;
+import org.apache.kafka.server.AuthHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes this node's broker out of service for as long as Skewproof's nodes say that they cannot connect to it.
+ * Takes this node's broker out of service for as long as Skewproof's nodes say that it gives them no answer.
  *
  * <p>Kafka keeps a leader that its followers can reach, and {@link Reach} asks only other brokers. So a node tells the
  * brokers that it does reach, by asking them to describe a topic named {@code skewproof-cannot-reach-ID}. That needs
  * no other port, and a broker without a guard only says that there is no such topic.
  *
- * <p>A complaint cannot be checked, so it is heeded only while that stops no partition: every other broker is in
- * service, and two others are in sync wherever this one has a copy. The broker returns as soon as that is no longer so.
+ * <p>Only {@link Accusers} are heard. A complaint cannot be checked, so it is heeded only while that stops no partition: every
+ * other broker is in service, and two others are in sync wherever this one has a copy. The broker returns as soon as that is no longer so.
  * Each says that it is out of service before it asks the others for the last time, so no two stand aside together.
  */
 public final class Complaints {
@@ -48,30 +49,34 @@ public final class Complaints {
     private final List<Integer> others;
     private final Peers peers;
     private final Node node;
+    private final Accusers accusers;
     /** When each other broker was last complained of here. */
     private final Map<Integer, Long> heard = new ConcurrentHashMap<>();
     private volatile boolean hasTurn;
 
-    Complaints(int self, List<Integer> others, Peers peers, Node node) {
+    Complaints(int self, List<Integer> others, Peers peers, Node node, Accusers accusers) {
         this.self = self;
         this.others = others;
         this.peers = peers;
         this.node = node;
+        this.accusers = accusers;
         installed = this;
     }
 
     /** Has the broker pass its requests on. It fails if Kafka's class has already been loaded. */
     static void install() throws NotFoundException, CannotCompileException {
         CtClass helper = new ClassPool(true).get(ControllerServer.class.getPackageName() + ".ConfigHelper");
-        helper.getDeclaredMethod("handleDescribeConfigsRequest").insertBefore("skewproof.Complaints.hear($1);");
+        helper.getDeclaredMethod("handleDescribeConfigsRequest").insertBefore("skewproof.Complaints.hear($1, $2);");
         helper.toClass(ControllerServer.class);
     }
 
     /** Notes the complaints in a request to describe settings, if it has any. */
-    public static void hear(Request request) {
+    public static void hear(Request request, AuthHelper rights) {
         for (var resource : request.body(DescribeConfigsRequest.class).data().resources()) {
             Matcher complaint = COMPLAINT.matcher(resource.resourceName());
-            if (complaint.matches() && installed.others.contains(Integer.valueOf(complaint.group(1)))) {
+            if (complaint.matches()
+                    && installed.others.contains(Integer.valueOf(complaint.group(1)))
+                    && installed.accusers.include(request.context(), rights)) {
                 installed.heard.put(Integer.valueOf(complaint.group(1)), System.nanoTime());
             }
         }

@@ -112,7 +112,7 @@ public final class Guard {
         slowDisk = new SlowDisk(disk, others, peers, node);
         epochStarts = new EpochStarts(disk);
         commits = new Commits(self, epochStarts, node, peers, reach);
-        complaints = new Complaints(self, others, peers, node);
+        complaints = new Complaints(self, others, peers, node, new Accusers(settings, node));
 
         URI address = URI.create("http://" + guards.get(self));
         HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);

@@ -34,7 +34,7 @@ import scala.Option;
  * A Kafka server in this process, whose controller and broker are started separately.
  *
  * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link Patience}, {@link Complaints},
- * {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
+ * {@link Accusers}, {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
  * Kafka is upgraded.
  */
 final class Node {
@@ -108,6 +108,14 @@ final class Node {
         return broker.get().metadataCache().currentImage().topics().topicsById().values().stream()
                 .flatMap(topic -> topic.partitions().values().stream())
                 .anyMatch(partition -> partition.replicas.length < 3 && Arrays.stream(partition.replicas).anyMatch(it -> it == id));
+    }
+
+    /** The names of the topics that hold Skewproof's logs. */
+    List<String> logTopics() {
+        return broker.get().metadataCache().currentImage().configs().resourceData().entrySet().stream()
+                .filter(entry -> TopicSettings.belongsToALog(entry.getKey(), entry.getValue().data()))
+                .map(entry -> entry.getKey().name())
+                .toList();
     }
 
     void shutdown() {

@@ -66,11 +66,15 @@ public final class TopicSettings {
         validator.toClass(ControllerServer.class);
     }
 
+    /** Somebody else's topic may have such a name, but hardly these two settings as well. */
+    static boolean belongsToALog(ConfigResource resource, Map<String, String> settings) {
+        boolean isNamedSo = resource.type() == ConfigResource.Type.TOPIC && resource.name().matches(NAMES);
+        return isNamedSo && FLUSHED.isMetBy(settings) && LARGE_ENTRIES.isMetBy(settings);
+    }
+
     /** Fails if a log's topic would lose a setting that it needs. One that is already too weak may be mended by steps. */
     public static void check(ConfigResource resource, Map<String, String> proposed, Map<String, String> present) {
-        // Somebody else's topic may have such a name, but hardly these two settings as well.
-        boolean isNamedSo = resource.type() == ConfigResource.Type.TOPIC && resource.name().matches(NAMES);
-        if (!isNamedSo || !FLUSHED.isMetBy(present) || !LARGE_ENTRIES.isMetBy(present)) {
+        if (!belongsToALog(resource, present)) {
             return;
         }
         for (Requirement required : REQUIREMENTS) {

@@ -102,6 +102,10 @@ impl Log for Backlog {
         self.log.partitions(topic)
     }
 
+    fn lost_leader(&self) -> Option<i32> {
+        self.log.lost_leader()
+    }
+
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         let offset = self.log.append(partition, bytes).await?;
         let saved = offset.map(|offset| (Instant::now(), offset));

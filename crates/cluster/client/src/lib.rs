@@ -537,6 +537,8 @@ impl Client {
             Err("no router is reading the input".into())
         } else if let Some(peer) = self.0.endpoint.unreachable_peer() {
             Err(format!("this gateway's link to {peer} is broken"))
+        } else if let Some(broker) = self.0.backlog.lost_leader() {
+            Err(format!("this gateway gets no answer from broker {broker}"))
         } else if let Some(deployment) = broken {
             Err(format!(
                 "view \"{}\" is recovering lost cells",

@@ -69,6 +69,11 @@ pub trait Log: Send + Sync {
         false
     }
 
+    /// A broker that leads a partition, although this process has long had no answer from it.
+    fn lost_leader(&self) -> Option<i32> {
+        None
+    }
+
     /// Says that this process will append to a topic, so that its first entry need not wait for set-up.
     fn prepare(&self, _topic: Topic) {}
 

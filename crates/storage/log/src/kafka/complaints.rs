@@ -1,4 +1,4 @@
-//! Tells the brokers that this process can connect to which one it cannot.
+//! Tells the brokers that answer this process which one gives it no answer.
 //!
 //! Kafka keeps a leader that the other brokers reach, even if no client does. Their guards hear these
 //! complaints, and take that broker out of service while they last: see `Complaints.java`.
@@ -21,7 +21,11 @@ use rdkafka::{
     admin::{AdminOptions, ResourceSpecifier},
     metadata::Metadata,
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{Instant, timeout},
+};
 
 use super::admin::Admin;
 use crate::lock;
@@ -29,7 +33,12 @@ use crate::lock;
 /// The brokers are tried once a request has taken this long.
 const SLOW: Duration = Duration::from_millis(500);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that is out of reach has been replaced by then, unless Kafka cannot do without it.
+const REPLACED_WITHIN: Duration = Duration::from_secs(10);
+/// ApiVersions, version 0, with no client id: the one request that needs no login.
+const PROBE: [u8; 14] = [0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 0, 0xff, 0xff];
 
 #[derive(Default)]
 pub struct Complaints {
@@ -37,7 +46,10 @@ pub struct Complaints {
     addresses: Mutex<BTreeMap<i32, (String, u16)>>,
     /// Whether a request has been slow, or a broker was out of reach when last tried.
     is_in_doubt: AtomicBool,
-    accused: Mutex<Option<i32>>,
+    /// The brokers that lead the log's partitions.
+    leaders: Mutex<BTreeSet<i32>>,
+    /// Since when each of these brokers has been out of reach, while some other was not.
+    missed: Mutex<BTreeMap<i32, Instant>>,
 }
 
 impl Complaints {
@@ -45,14 +57,22 @@ impl Complaints {
     /// its last is kept.
     pub fn learn(&self, metadata: &Metadata, topics: &[String]) {
         let ours = (metadata.topics().iter()).filter(|it| topics.iter().any(|n| n == it.name()));
-        let partitions = ours.flat_map(|topic| topic.partitions());
-        let replicas = BTreeSet::from_iter(partitions.flat_map(|it| it.replicas()));
+        let partitions = Vec::from_iter(ours.flat_map(|topic| topic.partitions()));
+        *lock(&self.leaders) = partitions.iter().map(|it| it.leader()).collect();
+        let replicas = BTreeSet::from_iter(partitions.iter().flat_map(|it| it.replicas()));
         let mut addresses = lock(&self.addresses);
         for broker in metadata.brokers() {
             let address = (broker.host().to_owned(), broker.port() as u16);
             addresses.insert(broker.id(), address);
         }
         addresses.retain(|id, _| replicas.contains(id));
+    }
+
+    /// A broker that has long been out of reach, and still leads one of the log's partitions.
+    pub fn lost_leader(&self) -> Option<i32> {
+        let leaders = lock(&self.leaders).clone();
+        let is_long = |since: &Instant| since.elapsed() > REPLACED_WITHIN;
+        (leaders.into_iter()).find(|id| lock(&self.missed).get(id).is_some_and(is_long))
     }
 
     /// Awaits a request, and has the brokers tried if it is slow.
@@ -72,26 +92,44 @@ impl Complaints {
             return;
         }
         let addresses = lock(&self.addresses).clone();
-        let tries = addresses.values().map(accepts_connections);
+        let tries = addresses.values().map(answers);
         let outcomes = addresses.keys().zip(join_all(tries).await);
-        let missed = Vec::from_iter(outcomes.filter(|(_, accepts)| !accepts).map(|(id, _)| *id));
+        let mut missed = Vec::from_iter(outcomes.filter(|(_, is_up)| !is_up).map(|(id, _)| *id));
         self.is_in_doubt.fetch_or(!missed.is_empty(), Relaxed);
-        let accused = (missed.len() == 1).then(|| missed[0]);
-        let was_accused = std::mem::replace(&mut *lock(&self.accused), accused);
-        let Some(accused) = accused else {
+        if missed.len() == addresses.len() {
+            missed.clear();
+        }
+        self.note(&missed);
+        let [accused] = missed[..] else {
             return;
         };
-        if was_accused != Some(accused) {
-            tracing::warn!("cannot connect to broker {accused}, and telling the others so");
-        }
         let hearers = addresses.keys().filter(|id| **id != accused);
         join_all(hearers.map(|hearer| complain(admin, *hearer, accused))).await;
     }
+
+    fn note(&self, missed_now: &[i32]) {
+        let mut missed = lock(&self.missed);
+        missed.retain(|id, _| missed_now.contains(id));
+        for id in missed_now {
+            missed.entry(*id).or_insert_with(|| {
+                tracing::warn!("broker {id} gives no answer, though another does");
+                Instant::now()
+            });
+        }
+    }
 }
 
-async fn accepts_connections((host, port): &(String, u16)) -> bool {
+/// A broker that expects TLS objects to the request or hangs up, and either shows that it is there.
+async fn answers((host, port): &(String, u16)) -> bool {
     let connecting = TcpStream::connect((host.as_str(), *port));
-    matches!(timeout(CONNECT_TIMEOUT, connecting).await, Ok(Ok(_)))
+    let Ok(Ok(mut connection)) = timeout(CONNECT_TIMEOUT, connecting).await else {
+        return false;
+    };
+    let asking = async {
+        connection.write_all(&PROBE).await?;
+        connection.read_u8().await
+    };
+    timeout(ANSWER_TIMEOUT, asking).await.is_ok()
 }
 
 async fn complain(admin: &Admin, hearer: i32, accused: i32) {

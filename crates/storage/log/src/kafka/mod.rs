@@ -120,6 +120,10 @@ impl Log for KafkaLog {
         true
     }
 
+    fn lost_leader(&self) -> Option<i32> {
+        self.copies.topics.complaints.lost_leader()
+    }
+
     fn prepare(&self, topic: Topic) {
         self.producers[topic as usize].prepare(self.counts.of(topic));
     }
