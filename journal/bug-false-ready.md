@@ -13,4 +13,4 @@ Views that read a suspended one are left out. The metric `skewproof_ready` and i
 **The cost.** A dead log is reported only after those 15 s. Without any coordinator, gateways are not ready after 15 s either, though they can still read the last version.
 A `--cut-interval-ms` above 15,000 makes them unready between cuts.
 
-**What remains.** A gateway can be ready although it [cannot reach a broker](bug-partial-links.md#what-remains) that leads an input partition, until that broker stands aside.
+**What remains.** A gateway that [gets no answer from a broker](bug-silent-broker.md) that leads an input partition is ready until 10 s after its first write there.

@@ -38,8 +38,8 @@ lost like a dead one: its cells are rebuilt on the others, which need the memory
 **How it showed.** A broker that only the other brokers could reach stalled every partition that it led, and with the control partition everything. Kafka keeps a leader
 that its followers can reach, and the [guard](../deploy/kafka/guard/Reach.java) asked only other brokers.
 
-**The fix.** Once a request to the log has taken half a second, a node [tries to connect](../crates/storage/log/src/kafka/complaints.rs) to each of the log's brokers. If just one fails, it tells
-the others, and goes on until it can connect. The complaint is a request to describe a topic that does not exist, so it needs no other port or login, and plain Kafka ignores it.
+**The fix.** Once a request to the log has taken half a second, a node [tries](../crates/storage/log/src/kafka/complaints.rs) each of the log's brokers. If just one fails, it tells
+the others, and goes on until [it is answered](bug-silent-broker.md). The complaint is a request to describe a topic that does not exist, so it needs no other port or login, and plain Kafka ignores it.
 The accused broker's [guard](../deploy/kafka/guard/Complaints.java) asks the others what they have heard. After 2 s of complaints it stands aside, until there has been none for 3 s.
 
 A complaint may be false, or the fault may be the node's own. So it is heeded only while every other broker is in service and every partition has two others in sync, and the broker returns
@@ -50,16 +50,15 @@ Two other ways were rejected:
 - A broker could stand aside when no client talks to it. But it cannot tell that from leading only idle partitions, nor find out when to come back.
 - Another broker could move the leaders by reordering replicas. But the guard's [elections](../deploy/kafka/guard/Elections.java) rely on that order, and a late reordering could elect a copy that is behind.
 
-**The test.** [`test_kafka_complaints.py`](../tests/test_kafka_complaints.py) cuts the links. It also accuses every broker falsely, and kills one meanwhile.
+**The test.** [`test_kafka_complaints.py`](../tests/test_kafka_complaints.py) cuts the links of the first broker, and of the one that leads the control partition. It also accuses every broker falsely, and kills one meanwhile.
 
-**The cost.** The cluster stalls for about 6 s, and again if the links are still cut when the broker next leads. One node's bad link, or anybody who can reach a broker's port, can keep one broker out of service.
+**The cost.** The cluster stalls for about 6 s, and again if the links are still cut when the broker next leads. One node's bad link, or [anybody who may write to a log](bug-strangers-complaints.md), can keep one broker out of service.
 New entries are then on two disks, and if another broker fails, appends wait for that one to return. Each guard asks each other for complaints four times a second.
 
 ## What remains
 
 **A broker stays** while another is down or behind, or if it holds a partition of any topic with fewer than three replicas, which would stop without it
-(see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). So does one that accepts a node's
-connections and then gives no answers, to nodes alone. Mend the link or stop that broker.
+(see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). Mend the link or stop that broker.
 
 **Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and memory is half full, which the same file of tests shows. The leader would have to know that the cells fit.
 A router that loses at most half of the workers can still get those evicted once, for falling behind, just before its links are judged. A link that loses most packets but lets a message through every few seconds counts as working.

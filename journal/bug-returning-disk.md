@@ -31,7 +31,8 @@ before it now counts as behind.
 `tests/test_kafka_disks.py` does eleven kinds of harm after a crash, a clean stop and an outage. Without the fix 13 of the 33 fail.
 A test in `tests/test_kafka_lagging_copies.py` brings trimmed copies with different starts through two outages, and nothing may be set aside.
 
-`tests/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. A node may refuse to start
+`tests/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. Seeds 1 to 12, or 132 harms, were run again once the guard had notes for every topic, the search
+for holes and complaints. All passed at the first attempt, in six minutes for two at a time. A node may refuse to start
 without its `meta.properties` or a controller's file; that loses nothing.
 
 ## The cost

@@ -1,0 +1,19 @@
+# A broker that took connections and never answered stalled the cluster, which said that it was ready
+
+**How it showed.** A broker accepted the nodes' connections and gave them no answers, while it served the other brokers. Every partition that it led
+stalled for as long as that lasted. If it led only input partitions, `/readyz` stayed 200 although writes to those failed. So it did when a broker that
+[could not be reached](bug-partial-links.md#a-broker) was needed, and could not stand aside.
+
+**The cause.** A node that doubted a broker only tried to connect to it. And readiness looked only at the control log.
+
+**The fix.** The node [sends a request](../crates/storage/log/src/kafka/complaints.rs) that needs no login, and complains if a second passes in silence.
+A gateway is not ready while a broker that it has missed for 10 s still leads one of the log's partitions. It goes on trying the broker by itself, so it
+becomes ready again even if a load balancer sends it nothing.
+
+**The test.** [`test_kafka_silent_broker.py`](../tests/test_kafka_silent_broker.py) drops one broker's answers, first while it is needed and then while it is not.
+
+**The cost.** A broker that is so overloaded that it answers nothing within a second, for two seconds on end and while the others do, now stands aside for a while.
+A gateway that is not ready for this reason may still serve reads, and writes to other partitions. A listener that expects TLS logs each try as a failed handshake.
+
+**What remains.** Nothing is tried until one of the node's appends, or requests for a partition's end, has been slow. A broker that hangs up at once, or that answers
+this one request and no other, passes for sound.
