@@ -67,7 +67,7 @@ record Disk(Path dir) {
 
     /** The partitions of other topics, except those that have been compacted here. */
     List<Copy> uncompactedCopies() throws IOException {
-        Predicate<String> isLeftOut = skewproofPartitions().or(METADATA::equals).or(compacted()::containsKey);
+        Predicate<String> isLeftOut = skewproofPartitions().or(METADATA::equals).or(compacted());
         return list(dir, "[\\w.-]+-\\d+").stream()
                 .map(folder -> new Copy(folder, true))
                 .filter(copy -> !isLeftOut.test(copy.name()))
@@ -76,15 +76,14 @@ record Disk(Path dir) {
 
     /** Whether this disk's copy has a batch at an offset, has no {@link Hole}, and has never been compacted. */
     boolean holdsUnbroken(String name, String topicId, long offset) throws IOException {
-        return !compacted().containsKey(name)
+        return !compacted().test(name)
                 && !mark(name, topicId, offset).equals(Segment.Mark.NONE)
                 && Hole.firstIn(new Copy(dir.resolve(name), true)).isEmpty();
     }
 
     /** Accepts the names of partitions that are named like Skewproof's, and have never been compacted. */
     Predicate<String> skewproofPartitions() throws IOException {
-        Map<String, Long> compacted = compacted();
-        return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(name -> !compacted.containsKey(name));
+        return Pattern.compile(SKEWPROOF_PARTITION).asMatchPredicate().and(compacted().negate());
     }
 
     /** The random id that this disk was given when it was formatted, or "" if that cannot be read. */
@@ -143,8 +142,10 @@ record Disk(Path dir) {
         return listed == null ? -1 : listed.getValue();
     }
 
-    private Map<String, Long> compacted() throws IOException {
-        return offsets("cleaner-offset-checkpoint");
+    /** A copy that was compacted under an older guard has only Kafka's note. */
+    private Predicate<String> compacted() throws IOException {
+        Map<String, Long> noted = offsets("cleaner-offset-checkpoint");
+        return name -> noted.containsKey(name) || Compaction.isMarked(dir.resolve(name));
     }
 
     private Map<String, Long> offsets(String file) throws IOException {

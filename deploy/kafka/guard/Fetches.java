@@ -44,12 +44,13 @@ public final class Fetches {
 
     private Fetches() {}
 
-    /** Has fetches of these partitions checked, and {@link Commits} too. It fails if Kafka's log has already been loaded. */
+    /** Has fetches of these partitions checked, and adds {@link Commits} and {@link Compaction}. It fails if Kafka's log is loaded. */
     static void install(Predicate<String> partitions) throws NotFoundException, CannotCompileException {
         isChecked = partitions;
         CtClass log = new ClassPool(true).get(LogConfig.class.getPackageName() + ".UnifiedLog");
         log.getDeclaredMethod("read").insertAfter("$_ = skewproof.Fetches.check(this, $1, $_);");
         Commits.addTo(log);
+        Compaction.addTo(log);
         log.toClass(LogConfig.class);
     }
 

@@ -14,10 +14,10 @@ import java.util.zip.ZipOutputStream;
 /**
  * Puts another node's copy of a leaderless partition in the place of this node's, while neither broker can start.
  *
- * <p>Only the batches, their epochs and the topic's id are sent. Kafka makes the other files again.
+ * <p>Only the batches, any mark of {@link Compaction}, the epochs and the topic's id are sent. Kafka makes the other files again.
  */
 record Handover(Disk disk, Peers peers) {
-    private static final Pattern SENT = Pattern.compile("\\d{20}\\.log|" + Epochs.FILE + "|partition\\.metadata");
+    private static final Pattern SENT = Pattern.compile("\\d{20}\\.log|" + Compaction.MARK + "|" + Epochs.FILE + "|partition\\.metadata");
 
     /** The topic's id comes last, so a copy that has it is complete. */
     static void send(Path folder, OutputStream out) throws IOException {

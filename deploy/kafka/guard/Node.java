@@ -34,7 +34,7 @@ import scala.Option;
  * A Kafka server in this process, whose controller and broker are started separately.
  *
  * <p>Only this, {@link Fetches}, {@link Commits}, {@link Elections}, {@link Patience}, {@link Complaints},
- * {@link Accusers}, {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
+ * {@link Accusers}, {@link Compaction}, {@link TopicSettings} and {@link InSync} use Kafka's internals. Check them when
  * Kafka is upgraded.
  */
 final class Node {
