@@ -32,7 +32,7 @@ before it now counts as behind.
 A test in `tests/test_kafka_lagging_copies.py` brings trimmed copies with different starts through two outages, and nothing may be set aside.
 
 `tests/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. Seeds 1 to 12, or 132 harms, were run again once the guard had notes for every topic, the search
-for holes and complaints. All passed at the first attempt, in six minutes for two at a time. A node may refuse to start
+for holes and complaints. All passed at the first attempt, in six minutes for two at a time, and again once it [marked compacted copies](bug-first-compaction.md). A node may refuse to start
 without its `meta.properties` or a controller's file; that loses nothing.
 
 ## The cost
