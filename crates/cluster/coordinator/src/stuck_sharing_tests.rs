@@ -11,6 +11,7 @@ use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 use crate::Policy;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
+use crate::overflows::Remedy;
 
 /// Nine views of one template, of which the last is read from their shared view at once.
 fn cluster(worker: &Node) -> ControlState {
@@ -76,7 +77,9 @@ fn is_given_up(seconds: u64, records: u64, heard: impl Fn(f64) -> (f64, f64)) ->
             usage: Usage::default(),
             report,
         });
-        let changes = monitor.changes(&state, &liveness, &Policy::default());
+        let changes = monitor.changes(&state, &liveness, &Policy::default(), |_, _| {
+            Remedy::Suspend
+        });
         changes.iter().any(is_suspension)
     })
 }
