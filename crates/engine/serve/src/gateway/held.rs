@@ -5,6 +5,7 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{Shape, SqlError, Value, View};
 
 use crate::gateway::changes::{Changes, net};
+use crate::gateway::warming::BATCH;
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
 use crate::{Key, MAX_ROWS, Map};
@@ -18,6 +19,16 @@ pub(crate) enum GroupLocation {
     Whole(CellIndex),
     /// The latest part from each cell that has one, by cell.
     Parts(Vec<(CellIndex, Group)>),
+}
+
+impl GroupLocation {
+    /// Its parts, which a whole group does not have.
+    pub fn parts(&self) -> &[(CellIndex, Group)] {
+        match self {
+            Self::Whole(_) => &[],
+            Self::Parts(parts) => parts,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -143,13 +154,7 @@ impl Held {
     /// Fails if the parts list more distinct values than a search may hold.
     fn check_listed_values(&mut self) -> Result<(), SqlError> {
         if self.listed_values > MAX_ROWS {
-            let parts = self
-                .groups
-                .values()
-                .flat_map(|group| match &group.location {
-                    GroupLocation::Whole(_) => &[][..],
-                    GroupLocation::Parts(parts) => parts,
-                });
+            let parts = (self.groups.values()).flat_map(|group| group.location.parts());
             self.listed_values = parts.map(|(_, part)| part.listed_values()).sum();
         }
         if self.listed_values > MAX_ROWS {
@@ -165,19 +170,27 @@ impl Held {
     /// Brings every row up to date. Call it only when all the parts asked for have come.
     pub fn finish(&mut self, view: &View, search: &Search) -> Result<(), SqlError> {
         self.check_listed_values()?;
+        for keys in std::mem::take(&mut self.stale).chunks(BATCH) {
+            self.warm(keys.iter().map(|key| &key[..]), None);
+            self.finish_groups(view, search, keys);
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn finish_groups(&mut self, view: &View, search: &Search, keys: &[Key]) {
         let mut groups = std::mem::take(&mut self.groups);
-        for key in std::mem::take(&mut self.stale) {
+        for key in keys {
             let Some(HeldGroup {
                 location: GroupLocation::Parts(parts),
                 row,
                 is_stale,
                 merged,
-            }) = groups.get_mut(&key)
+            }) = groups.get_mut(key)
             else {
                 continue;
             };
             let outcome = if let [(_, only)] = &parts[..] {
-                search.finish(view, &key, only)
+                search.finish(view, key, only)
             } else {
                 let mut all = Group::empty(view);
                 match merged.take() {
@@ -185,7 +198,7 @@ impl Held {
                     None => parts.iter().for_each(|(_, part)| all.add_values(part)),
                 }
                 parts.iter().for_each(|(_, part)| all.merge_totals(part));
-                let outcome = search.finish(view, &key, &all);
+                let outcome = search.finish(view, key, &all);
                 let values = parts.iter().map(|(_, part)| part.listed_values());
                 *merged = (values.sum::<usize>() >= MIN_VALUES_KEPT_MERGED).then(|| Box::new(all));
                 outcome
@@ -195,11 +208,10 @@ impl Held {
             self.count(old, -1);
             // Nothing follows a streamed group, so nothing else would ever drop it.
             if parts.is_empty() && search.parts == Parts::Streamed && view.shape != Shape::Total {
-                groups.remove(&key);
+                groups.remove(key);
             }
         }
         self.groups = groups;
-        self.failure.clone().map_or(Ok(()), Err)
     }
 
     fn accept(&mut self, outcome: Outcome) -> Option<Found> {

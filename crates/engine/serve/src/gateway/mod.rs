@@ -29,6 +29,7 @@ mod standing;
 mod subscription;
 mod tracker;
 mod updates;
+mod warming;
 
 pub use aggregate::aggregate;
 pub use backlogs::Backlogs;

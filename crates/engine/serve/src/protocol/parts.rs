@@ -62,6 +62,15 @@ impl PartList {
 
     /// Shows each part that suits `view`. `take` may swap it for another, whose memory is reused.
     pub fn unpack(self, view: &View, mut take: impl FnMut(&[Value], &mut Group)) {
+        self.unpack_with_next(view, |key, part, _| take(key, part));
+    }
+
+    /// The same, but `take` also gets the keys of some of the parts that come next, one after another.
+    pub fn unpack_with_next(
+        self,
+        view: &View,
+        mut take: impl FnMut(&[Value], &mut Group, &[Value]),
+    ) {
         let width = view.group_keys;
         if self.keys.len() == self.counts.len() * width {
             let (mut states, mut part) = (self.states.into_iter(), Group::empty(view));
@@ -69,7 +78,8 @@ impl PartList {
                 (part.partial.count, part.partial.failure) = (count, None);
                 part.partial.states.clear();
                 (part.partial.states).extend(states.by_ref().take(view.aggregates.len()));
-                take(&self.keys[at * width..][..width], &mut part);
+                let (key, next) = self.keys[at * width..].split_at(width);
+                take(key, &mut part, next);
             }
         }
         for (key, mut part) in self
@@ -77,7 +87,7 @@ impl PartList {
             .into_iter()
             .filter(|(key, _)| key.len() == width)
         {
-            take(&key, &mut part);
+            take(&key, &mut part, &[]);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Reads and subscriptions over in-process cells, checked against a naive model.
 
 mod costs;
+mod crowds;
 mod distinct;
 mod falls;
 mod heavy;

@@ -142,7 +142,10 @@ impl Tracker {
             nominees.select_nth_unstable_by(most, |a, b| a.1.cmp(&b.1));
             self.nominees.extend(nominees.drain(most..));
         }
-        let suspects = self.tally.take(most.saturating_add(SPARE_SUSPECTS));
+        // Each round of completion is followed by a step over all that is followed, and a version
+        // that needs several may be skipped. So a crowd may double in one round.
+        let spare = SPARE_SUSPECTS.max(self.followed);
+        let suspects = self.tally.take(most.saturating_add(spare));
         let before = self.followed;
         for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
             if !self.held.contains(&key) {

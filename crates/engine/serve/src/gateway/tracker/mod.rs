@@ -44,6 +44,7 @@ use crate::gateway::compile::{compile, fixed_keys};
 use crate::gateway::held::{Held, narrow};
 use crate::gateway::limit::{apply_limit, wanted};
 use crate::gateway::links::Links;
+use crate::gateway::warming::BATCH;
 use crate::protocol::key_set::Fixed;
 use crate::protocol::search::{Found, Parts, Search};
 use crate::protocol::{WatchCommand, WatchId, WatchReport};
@@ -294,9 +295,14 @@ impl Tracker {
                 self.nominate(key, vec![Place::Best]);
             }
         }
-        report
-            .parts
-            .unpack(&view, |key, part| self.receive_part(cell, key, part));
+        let mut received = 0;
+        report.parts.unpack_with_next(&view, |key, part, next| {
+            if received % BATCH == 0 && !next.is_empty() {
+                (self.held).warm(next.chunks(key.len()).take(BATCH), Some(cell));
+            }
+            received += 1;
+            self.receive_part(cell, key, part);
+        });
         for (key, rank) in report.nominees.into_iter().filter(|it| is_valid(&it.0)) {
             self.nominate(key, rank);
         }
