@@ -1,4 +1,4 @@
-"""From tests/: python -m faults SCENARIO DIRECTORY. The history and every node's output stay in DIRECTORY."""
+"""From tests/: python -m faults SCENARIO DIRECTORY [--strict]. The history and every node's output stay in DIRECTORY."""
 
 import os
 import subprocess
@@ -8,10 +8,11 @@ from pathlib import Path
 
 from harness import ROOT
 
+from .limits import STRICT_FLAG
 from .rig import ISOLATE
 from .scenarios import SCENARIOS
 
-if len(sys.argv) != 3 or sys.argv[1] not in SCENARIOS:
+if len(sys.argv) < 3 or sys.argv[1] not in SCENARIOS or sys.argv[3:] not in ([], [STRICT_FLAG]):
     sys.exit("\n  ".join([__doc__, *SCENARIOS]))
 scenario, directory = SCENARIOS[sys.argv[1]], Path(sys.argv[2]).resolve()
 

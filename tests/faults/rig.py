@@ -5,12 +5,15 @@ can be seen from outside, and every process, link and rule ends with it.
 """
 
 import contextlib
+import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 
 from harness import BINARY, ROOT
+from secured import Credentials
 
 ISOLATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 ISOLATE += ["--map-root-user"] if os.geteuid() else []
@@ -58,7 +61,7 @@ class Host:
         self.home, self.output = directory / self.name, directory / f"{self.name}.log"
         self.disk = self.home / self.name / "data" if role == "broker" else self.home / "cache"
         self.inside = ["ip", "netns", "exec", self.name]
-        self.command, self.process = [], None
+        self.command, self.environment, self.process, self.is_harmed = [], {}, None, False
         (self.home if role == "broker" else self.disk).mkdir(parents=True)
         if role == "log":  # A disk of its own, which can be filled.
             (self.home / "log").mkdir()
@@ -75,7 +78,7 @@ class Host:
             run(*self.kafka("format"))
         with open(self.output, "a") as output:
             command = map(str, [*self.inside, *self.command, *flags])
-            self.process = subprocess.Popen(list(command), stdout=output, stderr=output)
+            self.process = subprocess.Popen(list(command), stdout=output, stderr=output, env=os.environ | self.environment)
 
     def has_died(self):
         """By itself, and not by `kill`."""
@@ -88,29 +91,51 @@ class Host:
         self.process = None
 
     @contextlib.contextmanager
+    def harmed(self):
+        """Meanwhile nobody expects it to serve."""
+        self.is_harmed = True
+        yield
+        self.is_harmed = False
+
+    @contextlib.contextmanager
     def killed(self):
         self.kill()
-        yield
+        with self.harmed():
+            yield
         self.start()
 
     @contextlib.contextmanager
     def paused(self):
         self.process.send_signal(signal.SIGSTOP)
-        yield
+        with self.harmed():
+            yield
         self.process.send_signal(signal.SIGCONT)
 
-    @contextlib.contextmanager
     def cut_off(self, how="both ways", only=None):
         """Silently drops its traffic with every other node, or with `only` those."""
         others = f"{{ {', '.join(host.address for host in only)} }}" if only else f"!= {{ {CLIENTS}, {self.address} }}"
-        chains = (
-            f"chain {hook} {{ type filter hook {hook} priority 0; ip {'s' if hook == 'input' else 'd'}addr {others}"
-            f" {condition} drop; }};"
-            for hook, condition in (CUTS | BROKER_CUTS)[how].items()
-        )
+        return self._dropping({others: how})
+
+    def cut_links(self, ways):
+        """The same, but each link in a way of its own. `ways` has one of CUTS for each peer."""
+        return self._dropping({peer.address: how for peer, how in ways.items()})
+
+    @contextlib.contextmanager
+    def _dropping(self, ways):
+        rules = {"input": "", "output": ""}
+        for others, how in ways.items():
+            for hook, condition in (CUTS | BROKER_CUTS)[how].items():
+                rules[hook] += f"ip {'s' if hook == 'input' else 'd'}addr {others} {condition} counter drop; "
+        chains = (f"chain {hook} {{ type filter hook {hook} priority 0; {text}}};" for hook, text in rules.items())
         run(*self.inside, "nft", f"table ip cut {{ {' '.join(chains)} }}")
-        yield
+        with self.harmed():
+            yield
         run(*self.inside, "nft", "delete table ip cut")
+
+    def packets_dropped(self):
+        """By the cut that is in force."""
+        table = run(*self.inside, "nft", "list table ip cut", stdout=subprocess.PIPE).stdout
+        return sum(map(int, re.findall(r"counter packets (\d+)", table)))
 
     @contextlib.contextmanager
     def disk_full(self):
@@ -140,7 +165,7 @@ class Host:
 class Rig:
     """Four workers, two each of routers, gateways and coordinators, and three brokers or the embedded log."""
 
-    def __init__(self, directory, kafka=True, tuning=()):
+    def __init__(self, directory, kafka=True, tuning=(), secured=False):
         run("mount", "-t", "tmpfs", "tmpfs", "/run")
         setup = f"link set lo up\nlink add bridge0 up type bridge\naddr add {CLIENTS}/24 dev bridge0"
         run("ip", "-batch", "-", input=setup)
@@ -153,17 +178,29 @@ class Rig:
         self.http = [f"http://{host.address}:{HTTP_PORT}" for host in self.all("gateway")]
         log = ["--kafka", self.addresses("broker", KAFKA_PORT)] if kafka else ["--log", self.addresses("log", NODE_PORT)]
         # As with `up`, checkpoints share the embedded log's disk, and are refused when that is full.
-        checkpoints = (directory if kafka else self.all("log")[0].home / "log") / "checkpoints"
+        self.checkpoints = (directory if kafka else self.all("log")[0].home / "log") / "checkpoints"
+        access = self.secure(directory / "keys") if secured else ["--allow-unauthenticated-network"]
         for host in self.nodes:
             host.command = [
                 *(BINARY, "node", "--role", host.role, "--name", host.name, "--dir", host.disk, "--threads", 2),
                 *("--listen", f"{host.address}:{NODE_PORT}", "--coordinators", self.addresses("coordinator", NODE_PORT)),
                 *("--sql-listen", f"{host.address}:{SQL_PORT}", "--http-listen", f"{host.address}:{HTTP_PORT}"),
-                *("--input-partitions", 4, "--checkpoints", checkpoints, "--checkpoints-durable"),
+                *("--input-partitions", 4, "--checkpoints", self.checkpoints, "--checkpoints-durable"),
                 *("--checkpoint-interval-ms", 4000, *tuning),
-                *("--log-dir", host.home / "log" / "data", *log, "--allow-unauthenticated-network"),
+                *("--log-dir", host.home / "log" / "data", *log, *access),
             ]
         self.create_brokers()
+
+    def secure(self, keys):
+        """Makes credentials, has the clients check them strictly, and returns the nodes' flags."""
+        gateways = [host.address for host in self.all("gateway")]
+        self.credentials = Credentials(keys)
+        self.credentials.command("node", "--out", keys, "--hosts", ",".join(gateways))
+        user, authority = f"skewproof:{self.credentials.tokens['skewproof']}", keys / "ca.pem"
+        self.sql = [f"postgresql://{user}@{at}:{SQL_PORT}/skewproof?sslmode=verify-full&sslrootcert={authority}" for at in gateways]
+        self.http = [f"https://{user}@{at}:{HTTP_PORT}" for at in gateways]
+        os.environ["SSL_CERT_FILE"] = str(authority)
+        return ["--credentials", keys]
 
     def create_brokers(self):
         brokers = self.all("broker")
@@ -181,6 +218,13 @@ class Rig:
 
     def addresses(self, role, port):
         return ",".join(f"{host.address}:{port}" for host in self.all(role))
+
+    def status(self):
+        """Kafka's."""
+        return json.loads(run(*self.all("broker")[0].kafka("status", "--json"), stdout=subprocess.PIPE).stdout)
+
+    def do_brokers_serve(self):
+        return sum(broker["state"] == "serving" for broker in self.status()["brokers"]) >= len(self.all("broker"))
 
     def await_brokers(self):
         """Until every replica has caught up."""

@@ -10,6 +10,9 @@ from collections import Counter
 from history import journal
 from history.recorder import wait_until
 
+from .clocks import wrong_clock
+from .folders import reused_folder
+from .limits import IS_STRICT
 from .overload import overload
 from .rig import BROKER_CUTS, CUTS, run
 from .shortened import shortened
@@ -47,7 +50,9 @@ def pairs(directory, part):
         second = trial.victim(roles[1]) if roles[0] != roles[1] else draw.choice(_others(trial, first))
         faults = [(first, draw.choice([*CRASHES, *CUTS])), (second, draw.choice(["killed", "paused", *CUTS]))]
         what = " and ".join(f"{host.name} {describe(name)}" for host, name in faults)
-        trial.suffer(what, *itertools.starmap(fault, faults))
+        # Two brokers are needed, and one node of every other role. Only of workers are there more than two.
+        has_spares = roles[0] != roles[1] or roles[0] == "worker"
+        trial.suffer(what, *itertools.starmap(fault, faults), survivable=IS_STRICT and has_spares)
     trial.finish()
 
 
@@ -77,12 +82,47 @@ def drawn_links(directory):
         peers = draw.sample(peers, draw.randint(1, len(peers) - 1))
         what = f"{host.name} {describe(how)}, for {', '.join(peer.name for peer in peers)}"
         trial.clients.fault(what)
-        with host.cut_off(how, only=peers):
+        with trial.outage() as spared, host.cut_off(how, only=peers):
+            spared += trial.whole_gateways()
             time.sleep(OUTAGE)
             gateways = any if role == "gateway" else all
             assert trial.clients.progresses(gateways), f"no progress during: {what}; nodes are {trial.states()}"
+            print(f"        {host.packets_dropped()} packets dropped")
         trial.recover(what)
     trial.finish()
+
+
+def mixed_links(directory, seed=1):
+    """A node of each role loses a drawn subset of all its links, each in a direction of its own."""
+    trial, draw = Trial(directory, tuning=SHUFFLE), random.Random(seed)
+    for role in ROLES:
+        host = trial.victim(role)
+        peers = [other for other in trial.rig.hosts if other is not host and {role, other.role} != {"broker", "worker"}]
+        ways = {peer: draw.choice(list(CUTS)) for peer in draw.sample(peers, draw.randint(2, len(peers) - 1))}
+        what = f"{host.name} cut off " + ", ".join(f"{how} for {peer.name}" for peer, how in ways.items())
+        trial.suffer(what, host.cut_links(ways), _biting(host), survivable=True)
+    trial.finish()
+
+
+@contextlib.contextmanager
+def _biting(host):
+    yield
+    assert wait_until(host.packets_dropped), f"the cut of {host.name} dropped nothing"
+
+
+def secured(directory):
+    """Every link has TLS. Two more users send the same producer's name and the same numbers."""
+    tokens = {}
+
+    def add_users(rig):
+        tokens.update({name: rig.credentials.add_user(name, "--produce", "tickets") for name in ("ann", "bob")})
+
+    trial = Trial(directory, kafka=False, tuning=SHUFFLE, secured=True, prepare=add_users)
+    trial.clients.keep_sending_tickets(tokens)
+    cuts = iter(CUTS)
+    for role, crash in zip(("coordinator", "router", "gateway", "worker", "log"), itertools.cycle(["killed", "paused"])):
+        trial.each_fault(role, [crash, next(cuts)])
+    assert trial.finish()["reads right after wait=visible"] > 20
 
 
 def useless_broker(directory):
@@ -99,7 +139,7 @@ def during_migration(directory, name):
     for role in (*ROLES, "worker"):
         host = trial.victim(role)
         assert wait_until(lambda: any(finished is None for _, finished, _ in trial.migrations()))
-        trial.suffer(f"{host.name} {describe(name)} during a migration", fault(host, name))
+        trial.suffer(f"{host.name} {describe(name)} during a migration", fault(host, name), survivable=IS_STRICT)
     trial.finish()
 
 
@@ -109,7 +149,8 @@ def during_backfill(directory):
     time.sleep(OUTAGE)
     for role, name in zip(ROLES * 2, itertools.cycle(["killed", "paused"])):
         host = trial.victim(role)
-        trial.suffer(f"{host.name} {describe(name)} while views are created", fault(host, name), seconds=3)
+        what = f"{host.name} {describe(name)} while views are created"
+        trial.suffer(what, fault(host, name), survivable=IS_STRICT, seconds=3)
     trial.finish()
     assert sum(event.get("client") == "definer" and event["kind"] == "read" for event in journal.load(trial.path)) > 3
 
@@ -141,11 +182,12 @@ def broker_gone_for_good(directory):
     trial = Trial(directory, tuning=SHUFFLE)
     rig, gone = trial.rig, trial.victim("broker")
     trial.clients.fault(f"everything killed, and {gone.name} is gone")
-    with _blackout(rig.hosts, lambda: rig.hosts.remove(gone)):
-        pass
-    survivor = rig.all("broker")[0]
-    assert wait_until(lambda: all("gone for good" in host.output.read_text()[-2000:] for host in rig.all("broker")))
-    run(*survivor.inside, *survivor.kafka("recover", "--without", gone.number))
+    with trial.outage():
+        with _blackout(rig.hosts, lambda: rig.hosts.remove(gone)):
+            pass
+        survivor = rig.all("broker")[0]
+        assert wait_until(lambda: all("gone for good" in host.output.read_text()[-2000:] for host in rig.all("broker")))
+        run(*survivor.inside, *survivor.kafka("recover", "--without", gone.number))
     assert trial.clients.progresses()
     trial.finish()
 
@@ -209,11 +251,15 @@ SCENARIOS = {
     **{f"{role}-partitions": _with(single, role=role, faults=CUTS) for role in ROLES},
     **{f"two-at-once-{part + 1}": _with(pairs, part=part) for part in range(3)},
     "trimmed-input": trimmed_input,
+    "tls": secured,
     "moving-hot-keys": _with(no_faults, tuning=()),
     "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
     "useless-broker": useless_broker,
     "broken-links": broken_links,
     "drawn-links": drawn_links,
+    "mixed-links": mixed_links,
+    "wrong-clock": wrong_clock,
+    "reused-folder": reused_folder,
     "migration-killed": _with(during_migration, name="killed"),
     "migration-paused": _with(during_migration, name="paused"),
     "migration-cut-off": _with(during_migration, name="both ways"),

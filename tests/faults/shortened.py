@@ -39,10 +39,12 @@ def shortened(directory, witness, restart=True, topic=None):
     rig, brokers = trial.rig, trial.rig.all("broker")
     trial.clients.fault("copying the brokers' disks")
     # At one moment: plain Kafka can crash on disks that disagree about who was elected.
-    copy_disks(brokers)
+    with trial.outage():
+        copy_disks(brokers)
     trial.recover("copying")
     time.sleep(OUTAGE)
     assert trial.clients.progresses()
+    trial.calm()
 
     trial.clients.fault(f"the brokers lose the end of {topic or 'every topic'}")
     kept = rig.all(witness)[:1]

@@ -33,10 +33,13 @@ class Sight(NamedTuple):
 
 
 class Check:
-    """After construction, `violations` lists (promise, what happened), and `figures` what was covered."""
+    """After construction, `violations` lists (promise, what happened), and `figures` what was covered.
 
-    def __init__(self, events, fresh_within=2.0, may_halt=False):
-        self.violations, self.figures = [], Counter()
+    `refusals` are the texts with which single gateways were expected to halt, while the cluster went on.
+    """
+
+    def __init__(self, events, fresh_within=2.0, may_halt=False, refusals=()):
+        self.violations, self.figures, self.refusals = [], Counter(), refusals
         self.events = defaultdict(list)
         for event in events:
             self.events[event["kind"]].append(event)
@@ -116,7 +119,8 @@ class Check:
         first_fault = min((fault["ended"] for fault in self.events["fault"]), default=math.inf)
         for error in self.events["error"]:
             self.figures["failed reads"] += 1
-            if error["sqlstate"] and not error["sqlstate"].startswith(excuses):
+            is_expected = error["sqlstate"] == HALTED and any(text in error["message"] for text in self.refusals)
+            if error["sqlstate"] and not error["sqlstate"].startswith(excuses) and not is_expected:
                 self.broke("errors", f"a good query failed as if it were wrong: {error}")
             elif error["ended"] < first_fault:
                 self.broke("one version", f"a read failed before any fault: {error}")

@@ -10,6 +10,7 @@
   count    ticket (null: all, at the end), rows
   rows     key, serial (null: deleted), and the rows of each relation of tables.py
   fault    text. Until the first, no read may fail.
+  outage   clients, for whom nothing need go on from `began` to `ended`
   calm     from `began` to `ended` the cluster was healthy
   settled  input has stopped and faults have healed. `version` must hold all that was acknowledged.
 
