@@ -62,6 +62,6 @@ def longest_by_fault(events, clients, began, ended):
     for client in clients:
         for moment, seconds in waits(events, client, began, ended):
             # A wait that a fault prolongs may have begun just before it.
-            fault = faults[bisect.bisect(faults, moment + min(seconds, 1), key=lambda fault: fault[0]) - 1]
+            fault = faults[bisect.bisect(faults, moment + min(seconds / 2, 5), key=lambda fault: fault[0]) - 1]
             longest[fault] = max(longest.get(fault, 0), seconds)
     return dict(sorted(longest.items()))
