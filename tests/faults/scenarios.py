@@ -184,9 +184,10 @@ def broker_gone_for_good(directory):
     trial.clients.fault(f"everything killed, and {gone.name} is gone")
     with trial.outage():
         with _blackout(rig.hosts, lambda: rig.hosts.remove(gone)):
-            pass
+            # A broker may have said the same as it first started, while it waited for a slower one.
+            said = {host: host.output.read_text().count("gone for good") for host in rig.all("broker")}
         survivor = rig.all("broker")[0]
-        assert wait_until(lambda: all("gone for good" in host.output.read_text()[-2000:] for host in rig.all("broker")))
+        assert wait_until(lambda: all(host.output.read_text().count("gone for good") > said[host] for host in said))
         run(*survivor.inside, *survivor.kafka("recover", "--without", gone.number))
     assert trial.clients.progresses()
     trial.finish()
