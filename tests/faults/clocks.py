@@ -6,7 +6,7 @@ import mmap
 from datetime import datetime
 
 from harness import ROOT
-from history import journal
+from history import journal, model
 
 from .limits import LIMITS
 from .rig import run
@@ -40,13 +40,15 @@ def largest_error(events):
     That is before its first read ended, and after the newest request whose records it holds began.
     """
     zero = events[0]["unix_time"] - events[0]["ended"]
-    posts = sorted((e["first"], e["began"]) for e in events if e["kind"] == "post" and e["valid"] and e["stream"] == "jobs" and e["due"])
+    # That stream has one producer, which waits for each answer. Only a record's first request is `due`.
+    posts = [event for event in events if event["kind"] == "post" and event["stream"] == "jobs" and event["due"]]
+    posts = sorted((post["first"], post["began"]) for post in posts)
     errors = []
     for read in events:
         if read["kind"] == "read" and read["version_time"]:
             claimed = datetime.fromisoformat(read["version_time"]).timestamp() - zero
             errors.append(claimed - read["ended"])
-            for end in (row[2] for row in read["rows"] if read["question"] == "producers" and row[0] == "jobs"):
+            for end in (row[2] for row in read["rows"] if read["question"] == model.PRODUCERS and row[0] == "jobs"):
                 if held := bisect.bisect_left(posts, (end,)):
                     errors.append(posts[held - 1][1] - claimed)
     return max(0, *errors)

@@ -197,7 +197,8 @@ class Rig:
         self.credentials = Credentials(keys)
         self.credentials.command("node", "--out", keys, "--hosts", ",".join(gateways))
         user, authority = f"skewproof:{self.credentials.tokens['skewproof']}", keys / "ca.pem"
-        self.sql = [f"postgresql://{user}@{at}:{SQL_PORT}/skewproof?sslmode=verify-full&sslrootcert={authority}" for at in gateways]
+        options = f"sslmode=verify-full&sslrootcert={authority}"
+        self.sql = [f"postgresql://{user}@{at}:{SQL_PORT}/skewproof?{options}" for at in gateways]
         self.http = [f"https://{user}@{at}:{HTTP_PORT}" for at in gateways]
         os.environ["SSL_CERT_FILE"] = str(authority)
         return ["--credentials", keys]
