@@ -393,10 +393,8 @@ impl Catalog {
                 defined.tag = format!("DROP {kind}").to_uppercase();
                 let doomed = self.doomed(kind, &names, if_exists, cascade)?;
                 let unforced = self.views().filter(|it| !force && doomed.contains(&it.id));
-                match kind.is_view() {
-                    true => defined.unforced = unforced.cloned().collect(),
-                    false => defined.cascaded = unforced.cloned().collect(),
-                }
+                (defined.unforced, defined.cascaded) =
+                    unforced.cloned().partition(|_| kind.is_view());
                 self.streams
                     .retain(|_, stream| !doomed.contains(&stream.id));
                 self.views.retain(|_, view| !doomed.contains(&view.id));
