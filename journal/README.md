@@ -122,22 +122,17 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
-- [One old disk can lose messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
-- [A view of a recent range is dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
-- [Some of Debezium's events are misread](bug-misread-changes.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
-- [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
-- [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
+- [Many connections' prepared statements can fill a gateway's memory](bug-parsed-statements.md)
+- [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
-- [A subscription to a large `COUNT(DISTINCT)` falls far behind](bug-distinct-watch.md)
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
+- [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [A large statement was seen in parts](bug-statement-in-parts.md)
-- [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
-- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
 
 These are fixed:
 
@@ -148,8 +143,10 @@ These are fixed:
 - [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
 - [A write that said it had failed took effect](bug-cancelled-writes.md)
+- [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
 - [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
 - [A literal of type CHAR is cut to one character](bug-char-literal.md)
+- [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
 - [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
 - [A gzip or zstd batch could not be read](bug-compressed-topics.md)
 - [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
@@ -158,16 +155,21 @@ These are fixed:
 - [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [A drop that was delayed on its way to the log was not checked again in full](bug-delayed-drop.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
 - [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
+- [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
+- [Subscriptions and kept reads miss a change to an equal value](bug-equal-values.md)
 - [A key that failed on two streams' values was left out silently](bug-failing-key-across.md)
 - [One listed value that failed broke every read](bug-failing-keys.md)
 - [A router that kept dying stopped all checkpoints](bug-failing-router.md)
 - [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
+- [An outage during a topic's first compaction could erase its newest messages](bug-first-compaction.md)
 - [A note about another log halted an intact cluster for good](bug-foreign-note.md)
+- [A parameter of a type that is missing is read as another](bug-foreign-parameters.md)
 - [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
 - [A disk from an earlier Kafka overwrote the healthy controllers' metadata](bug-former-cluster-disk.md)
 - [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)
@@ -180,6 +182,9 @@ These are fixed:
 - [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
 - [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
 - [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
+- [A kept aggregate can filter groups in place of rows](bug-kept-filter.md)
+- [A kept aggregate counts a group that its view skips](bug-kept-overflow.md)
+- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
 - [A late drop removed somebody else's view](bug-late-drop.md)
 - [A guard that was paused could elect a copy that was behind](bug-late-election.md)
 - [A test went on before its node had stopped](bug-late-pause.md)
@@ -187,16 +192,27 @@ These are fixed:
 - [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
 - [A long `IN` stalled every view](bug-long-list.md)
 - [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
+- [A deleted row stayed, because Debezium made up its version](bug-made-up-version.md)
 - [A store that was out of date for a moment cost every view](bug-misleading-store.md)
+- [Some of Debezium's events are misread](bug-misread-changes.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
+- [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
 - [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [A RANGE frame over a NUMERIC misses rows at its edge](bug-numeric-frames.md)
+- [One old disk lost messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
+- [A view that reads others could be suspended for a large statement](bug-outrun-by-a-statement.md)
+- [A panic in taking a read's request ended the worker](bug-panic-in-request.md)
+- [A password in an S3 endpoint reached the logs](bug-password-in-endpoint.md)
 - [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
+- [An owner could supply the inner view of another user's view](bug-planted-inner-view.md)
 - [Another account could plant a note, or a link in its place](bug-planted-note.md)
 - [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
 - [A few values printed otherwise than in PostgreSQL](bug-printed-corners.md)
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
+- [A stream missed messages after a restore that it did not notice](bug-quick-restore.md)
+- [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
 - [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
@@ -210,18 +226,27 @@ These are fixed:
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
 - [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
 - [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
+- [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
+- [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
+- [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
 - [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
+- [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
 - [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
 - [A prepared statement misread a replaced view](bug-stale-statement.md)
 - [Subscribers that stopped reading exhausted a gateway's memory](bug-stalled-readers.md)
 - [Readers starved a recovery](bug-starved-recovery.md)
+- [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
+- [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
 - [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
 - [One short statement made values without bound](bug-swollen-values.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
 - [Times that changed on their way in](bug-time-parameters.md)
+- [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
+- [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
+- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)

@@ -45,7 +45,6 @@ The checker objected to each of 4 lies. [The project's own test](../tests/test_i
 
 Of 12,970 queries from the tests of RisingWave, CockroachDB and Materialize, 7,201 had PostgreSQL's answer, 5,768 were refused, and none was wrong. One `CREATE` took over a minute, as described below.
 That left 85 of the refused ones without a verdict.
-OLDRUN
 Ten seeds of changing tables, each under 3 plain and 7 nested views, were exact in all of 40 rounds.
 
 ## What was broken
