@@ -7,19 +7,19 @@ CI shares its machine, so its scenarios allow a calm p99 of 60 s, and wait 180 s
 a node is readmitted, or when the fault heals. The wait includes the clients' own pace, so a healthy cluster shows about 0.8 s. A producer that tries a paused gateway adds its timeout of 3 s.
 
 **Kafka's own start is left out** after two or more brokers were killed, because [none serves until all three have answered](../docs/kafka.md#when-something-breaks).
-It is printed in each report, and took 17 to 25 s on a busy machine.
+It is printed in each report, and took 11 to 23 s on a busy machine.
 
 **It needs an idle machine.** With ten times as many runnable threads as cores, a cluster without any fault refused input, and most scenarios missed both limits.
 
 ## The closest margins
 
-With four or five times as many runnable threads as cores, calm p99 was 0.4 to 1.4 s. These faults came nearest to 10 s:
+With four or five times as many runnable threads as cores, calm p99 was 0.4 to 1.8 s. These faults came nearest to 10 s:
 
 | fault | standstill | why |
 |---|---|---|
 | The leading coordinator loses every worker | 9.1 s | It waits 6 s before it believes that most workers are dead. The standby takes over 1.5 s after it has evicted them. |
 | A broker accepts no connections, or never answers | 6 to 9.2 s | Its guard takes nearly 5 s to be sure. If it was the active controller, up to 2 s more pass. |
-| A broker is killed or paused | 5.6 to 8.5 s | Kafka elects a controller, and then waits 2 s for the broker's heartbeats. |
+| A broker is killed or paused | 5.6 to 8.5 s, and once 10.3 s | Kafka elects a controller, and then waits 2 s for the broker's heartbeats. In that one run of `two-at-once-3` the election alone took 5 s. |
 
 ## The scenarios that came with it
 
