@@ -9,6 +9,8 @@ a node is readmitted, or when the fault heals. The wait includes the clients' ow
 **Kafka's own start is left out** after two or more brokers were killed, because [none serves until all three have answered](../docs/kafka.md#when-something-breaks).
 It is printed in each report, and took 11 to 23 s on a busy machine.
 
+**So is the overload** in `overload`, since any request may then be refused. Counted in, it gave 27 s, on a core that the workers shared with other programs.
+
 **It needs an idle machine.** With ten times as many runnable threads as cores, a cluster without any fault refused input, and most scenarios missed both limits.
 
 ## The closest margins

@@ -68,6 +68,8 @@ def overload(directory):
     clients.fault("half of the capacity")
     clients.rate = statistics.median(shown) / 2
     time.sleep(30)
+    # Until now any producer could be refused, so no standstill can be measured by waiting for each one's records.
+    trial.watched_from = clients.journal.now()
     with clients.calm():
         time.sleep(10)
     print(*Counter(reason for *_, reason in trial.migrations()).items(), sep="\n")
