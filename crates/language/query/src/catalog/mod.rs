@@ -63,7 +63,9 @@ pub struct Defined {
     /// Those views among them that may be dropped only if they could be built again.
     pub unforced: Vec<Arc<View>>,
     /// The views that go with a stream or a table, unless it was forced. They too may be the only record
-    /// of a stream that stays. Old logs have drops that ignore that, so it is checked before logging.
+    /// of a stream that stays. Old logs have drops that ignore that, so it is checked before logging,
+    /// and is no part of the stored format.
+    #[serde(skip)]
     pub cascaded: Vec<Arc<View>>,
     /// The id of the [`Replacement`] that it began.
     pub replacement: Option<u64>,
