@@ -1,22 +1,27 @@
-# Many connections' prepared statements can fill a gateway's memory
+# Many connections' prepared statements could fill a gateway's memory
 
-**This is open.**
+## How it showed
 
-## How it shows
-
-Any user who can log in prepares a statement of 2 MB on each of eight connections. Each syntax tree takes some hundreds of megabytes, and the gateway passes 2 GB.
+Any user who can log in prepared a statement of 2 MB on each of eight connections. Each syntax tree takes some hundreds of megabytes, and the gateway passed 2 GB.
 
 ## The cause
 
-Statements, portals and half-received messages are limited for each connection, and nothing counts their sum.
+Statements and portals were limited for each connection, and nothing counted their sum.
 
-## What was considered
+## The fix
 
-No fix has been built. A pool for the whole gateway needs to know what a tree takes, which is from one to two hundred times its text. Charging the worst case would refuse drivers
-that cache hundreds of ordinary statements on each of hundreds of connections. The parser would have to report its count of tokens, and a statement would have to keep its charge.
-
-Until then, `--max-connections` for a user bounds what that user can take.
+[`trees.rs`](../crates/front/postgres/src/wire/trees.rs). A gateway keeps the trees of 4 MiB of prepared statements, and of as much for portals that have not run. Any other keeps only its text,
+and is parsed again when it is used. Refusing it instead would have hit drivers that cache hundreds of ordinary statements on each of hundreds of connections.
 
 ## The test
 
-[`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), which is expected to fail.
+[`test_prepared_memory.py`](../tests/test_prepared_memory.py).
+
+## The cost
+
+A statement that found no room is parsed at each use, for as long as it is prepared. That has not been timed. Every prepared statement now keeps its text.
+
+## What is still open
+
+The trees of requests that are running are not counted, nor are texts and half-received messages. A request can run for as long as its client likes, by beginning with a `COPY` that it never ends.
+No fix has been tried. `--max-connections` for a user bounds what that user can take. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), and is expected to fail.

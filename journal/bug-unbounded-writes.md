@@ -22,3 +22,8 @@ All of a gateway's [writers](../crates/cluster/client/src/writer.rs) share a poo
 
 A fifth statement of the largest size on one gateway fails with `53200`, and saves nothing. A user who leaves copies unfinished can have others' statements of over 4 MiB refused on that gateway,
 until an administrator closes its connections.
+
+## What is still open
+
+The memory is not divided among users, and a `COPY` has no time limit. So one producer's unfinished ones can have everybody's writes of over 4 MiB refused on that gateway, until its connections are ended.
+No fix has been tried. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), and is expected to fail.

@@ -1,4 +1,4 @@
-"""What one user's statements can still cost others. See bug-parsed-statements.md and bug-costly-compilation.md in journal/."""
+"""What one user's statements can still cost others. See bug-parsed-statements.md, bug-costly-compilation.md and bug-unbounded-writes.md in journal/."""
 
 import contextlib
 import time
@@ -11,13 +11,14 @@ from stalls import known_issue, memory_mib
 from test_costly_sql import listed
 
 
-@known_issue("a connection's syntax trees are limited, but not their sum over connections")
-def test_the_prepared_statements_of_many_connections_share_a_limit(tmp_path):
-    sql = b"SELECT 1 IN (%s1)" % (b"1," * 900_000)
+@known_issue("nothing limits the sum of the syntax trees of requests that are running")
+def test_the_running_requests_of_many_connections_share_a_limit(tmp_path):
+    sql = b"COPY s FROM STDIN; SELECT 1 IN (%s1)" % (b"1," * 900_000)
     with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM s (k INT)")
         for _ in range(8):
-            connection = stack.enter_context(cluster.connect())
-            if connection.pgconn.prepare(b"", sql).status != pq.ExecStatus.COMMAND_OK:
+            connection = stack.enter_context(contextlib.closing(cluster.connect()))
+            if connection.pgconn.exec_(sql).status != pq.ExecStatus.COPY_IN:
                 break
             assert memory_mib(cluster, "gateway-0") < 2000
 
@@ -32,3 +33,17 @@ def test_a_costly_definition_delays_no_version(tmp_path):
             patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
             assert time.monotonic() - began < 2
         defining.result()
+
+
+@known_issue("one user's unfinished COPYs can hold all the memory that a gateway has for writes")
+def test_idle_copies_leave_room_for_another_write(tmp_path):
+    megabyte = b"x" * (1 << 20) + b"\n"
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM s (t TEXT)")
+        for _ in range(5):
+            connection = stack.enter_context(contextlib.closing(cluster.connect())).pgconn
+            connection.nonblocking = 0
+            connection.exec_(b"COPY s FROM STDIN")
+            for _ in range(206):
+                connection.put_copy_data(megabyte)
+        cluster.sql("INSERT INTO s SELECT repeat('x', 1000000) FROM generate_series(1, 60)")

@@ -16,6 +16,7 @@ use skewproof_query::{Column, SqlError, ast};
 use super::connection::{Connection, send_rows};
 use super::expected::ExpectedColumns;
 use super::frontend::{Bind, Formats, Target};
+use super::trees::{Bound, Parsed, parse_one};
 use super::values::{self, oid};
 use super::{Failure, report, type_lookup};
 use crate::ResultSet;
@@ -38,7 +39,7 @@ pub(super) struct Named {
 }
 
 struct Prepared {
-    command: Command,
+    parsed: Parsed,
     listed_text: Arc<str>,
     /// The length of the statement, of its name and of its parameters' types.
     sql_bytes: usize,
@@ -57,7 +58,7 @@ struct Portal {
 }
 
 enum Progress {
-    Waiting(Command),
+    Waiting(Bound),
     /// Has run, and `sent` of its rows are delivered.
     Rows {
         table: ResultSet,
@@ -154,7 +155,8 @@ impl Prepared {
             return Ok(());
         }
         let mut inferred = HashMap::new();
-        for (position, ty) in session.infer(&self.command).await? {
+        let command = self.parsed.command()?;
+        for (position, ty) in session.infer(&command).await? {
             let oid = values::oid_of(ty);
             if *inferred.entry(position).or_insert(oid) != oid
                 && self.oids.get(position) == Some(&oid::UNSPECIFIED)
@@ -196,10 +198,7 @@ fn admit<T>(
 impl Connection {
     pub fn parse(&mut self, name: String, sql: &str, oids: Vec<u32>) -> Result<(), SqlError> {
         let (sql, mut oids) = type_lookup::equivalent(sql).unwrap_or((sql, oids));
-        let Ok([command]) = <[_; 1]>::try_from(Command::parse(sql)?) else {
-            let message = "cannot insert multiple commands into a prepared statement";
-            return Err(SqlError::new("42601", message));
-        };
+        let command = parse_one(sql)?;
         let uses = command.parameter_uses();
         oids.resize(oids.len().max(uses.len()), oid::UNSPECIFIED);
         // One type could lose part of a value that an UPDATE assigns to columns of two types.
@@ -207,7 +206,7 @@ impl Connection {
             matches!(&command, Command::Write(it) if matches!(**it, ast::Statement::Update(_)));
         let repeated = (0..uses.len()).filter(|&at| uses[at] > 1 && !is_update);
         let prepared = Prepared {
-            command,
+            parsed: Parsed::new(sql, command),
             listed_text: report::listed_text(sql),
             sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
             oids,
@@ -251,10 +250,7 @@ impl Connection {
             let bytes = bind.arguments[at].as_deref();
             values::read_parameter(prepared.oids[at], bytes, binary, is_repeated)
         });
-        let command = prepared
-            .command
-            .clone()
-            .with(&parameters.collect::<Result<Vec<_>, _>>()?)?;
+        let bound = (prepared.parsed).bind(parameters.collect::<Result<_, _>>()?)?;
         let arguments = bind.arguments.iter().flatten();
         let portal = Portal {
             sql_bytes: prepared.sql_bytes
@@ -262,7 +258,7 @@ impl Connection {
                 + arguments.map(|value| value.len()).sum::<usize>(),
             formats: bind.result_formats,
             expected: prepared.expected.clone(),
-            progress: Progress::Waiting(command),
+            progress: Progress::Waiting(bound),
         };
         admit(
             &mut self.named.portals,
@@ -301,9 +297,7 @@ impl Connection {
             .oids
             .iter()
             .map(|&oid| values::read_parameter(oid, None, false, false));
-        let command = prepared
-            .command
-            .clone()
+        let command = (prepared.parsed.command()?.into_owned())
             .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.describe_command(command).await?;
         let prepared = self.named.statement(name)?;
@@ -330,14 +324,14 @@ impl Connection {
     async fn describe_portal(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         // An Execute almost always follows, so running a query now saves planning it twice.
         if matches!(
-            self.named.portal(name)?.progress,
-            Progress::Waiting(Command::Select(_))
+            &self.named.portal(name)?.progress,
+            Progress::Waiting(bound) if bound.is_select()
         ) {
             self.start(name).await?;
         }
         match &self.named.portal(name)?.progress {
-            Progress::Waiting(command) => {
-                let command = command.clone();
+            Progress::Waiting(bound) => {
+                let command = bound.to_command()?;
                 self.describe_command(command).await
             }
             Progress::Rows { table, .. } => Ok(Some(table.columns.clone())),
@@ -349,7 +343,7 @@ impl Connection {
     async fn start(&mut self, name: &str) -> Result<Option<Outcome>, SqlError> {
         let progress = &mut self.named.portal(name)?.progress;
         let command = match std::mem::replace(progress, Progress::Finished) {
-            Progress::Waiting(command) => command,
+            Progress::Waiting(bound) => bound.into_command()?,
             started => {
                 *progress = started;
                 return Ok(None);

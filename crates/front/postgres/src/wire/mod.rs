@@ -13,6 +13,7 @@ mod numeric;
 mod report;
 mod socket;
 mod startup;
+mod trees;
 mod type_lookup;
 mod values;
 
