@@ -22,7 +22,8 @@ and a cluster was killed when a node passed 2.5 GB. Beside each statement, anoth
 3. [Writes filled a gateway's memory](bug-unbounded-writes.md).
 4. [An owner could supply another's inner view](bug-planted-inner-view.md).
 5. [A password in an S3 endpoint was logged](bug-password-in-endpoint.md).
-6. [Prepared statements add up over connections](bug-parsed-statements.md). This is still open.
+6. [Prepared statements add up over connections](bug-parsed-statements.md). Requests that are running still do.
+7. [Two of the fixes made others wait](bug-waits-behind-others.md).
 
 ## What held
 
@@ -37,7 +38,21 @@ and a cluster was killed when a node passed 2.5 GB. Beside each statement, anoth
 - **S3's secret key and token** were in no log, status or metric while the store answered 403.
 - **`--lift-halt`** is read only from a coordinator's command line or environment. This is from the code.
 
+## A second look
+
+Someone else then attacked those fixes, and what had been left out. All of this held.
+
+- **The limit on compiling.** Thirty large statements of ordinary kinds had the same outcome with it as without: tables of 1,500 columns, 50 unions, 40 `WITH` queries, 1,400 sums, a list of 50,000.
+- **Long calls.** Patterns of `LIKE` of some 300 characters, a trim and a long `regexp_replace` gave the expected rows in views.
+- **The memory of writes** came back after each of 24 `COPY`s of 200 MiB that ended in a bad row, a failure, a hang-up or a termination.
+- **Topics.** 36 hostile messages were read as records and as change events: nesting 200,000 deep, bad UTF-8, NUL, numbers of megabytes, extreme exponents and scales, 20 MB of spaces.
+  No node ended, the gateway stayed under 400 MiB, and the message after them arrived within 3 s. An owner of views could not name a broker.
+- **Shared views.** One user's view was shared with eight of another's. The other's failing record, `ALTER`, `DROP` and excess over a memory quota left it live and exact.
+  The shared view could not be read, altered or dropped by its name.
+- **Ports and TLS.** Each of a secured cluster's seven ports got 60 malformed greetings, and then held 100 unfinished ones while users wrote and read. The nodes' ports demand TLS 1.3 and a certificate. HTTPS refuses TLS 1.1.
+- **Local accounts.** No file of that cluster or of its credentials was open to another account, and no token was in a file or a command line.
+
 ## What was not attacked
 
-Kafka's guards, credentials and change events, the rejects of a topic, shared views, the nodes' own ports, TLS, and local accounts.
+Kafka's guards. Kafka's credentials were only compared with what `test_kafka_security.py` tries. Nothing was run as another local account.
 For `Host`, files, cancel keys and Arrow, see [the attack before](second-attack.md).

@@ -330,11 +330,7 @@ impl Client {
         sql: &str,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
-        // Every node compiles each definition in turn, and makes no version meanwhile.
-        let turn = match author {
-            Some(_) => Some(self.0.owners_turn.lock().await),
-            None => None,
-        };
+        let mut turn = self.turn_of(author.as_ref()).await?;
         let deadline = Instant::now() + timing::DROP_CHECK_DEADLINE;
         let answer = loop {
             // Trying it here first keeps mistakes out of the log.
@@ -345,7 +341,15 @@ impl Client {
                 (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
                 check_owned_name(&tried)?;
             }
+            // This check may wait long for a router, which is no reason for others to wait.
+            let is_turn_given_up = state.views_at_risk(&tried).next().is_some();
+            if is_turn_given_up {
+                drop(turn.take());
+            }
             let premise = self.check_droppable(&state, &tried).await?;
+            if is_turn_given_up {
+                turn = self.turn_of(author.as_ref()).await?;
+            }
             self.check_topic(&tried).await?;
             submission.begin();
             let command = Command::Define(sql.into(), author.clone());
@@ -374,6 +378,30 @@ impl Client {
             self.until_name_is_built(view.clone()).await?;
         }
         Ok(defined)
+    }
+
+    /// Owners take turns, since every node compiles each definition and makes no version meanwhile.
+    /// If the log does not answer, all who wait fail together, and not one deadline after another.
+    async fn turn_of(
+        &self,
+        author: Option<&Owner>,
+    ) -> Result<Option<tokio::sync::MutexGuard<'_, ()>>, SqlError> {
+        if author.is_none() {
+            return Ok(None);
+        }
+        let outage = async {
+            loop {
+                tokio::time::sleep(timing::MAX_READ_RETRY_PAUSE).await;
+                if let Err(error) = self.fresh_state().await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = self.0.owners_turn.lock() => Ok(Some(turn)),
+            error = outage => Err(error),
+        }
     }
 
     /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop

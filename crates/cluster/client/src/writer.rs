@@ -90,7 +90,7 @@ impl Writer {
         }
         self.submission.begin();
         let receipt = self.append().await;
-        drop(self.records);
+        drop((self.records, self.memory));
         let receipt = receipt.map_err(|refusal| match refusal {
             Refusal::Overloaded(why) => SqlError::new("53000", format!("nothing was saved: {why}")),
             Refusal::Unknown(why) => {

@@ -112,10 +112,11 @@ impl TextFunction {
             self,
             Self::Matches { .. } | Self::Extract | Self::ReplaceMatches
         ) && skewproof_slice::can_pause()
-            && cost::of_call(Operator::Text(self), values, Type::Text) > cost::LONG_SEARCH_COST
+            && let cost = cost::of_call(Operator::Text(self), values, Type::Text)
+            && cost > cost::LONG_SEARCH_COST
         {
             let values = values.to_vec();
-            if let Some(result) = apart(move || self.compute(&values)) {
+            if let Some(result) = apart(cost, move || self.compute(&values)) {
                 return result;
             }
         }
