@@ -42,7 +42,8 @@ and a cluster was killed when a node passed 2.5 GB. Beside each statement, anoth
 
 Someone else then attacked those fixes, and what had been left out. All of this held.
 
-- **The limit on compiling.** Thirty large statements of ordinary kinds had the same outcome with it as without: tables of 1,500 columns, 50 unions, 40 `WITH` queries, 1,400 sums, a list of 50,000.
+- **The limit on compiling.** Some thirty large statements of ordinary kinds had the same outcome with it as without: tables of 1,500 columns, 50 unions, 40 `WITH` queries, 1,400 sums, a list of 50,000.
+  So had 2,217 queries from the tests of two other databases.
 - **Long calls.** Patterns of `LIKE` of some 300 characters, a trim and a long `regexp_replace` gave the expected rows in views.
 - **The memory of writes** came back after each of 24 `COPY`s of 200 MiB that ended in a bad row, a failure, a hang-up or a termination.
 - **Topics.** 36 hostile messages were read as records and as change events: nesting 200,000 deep, bad UTF-8, NUL, numbers of megabytes, extreme exponents and scales, 20 MB of spaces.
