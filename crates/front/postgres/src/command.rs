@@ -443,5 +443,23 @@ fn copy_format(
     {
         return Err(refuse(&"a delimiter of more than one byte"));
     }
+    check_separators(&format)?;
     Ok(format)
+}
+
+/// Refuses, as PostgreSQL does, a delimiter or a NULL that could not be told from the data around it.
+fn check_separators(format: &CopyFormat) -> Result<(), SqlError> {
+    let usual = if format.csv { ',' } else { '\t' };
+    let delimiter = format.delimiter.unwrap_or(usual);
+    let null = (format.null.as_deref()).unwrap_or(if format.csv { "" } else { "\\N" });
+    let is_reserved = |it| matches!(it, '\n' | '\r') || (format.csv && it == '"');
+    let is_escape = !format.csv && matches!(delimiter, '\\' | '.' | 'a'..='z' | '0'..='9');
+    let why = if is_reserved(delimiter) || is_escape {
+        format!("COPY delimiter cannot be {delimiter:?}")
+    } else if let Some(found) = null.chars().find(|&it| is_reserved(it) || it == delimiter) {
+        format!("COPY null representation cannot contain {found:?}")
+    } else {
+        return Ok(());
+    };
+    Err(SqlError::new("22023", why))
 }

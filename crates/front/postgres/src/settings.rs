@@ -85,7 +85,11 @@ fn changes_answers(name: &str, value: &str) -> bool {
             .any(|style| value.contains(style)),
         "intervalstyle" => is_one_of(&["postgres"]),
         "standard_conforming_strings" | "array_nulls" => is_one_of(&["on", "true"]),
-        "client_encoding" => is_one_of(&["utf8", "utf-8", "unicode", "sql_ascii"]),
+        "client_encoding" => {
+            // PostgreSQL ignores the rest. asyncpg sends quotes, which a pool passes on.
+            let name = value.replace(|it: char| !it.is_ascii_alphanumeric(), "");
+            ["utf8", "unicode", "sqlascii", "default"].contains(&name.as_str())
+        }
         "transform_null_equals" | "quote_all_identifiers" => is_one_of(&["off", "false"]),
         "extra_float_digits" => is_one_of(&["1", "2", "3"]),
         _ => true,
