@@ -286,6 +286,9 @@ impl Copier {
         let catalog = self.client.catalog();
         let view = catalog
             .view(&self.stream.name)
+            .filter(|view| {
+                view.streams().any(|it| it.id == self.stream.id) && view.table().is_some()
+            })
             .context("the table is gone")?;
         let mut versions = Versions::new();
         self.runtime.block_on(self.until_shown(topic))?;
