@@ -22,6 +22,7 @@ mod input;
 mod interval;
 mod kept;
 mod limits;
+mod logged;
 mod lower;
 mod numeric;
 mod options;
@@ -59,6 +60,7 @@ pub use expr::{
 };
 pub use interval::Interval;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
+pub use logged::as_logged;
 pub use lower::Lowered;
 pub use numeric::{MAX_PRECISION, Numeric};
 pub use options::{OnError, Priority, Replicas, ViewOptions};

@@ -283,7 +283,7 @@ impl Catalog {
                 && view.is_genuine()
         });
         let stream_ids = self.streams().map(|stream| stream.id);
-        let pending = (self.replacements.iter()).all(|it| self.fits(it))
+        let pending = (self.replacements.iter()).all(|it| crate::as_logged(|| self.fits(it)))
             && (self.pending_views()).all(|view| view.seed == self.seed() && view.is_genuine());
         let view_ids = self.views().chain(self.pending_views()).map(|view| view.id);
         let broken_ids = self.broken_views().map(|view| view.id);

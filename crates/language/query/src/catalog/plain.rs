@@ -97,6 +97,7 @@ impl Catalog {
             if let Some(old) = self.plain_view(name) {
                 grown.check_plain_replacement(old)?;
             }
+            grown.check_pending_replacements(name)?;
             *self = grown;
         }
         Ok(Defined {

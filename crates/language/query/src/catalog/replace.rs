@@ -94,6 +94,17 @@ impl Catalog {
             && (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
     }
 
+    /// Fails if a replacement would change the meaning of the new plain view `name`, and yet would not be
+    /// cancelled once that view is in the log.
+    pub(super) fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError> {
+        let is_overlooked = |it| !self.fits(it) && crate::as_logged(|| self.fits(it));
+        if self.replacements.iter().any(is_overlooked) {
+            let message = format!("view \"{name}\" reads a view whose columns are being replaced");
+            return Err(SqlError::new("55000", message));
+        }
+        Ok(())
+    }
+
     /// Binds the plain views of `after` again, in which `views` have replaced those of this catalog.
     fn rebind_plain_readers_in(
         &self,

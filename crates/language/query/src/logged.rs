@@ -1,0 +1,31 @@
+//! Keeps a new refusal from applying to definitions that are already in a log.
+//!
+//! Every start applies the log's definitions again, and each takes the next ids. If one that was once
+//! accepted now failed, the streams after it would get other ids, and so lose their records or take
+//! another's. So a check that is added later must be left out when [`is_logged`]. Gateways try each new
+//! definition in full before they log it.
+
+use std::cell::Cell;
+
+thread_local! {
+    static IS_LOGGED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs `work` under the rules by which the oldest logs of this format were written.
+pub fn as_logged<T>(work: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IS_LOGGED.set(self.0);
+        }
+    }
+
+    let _restore = Restore(IS_LOGGED.replace(true));
+    work()
+}
+
+/// Whether this thread is inside [`as_logged`].
+pub(crate) fn is_logged() -> bool {
+    IS_LOGGED.get()
+}
