@@ -22,9 +22,9 @@ class Mutes(Relays):
         self.muted = None
         super().__init__(kafka, lambda message: message)
 
-    def carry(self, source, target):
+    def carry(self, source, target, change):
         with contextlib.suppress(OSError):
-            super().carry(source, Gag(target, self, source.getpeername()[1]))
+            super().carry(source, Gag(target, self, source.getpeername()[1]), change)
 
 
 class Gag(contextlib.closing):
