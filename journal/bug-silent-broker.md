@@ -17,3 +17,10 @@ A gateway that is not ready for this reason may still serve reads, and writes to
 
 **What remains.** Nothing is tried until one of the node's appends, or requests for a partition's end, has been slow. A broker that hangs up at once, or that answers
 this one request and no other, passes for sound.
+
+[`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows two stalls, which last until the link is mended. Neither loses a record.
+
+- **A broker that hangs up,** as a proxy in front of it may. Hanging up counts as an answer for the sake of TLS. Kafka's own TLS listeners do send an alert first, so a node
+  could insist on one byte, at least if its settings name no TLS. That has not been tried.
+- **A silent broker while another is down.** If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
+  only the lead, which needs the reordering of replicas that [was rejected](bug-partial-links.md#a-broker) as a risk to records. Start the broker that is down.

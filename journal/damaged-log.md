@@ -24,7 +24,7 @@ Kafka's checksum starts 21 bytes into a batch. We went through what lies outside
 | first offset | serves the entries under other numbers | guard, [at each fetch](checked-fetches.md); reader, by the next batch's number |
 | length, offset index | serves nothing, without an error | reader, by a stall below the partition's end; guard |
 | leader epoch | nothing, but the guard's own comparison would have elected that copy | guard, against the list of epochs |
-| `log-start-offset-checkpoint` | a leader would trim, and its followers too | guard deletes it at each start |
+| `log-start-offset-checkpoint` | a leader would trim, and its followers too | guard drops its rows at each start, but for [those that it can confirm](bug-deleted-records.md) |
 | the clean-stop marker | the broker leads without being compared | guard deletes it at each start |
 
 The embedded log's label had no checksum, though it holds the number of partitions. It has one now.

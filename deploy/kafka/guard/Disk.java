@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +32,20 @@ record Disk(Path dir) {
      * <ul>
      *   <li>The first says that the broker stopped cleanly, so that it may lead without being compared with the
      *       others. That was true of the files that were there then, and not of a backup that is copied over them.
-     *   <li>If the second is too high, a leader trims the log, and its followers do likewise.
-     *   <li>If the third is too high, entries that were never committed can be read.
+     *   <li>If the second is too high, entries that were never committed can be read.
      * </ul>
      */
-    private static final List<String> UNTRUSTED =
-            List.of(".kafka_cleanshutdown", "log-start-offset-checkpoint", "replication-offset-checkpoint");
+    private static final List<String> UNTRUSTED = List.of(".kafka_cleanshutdown", "replication-offset-checkpoint");
+    private static final String START_OFFSETS = "log-start-offset-checkpoint";
+    /** A topic, a partition and an offset. */
+    private static final String OFFSET_ROW = "[\\w.-]+ \\d{1,9} \\d{1,18}";
 
     /** Leaves Kafka only what has been checked. Kafka must not be running. */
     void mend(Copy.Others others) throws IOException {
         for (String name : UNTRUSTED) {
             Files.deleteIfExists(dir.resolve(name));
         }
+        keepConfirmedStarts();
         if (offsets("recovery-point-offset-checkpoint").isEmpty()) {
             Files.deleteIfExists(dir.resolve("recovery-point-offset-checkpoint"));
         }
@@ -54,6 +57,28 @@ record Disk(Path dir) {
             }
         });
         sync(dir);
+    }
+
+    /**
+     * If a start offset is too high, a leader trims the log, and its followers do likewise. Without one, the deleted
+     * records of the first segment come back. That does Skewproof's partitions no harm, so theirs are dropped. Another
+     * is kept if the copy's list of epochs starts there too, since Kafka moves that up with each trim.
+     */
+    private void keepConfirmedStarts() throws IOException {
+        Predicate<String> isOurs = skewproofPartitions();
+        List<String> kept = new ArrayList<>();
+        for (String[] row : Table.read(dir.resolve(START_OFFSETS), OFFSET_ROW)) {
+            String name = row[0] + "-" + row[1];
+            var listed = Epochs.read(dir.resolve(name), true).byStart();
+            if (!isOurs.test(name) && !listed.isEmpty() && listed.firstKey() == Long.parseLong(row[2])) {
+                kept.add(String.join(" ", row));
+            }
+        }
+        if (kept.isEmpty()) {
+            Files.deleteIfExists(dir.resolve(START_OFFSETS));
+        } else {
+            Table.write(dir.resolve(START_OFFSETS), kept);
+        }
     }
 
     /** The controller's log and Skewproof's partitions. Other topics may have gaps, and are only searched for a {@link Hole}. */
@@ -150,7 +175,7 @@ record Disk(Path dir) {
 
     private Map<String, Long> offsets(String file) throws IOException {
         Map<String, Long> offsets = new HashMap<>();
-        for (String[] row : Table.read(dir.resolve(file), "[\\w.-]+ \\d{1,9} \\d{1,18}")) {
+        for (String[] row : Table.read(dir.resolve(file), OFFSET_ROW)) {
             offsets.put(row[0] + "-" + row[1], Long.parseLong(row[2]));
         }
         return offsets;
