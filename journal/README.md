@@ -88,6 +88,10 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the list of promises](checking-the-list.md): 134 promises against recorded histories, and the bugs where two features meet.
 - [Checking the fixes](checking-the-fixes.md): the outside reproductions before and after, and what full runs of the tests found.
 - [Checking the list again](checking-the-list-again.md): random faults found nothing, and reading the code found sixteen more bugs.
+- [Checking the list a third time](checking-the-list-a-third-time.md): a misbehaving bucket, 7,400 interrupted writes, and eight more bugs found by reading.
+- [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
+- [The strict run](strict-run.md): the fault scenarios, held to the promised times.
+- [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
 - [Why data of format 24 is refused](format-25.md).
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
