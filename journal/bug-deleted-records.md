@@ -19,7 +19,7 @@ deletion, so one damaged file cannot raise it. Brokers save it every 2 s, and no
 ## What remains
 
 Deleted messages still come back if no running broker knows of the deletion, and the one that takes the lead had not saved it. That needs an outage within about 2 s of the deletion,
-or of the last of a series, or a replica that was down meanwhile. Plain Kafka does the same for up to a minute. A stream that has copied fewer than 16 offsets of its first epoch then counts them, once.
+or of the last of a series, or a replica that was down meanwhile. Plain Kafka does the same for up to a minute. A stream that is still within 16 offsets of the start of its first epoch then counts those of earlier epochs, once.
 A table applies them after the later changes, so a row can go back to an older state, unless it has a version column. [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows that.
 
 The cure would be for a copier to save where it first began, and to pass over what comes back before that. It must then tell those from the messages of brokers that were restored
