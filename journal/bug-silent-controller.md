@@ -11,7 +11,7 @@ and could take no append until the controller had added the third broker. It sen
 again only when a request fails, which by default takes 30 s on an open connection, and 10 s on a new one.
 
 **The fix.** [`server.properties`](../deploy/kafka/server.properties) sets `controller.socket.timeout.ms` to 2 s and `socket.connection.setup.timeout.ms` to 1 s. Kafka doubles
-the second after each failure, so a slow handshake still ends. A running broker gets these settings at its next start.
+the second after each failure. Brokers that used TLS and SASL among themselves still started while they ran for only 60 ms in every 200. A running broker gets these settings at its next start.
 
 **The test.** `scripts/test strict -- broker-partitions mixed-links`. The stall needs the broker to drop its followers before it stands aside, which it does in most runs but not all.
 CI plays both scenarios too, but its limit cannot tell.

@@ -30,8 +30,9 @@ class Topic:
             try:
                 wanted = NewTopic(self.name, self.partitions, 3, config=self.settings)
                 return self.admin.create_topics([wanted])[self.name].result() is None
-            except KafkaException:
-                return False
+            except KafkaException as refusal:
+                # A broker asks a slow controller twice.
+                return refusal.args[0].name() == "TOPIC_ALREADY_EXISTS"
 
         eventually(is_created)
         self.producer = Producer({**self.connection, "enable.idempotence": True})
