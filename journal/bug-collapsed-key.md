@@ -52,12 +52,14 @@ so its streams' input is refused if they have no other view. No format has chang
 **The cause.** The leader compared other plans with the one in force. That was already the good one, so none was emptier.
 
 **The fix.** If the leader hears of the overflow within 5 s of a hand-over, it is enough that the workers together have room for the sampled rows. The view is then built again, which counts among its three attempts.
+A new leader cannot know when the last hand-over was, so it counts the 5 s from when it began to lead.
 
 **The test.** The race cannot be forced on real processes, so the test in [`overflows.rs`](../crates/cluster/coordinator/src/overflows.rs) covers the decision alone.
+`a_new_leader_allows_for_a_hand_over_that_it_did_not_see` is in [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs).
 
 **The cost.** Rows that no plan can divide may be built once more before their view is suspended.
 
 ## What remains
 
-No plan can divide rows that agree on every variable of the join. A leader that takes over between a hand-over and the overflow does not know of the hand-over. A view whose history has many large keys, one after another, may use up its three attempts, and then needs `RESUME` or another `CREATE`.
+No plan can divide rows that agree on every variable of the join. A view whose history has many large keys, one after another, may use up its three attempts, and then needs `RESUME` or another `CREATE`.
 A value that is split for its stored rows alone is listed for a few seconds as a heavy hitter named `(unknown)`.

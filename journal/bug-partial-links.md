@@ -47,6 +47,9 @@ No second worker goes for a link until they have caught up, since their size is 
 
 **The cost.** All of such a view's cells are built again, and it cannot be read meanwhile. A heartbeat has the limit in place of a flag.
 
+**Second copies.** At first this also detached a view with `replicas = 2`, which the eviction alone leaves whole. With its input trimmed and all its checkpoints damaged, such a view was lost for good.
+It is now detached only if the log could rebuild it, and otherwise the cluster waits. [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs) tests that, and has the wait as an expected failure.
+
 ## A broker
 
 **How it showed.** A broker that only the other brokers could reach stalled every partition that it led, and with the control partition everything. Kafka keeps a leader
@@ -75,4 +78,4 @@ New entries are then on two disks, and if another broker fails, appends wait for
 (see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). Mend the link or stop that broker.
 
 **Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and its cells might not fit.
-That includes a large view whose plan copies rows between cells, or splits a hot key, since its size under another plan is not predicted. The same file of tests shows that. A link that loses most packets but lets a message through every few seconds counts as working.
+That includes a large view whose plan copies rows between cells, or splits a hot key, since its size under another plan is not predicted. The same file of tests shows that. It also includes a large view with second copies whose input has been trimmed. A link that loses most packets but lets a message through every few seconds counts as working.

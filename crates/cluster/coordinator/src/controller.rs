@@ -101,6 +101,8 @@ impl ViewController {
         if let Some(grid) = deployment.serving().or(deployment.all_grids().next()) {
             self.stored.note_grid(grid);
         }
+        let serving = deployment.serving().map(|grid| grid.id);
+        self.overflows.note_serving(serving, review.liveness.now);
         let dropped = (self.laggards).review(review.state, review.liveness, deployment);
         if !dropped.is_empty() {
             return dropped;
@@ -141,12 +143,16 @@ impl ViewController {
         let deployment = layout.views.get(&self.view)?;
         let grid = deployment.serving().or(deployment.all_grids().next())?;
         let is_full = |id| (layout.workers.get(&id)).is_some_and(|it| *it.node.name == *full);
-        let mut dropped = grid.cells.iter().filter(|cell| is_full(cell.worker));
-        let is_sampled = dropped.any(|cell| self.stored.has(cell.id));
+        let dropped = || grid.cells.iter().filter(|cell| is_full(cell.worker));
+        let is_sampled = dropped().any(|cell| self.stored.has(cell.id));
         let workers = CellCounts::new(layout, &Suspects::new(layout, liveness)).workers();
+        let is_doubled_up =
+            dropped().count() > 1 || grid.cells.len() > workers || !layout.is_whole(grid);
         let outlook = || {
             self.stored.tell(&mut self.planner, grid);
-            if workers > 1 && self.planner.would_fit_if_rebuilt(workers) {
+            if workers > 0 && is_doubled_up {
+                Outlook::DoubledUp
+            } else if workers > 1 && self.planner.would_fit_if_rebuilt(workers) {
                 Outlook::BetterPlan
             } else if (1..=workers).contains(&self.planner.workers_for_memory()) {
                 Outlook::EnoughRoom

@@ -1,13 +1,23 @@
-//! What a leader logs about a dependent that never gets anywhere, from made-up heartbeats.
+//! What a leader logs about a dependent that never gets anywhere or a view that is short of room, from made-up heartbeats.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{Command, ControlState, Entry, Node, Role, STORED, ViewId};
+use skewproof_control::{
+    Command, ControlState, Entry, Member, Node, Position, Role, STORED, ViewId, timing,
+};
+use skewproof_hypercube::{StoredCell, StoredRows};
+use skewproof_join::join_graph;
 use skewproof_net::{Heartbeat, NodeReport, Outcome, SourceReport, Usage, ViewWork};
 
 use super::Decider;
 use crate::Policy;
+use crate::controller::Stability;
+use crate::liveness::Liveness;
+use crate::overflows::Remedy;
+use crate::room::Room;
+use crate::views::Views;
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -107,4 +117,135 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 fn a_dependent_that_is_outrun_twice_is_suspended_unless_large_statements_hold_it_up() {
     assert_eq!(times_outrun(false, 3), 1);
     assert_eq!(times_outrun(true, 3), 3);
+}
+
+/// A cluster of one worker in which `v`, which has this many copies, is live. Also that cluster's leader.
+fn with_live_view(replicas: u8) -> (ControlState, Decider) {
+    let mut state = ControlState::default();
+    let view =
+        format!("CREATE MATERIALIZED VIEW v WITH (replicas = {replicas}) AS SELECT k FROM s");
+    let definitions = ["CREATE STREAM s (k INT)", &view];
+    for (id, sql) in (0..).zip(definitions) {
+        let command = Command::Define(sql.into(), None);
+        append(&mut state, Entry::Command { id, command });
+    }
+    let mut decider = Decider::new(node(Role::Coordinator), Policy::default(), 1);
+    for beat in 0..2000 {
+        decider.liveness.now += STEP;
+        decider.adopt(Arc::new(state.clone()));
+        for role in [Role::Worker, Role::Router] {
+            let mut report = report(&state, ViewId::MAX);
+            report.ticks = beat;
+            report.member = report.member.filter(|_| role == Role::Worker);
+            decider.liveness.hear(Heartbeat {
+                node: node(role),
+                beat,
+                usage: Usage::default(),
+                report,
+            });
+        }
+        if let Some(entry) = decider.decide(decider.liveness.now.as_micros() as i64, true) {
+            append(&mut state, entry);
+        }
+    }
+    (state, decider)
+}
+
+/// What a successor that has led for this long does about an overflow, if the workers have room for the view.
+fn successors_remedy(led_for: Duration) -> Remedy {
+    let (state, decider) = with_live_view(1);
+    let view = state.catalog.view("v").expect("it is defined").clone();
+    let (mut liveness, policy) = (decider.liveness, decider.policy);
+    let mut successor = Views::default();
+    successor.adopt(&state.layout, &policy);
+    let stability = Stability {
+        since_change: Duration::ZERO,
+        since_admission: Duration::ZERO,
+    };
+    let aliases = join_graph(&view).aliases;
+    let sample = StoredCell {
+        rows: StoredRows {
+            step: 1,
+            aliases: aliases.iter().map(|it| vec![vec![1]; it.len()]).collect(),
+        },
+        bytes: 10,
+        room_bytes: Some(100),
+    };
+    let grid = state.layout.views[&view.id].serving().expect("it is built");
+    successor.observe_stored(view.id, liveness.now, grid.cells[0].id, sample);
+    successor.changes(&state, &liveness, &policy, stability);
+    liveness.now += led_for;
+    liveness.hear(Heartbeat {
+        node: node(Role::Worker),
+        beat: u64::MAX,
+        usage: Usage::default(),
+        report: report(&state, ViewId::MAX),
+    });
+    successor.remedy(view.id, &state.layout, &liveness, Role::Worker.name())
+}
+
+#[test]
+fn a_new_leader_allows_for_a_hand_over_that_it_did_not_see() {
+    assert_eq!(successors_remedy(Duration::ZERO), Remedy::Rebuild);
+    let long = timing::OLD_CELLS_BLAMED_FOR;
+    assert_eq!(successors_remedy(long), Remedy::Suspend);
+}
+
+/// Whether one of four workers can be spared, if `v` takes 60% of each.
+fn can_spare_a_worker(replicas: u8, is_trimmed: bool) -> bool {
+    let (mut state, _) = with_live_view(replicas);
+    if is_trimmed {
+        let position = Position {
+            offset: 9,
+            ..Position::default()
+        };
+        let (blobs, records) = (Vec::<u8>::new(), BTreeMap::<u64, u64>::new());
+        let point = STORED.encode(&(1_u64, 0_i64, vec![position], blobs, records));
+        state.retention.origin = STORED.decode(&point).ok().map(Arc::new);
+    }
+    let work = ViewWork {
+        view: state.catalog.view("v").expect("it is defined").id,
+        state_bytes: 60,
+        limited_bytes: 60,
+        ..ViewWork::default()
+    };
+    let (mut liveness, mut members) = (Liveness::default(), BTreeMap::new());
+    for id in 0..4 {
+        let node = Node {
+            name: id.to_string().into(),
+            ..node(Role::Worker)
+        };
+        liveness.hear(Heartbeat {
+            node: node.clone(),
+            beat: 0,
+            usage: Usage::default(),
+            report: NodeReport {
+                views: vec![work],
+                memory_limit: Some(100),
+                ..NodeReport::default()
+            },
+        });
+        let member = Member {
+            node,
+            joined: 0,
+            draining: false,
+        };
+        members.insert(id, member);
+    }
+    Arc::make_mut(&mut state.layout).workers = members;
+    let staying = state.layout.workers.values().skip(1).map(|it| &it.node);
+    Room::new(&state, &liveness).suffices(&BTreeSet::from_iter(staying))
+}
+
+#[test]
+fn second_copies_of_trimmed_input_are_not_given_up_for_a_link() {
+    assert!(can_spare_a_worker(1, true));
+    assert!(can_spare_a_worker(2, false));
+    assert!(!can_spare_a_worker(2, true));
+}
+
+#[test]
+#[should_panic = "the cluster waits"]
+fn known_issue_a_worker_with_bad_links_stays_beside_large_second_copies_of_trimmed_input() {
+    assert!(can_spare_a_worker(2, true), "the cluster waits");
 }

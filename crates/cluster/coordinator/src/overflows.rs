@@ -28,6 +28,10 @@ pub struct Overflows {
     heard_at: BTreeMap<GridId, Duration>,
     /// When new cells last took over from old ones.
     handed_over_at: Option<Duration>,
+    /// Whether this coordinator has ever led while the view existed.
+    is_known: bool,
+    /// The grid that served when it last did.
+    serving: Option<GridId>,
 }
 
 /// What the samples of a view's cells show.
@@ -35,6 +39,8 @@ pub struct Overflows {
 pub enum Outlook {
     /// Another plan would fit, and is clearly emptier than the one in force.
     BetterPlan,
+    /// A worker has had to take a lost worker's cell beside its own. The samples then show too little room.
+    DoubledUp,
     /// There is no such plan, but the workers together have room for the rows.
     EnoughRoom,
     NoRoom,
@@ -43,6 +49,15 @@ pub enum Outlook {
 impl Overflows {
     pub fn note_hand_over(&mut self, now: Duration) {
         self.handed_over_at = Some(now);
+    }
+
+    /// A leader that finds a grid which it did not see built must assume that it has only just taken over.
+    pub fn note_serving(&mut self, grid: Option<GridId>, now: Duration) {
+        let is_first_build = self.is_known && self.serving.is_none();
+        if grid.is_some() && grid != self.serving && !is_first_build {
+            self.note_hand_over(now);
+        }
+        (self.is_known, self.serving) = (true, grid);
     }
 
     /// The remedy for the overflow of `grid`.
@@ -64,7 +79,7 @@ impl Overflows {
         let may_be_old_cell =
             (self.handed_over_at).is_some_and(|at| since < at + timing::OLD_CELLS_BLAMED_FOR);
         match outlook() {
-            Outlook::BetterPlan => Remedy::Rebuild,
+            Outlook::BetterPlan | Outlook::DoubledUp => Remedy::Rebuild,
             Outlook::EnoughRoom if may_be_old_cell => Remedy::Rebuild,
             Outlook::EnoughRoom | Outlook::NoRoom => Remedy::Suspend,
         }

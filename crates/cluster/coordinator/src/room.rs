@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skewproof_control::{Change, ControlState, LagChange, Node, ViewId};
 use skewproof_join::join_graph;
 use skewproof_net::NodeReport;
+use skewproof_query::Replicas;
 
 use crate::liveness::Liveness;
 
@@ -79,6 +80,7 @@ impl<'a> Room<'a> {
             lost(sizes) >= least_limit * WORTH_SPREADING
                 && sizes.len() > staying.len()
                 && self.spreads_evenly(**view)
+                && !self.must_keep_its_copies(**view)
         });
         let large = large.map(|(view, _)| *view).collect();
         [Vec::new(), large].into_iter().find(|spread| fit(spread))
@@ -92,6 +94,14 @@ impl<'a> Room<'a> {
             }
         }
         views
+    }
+
+    /// Second copies are meant to outlive a worker without the checkpoint, which may be damaged. They are
+    /// not given up if that is the only other record of the view's input.
+    fn must_keep_its_copies(&self, view: ViewId) -> bool {
+        (self.state.layout.views.get(&view)).is_some_and(|it| {
+            it.options.replicas == Replicas::Two && !self.state.can_replay(&it.view)
+        })
     }
 
     /// Whether the view's plan puts each row in one cell. The size of any other plan depends on its
