@@ -127,9 +127,13 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
+- [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
+- [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
-- [Many connections' prepared statements can fill a gateway's memory](bug-parsed-statements.md)
+- [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
+- [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
 - [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
+- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
@@ -157,6 +161,7 @@ These are fixed:
 - [A copy of the log made the original answer wrongly](bug-copied-log.md)
 - [COPY drops what follows a binary file's end](bug-copy-ends.md)
 - [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
+- [COPY wrote output that could not be read back](bug-copy-separators.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
 - [A drop that was delayed on its way to the log was not checked again in full](bug-delayed-drop.md)
@@ -176,6 +181,7 @@ These are fixed:
 - [A parameter of a type that is missing is read as another](bug-foreign-parameters.md)
 - [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
 - [A disk from an earlier Kafka overwrote the healthy controllers' metadata](bug-former-cluster-disk.md)
+- [A worker's death suspended a view that the others had room for](bug-full-recovery.md)
 - [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)
 - [Small views held up all input](bug-held-input.md)
 - [One view of long texts stopped all checkpoints](bug-huge-text.md)
@@ -231,7 +237,6 @@ These are fixed:
 - [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
 - [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
-- [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
 - [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
 - [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
 - [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
@@ -250,11 +255,11 @@ These are fixed:
 - [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
 - [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
-- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
+- [Two bounds on hostile users made others wait](bug-waits-behind-others.md)
 - [Settings weakened on a running log lost records](bug-weakened-topics.md)
 - [A view that sorts by a window function was refused](bug-window-in-order-by.md)
 

@@ -53,3 +53,15 @@ The second set of fixes was attacked in the same way. Merging them broke these t
 | `logical_types_follow_the_schema_or_else_debeziums_defaults` | It expected [the guess that was the bug](bug-misread-changes.md). |
 | `test_peaks_over_a_range...`, once, at a load average of 280 | Input was about 8 s behind the clock. Whether the feed or the engine lagged is not known. `scripts/test` runs it alone. |
 | `a_broker_with_a_slow_disk_stands_aside...`, once, at a load average of 150 | [A real stall of the controllers](bug-slow-controller.md). |
+
+At 30fe1ef, 75 of the 79 reproductions held. Two did not: a broker that only brokers reach, and the backfill's memory, which counts its own restart. Two gave no verdict: the paused guard, which holds once it is adapted, and the subscribed `COUNT(DISTINCT)`.
+
+## What tests of the third set of fixes found
+
+| Failure | Cause |
+|---|---|
+| `the_stored_encoding_changes_only_with_its_number` | The fix for [cascades](bug-cascade-without-force.md) added a field to something that snapshots hold. It is now left out of them. |
+| `merger_tests.rs` | Two fixes met, and a large group's work was no longer counted. |
+| `test_kafka_silent_broker.py` | Its relays had not followed a change to the class that they extend. |
+| An upgrade, by hand | [Two new refusals applied to old logs too](bug-refused-on-replay.md). |
+| A full run of 30fe1ef | It was stopped after 47 minutes, at a load average near 280. It was still in the simulator's tests, and none had failed. |
