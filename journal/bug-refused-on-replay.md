@@ -6,7 +6,7 @@ The build that refused those statements started on the same log, and both tables
 **The cause.** A start applies every logged definition again, and each takes the next ids. Only a materialized view keeps [one id](../crates/language/query/src/catalog/broken.rs) when it fails.
 So every later stream had another id than its records.
 
-**The fix.** Entries are applied [as they were logged](../crates/language/query/src/logged.rs), which leaves out the new refusals. A gateway still makes them before it logs anything.
+**The fix.** Old entries are applied [as they were logged](../crates/language/query/src/logged.rs), which leaves out the new refusals. A gateway still makes them before it logs anything.
 One of them, of a double as the range of a `NUMERIC`, came with [another fix](bug-numeric-frames.md).
 
 **The test.** [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
@@ -14,7 +14,17 @@ One of them, of a double as the range of a `NUMERIC`, came with [another fix](bu
 **The cost.** No format changes. What an old log holds is not mended: its materialized view still ignores its sample, and its replacement stands. Reading such a plain view is refused.
 A plain view that renames the columns of a window of time is refused with 55000 while those columns are being replaced.
 
-**Still open.** Only the gateway checks such a reader, so one that is created while the replacement is on its way to the log takes the other columns ([test](../tests/test_known_issues_replacing.py)).
-The log would have to tell new replacements from old ones, as it does for [drops](bug-delayed-drop.md). That has not been tried.
+## New definitions were then applied by the old rules, and old renames by the new
 
-An old rename is applied by the new rule, which takes no other ids. So a plain view whose `TUMBLE` had been left with the old name now follows the rename, and so does a materialized view that was built from it afterwards. Drop that one and create it again.
+**How it showed.** Only the gateway checked such a reader, so one that was created while the replacement was on its way to the log took the other columns.
+And an old `ALTER VIEW ... RENAME` was replayed by the new rule. A plain view whose `TUMBLE` had been left with the old name then followed the rename, so a materialized view that had been built from it changed its source at the upgrade.
+
+**The cause.** The log did not tell new definitions from old ones.
+
+**The fix.** A gateway logs each definition but a drop under the [premise](../crates/cluster/control/src/premises.rs) `Valid`. Such an entry is applied under all the rules, so the later of the two statements fails with its usual error.
+Any other entry is applied under the old ones, which now include the old rename. The entry alone decides, so a replay and a snapshot agree.
+
+**The tests.** [`test_delayed_replacement.py`](../tests/test_delayed_replacement.py), and the last two of [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
+
+**The cost.** The stored format is still 25, and snapshots are as they were. An earlier build cannot read a log to which this one has added any definition, as was already so for [drops](bug-delayed-drop.md).
+A plain view that an old rename left with the old name keeps it, as it did before the upgrade. Create that view again.

@@ -22,15 +22,15 @@ pub(crate) fn undecided(why: String) -> SqlError {
 
 impl Client {
     /// Fails if a statement, which has been `tried` in `state`, drops a view that may be the only record of
-    /// some input. Otherwise returns the premise under which it must be logged, if it needs one.
+    /// some input. Otherwise returns the premise under which it must be logged.
     pub(crate) async fn check_droppable(
         &self,
         state: &ControlState,
         tried: &Defined,
-    ) -> Result<Option<Premise>, SqlError> {
+    ) -> Result<Premise, SqlError> {
         // Even one that finds nothing to drop now may find a view when it reaches the log.
         if !tried.tag.starts_with("DROP") {
-            return Ok(None);
+            return Ok(Premise::Valid);
         }
         let (views, mut checked) = (&tried.unforced, BTreeSet::new());
         (views.iter()).try_for_each(|view| state.check_rebuildable(view))?;
@@ -45,10 +45,10 @@ impl Client {
             }
             checked.insert(view.id);
         }
-        Ok(Some(Premise::Rebuildable {
+        Ok(Premise::Rebuildable {
             views: checked,
             origin: state.new_origin(),
-        }))
+        })
     }
 
     /// The first answer that a router gives. They are tried in turn.

@@ -353,7 +353,7 @@ impl Client {
             self.check_topic(&tried).await?;
             submission.begin();
             let command = Command::Define(sql.into(), author.clone());
-            match self.command_if(premise, command).await {
+            match self.command_if(Some(premise), command).await {
                 Err(refusal) if refusal.code == OUTDATED && Instant::now() > deadline => {
                     return Err(dropping::undecided(refusal.message));
                 }

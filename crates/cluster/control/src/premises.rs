@@ -35,6 +35,9 @@ pub enum Premise {
         /// That one's [`emptied_at`](crate::Deployment::emptied_at), which changes when it is resumed.
         since: u64,
     },
+    /// A definition passes all the checks that its gateway made. It is applied under that gateway's
+    /// rules, whereas any other entry is applied [as the oldest were](skewproof_query::as_logged).
+    Valid,
 }
 
 impl Premise {
@@ -100,7 +103,7 @@ impl ControlState {
                     format!("input of view \"{name}\" was trimmed while the statement was logged")
                 })
             }
-            (Premise::Rebuildable { .. }, _) => None,
+            (Premise::Rebuildable { .. } | Premise::Valid, _) => None,
             (Premise::Stopped { view, cause, since }, _) => {
                 let exists = self.catalog.views().any(|it| it.id == *view);
                 let is_stopped = self.stopping(*view).any(|it| it == (*cause, *since));

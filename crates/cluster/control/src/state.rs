@@ -180,10 +180,16 @@ impl ControlState {
     /// Applies the log's next entry, whose encoding is `bytes`. For a command, returns its id and
     /// its answer.
     pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
-        skewproof_query::as_logged(|| self.apply_logged(entry, bytes))
+        match &entry {
+            Entry::Conditional {
+                premise: Premise::Valid,
+                ..
+            } => self.apply_entry(entry, bytes),
+            _ => skewproof_query::as_logged(|| self.apply_entry(entry, bytes)),
+        }
     }
 
-    fn apply_logged(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
+    fn apply_entry(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
         let offset = self.mark.offset;
         self.mark = self.mark.after(bytes);
         if offset == 0 {

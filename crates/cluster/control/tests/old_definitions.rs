@@ -53,3 +53,57 @@ fn a_double_as_the_range_of_a_numeric() {
     let numbers = "CREATE MATERIALIZED VIEW numbers AS SELECT n FROM s";
     assert_only_replayed(&[numbers], &sql, 5);
 }
+
+/// The state after these statements, each logged as gateways do now, or as they once did.
+fn after(statements: &[&str], are_marked: bool) -> ControlState {
+    let mut state = ControlState::default();
+    for sql in SCHEMA.iter().chain(statements) {
+        log(&mut state, sql, are_marked).expect(sql);
+    }
+    state
+}
+
+fn log(state: &mut ControlState, sql: &str, is_marked: bool) -> Answer {
+    let (id, command) = (state.mark.offset, Command::Define(sql.into(), None));
+    let entry = match is_marked {
+        true => Premise::Valid.guard(id, command),
+        false => Entry::Command { id, command },
+    };
+    let bytes = STORED.encode(&entry);
+    let (_, answer) = state.apply(entry, &bytes).expect("it is a command");
+    assert!(state.catalog.is_genuine(), "a snapshot would be refused");
+    answer
+}
+
+#[test]
+fn a_marked_definition_is_checked_against_what_was_logged_before_it() {
+    let plain = format!("CREATE VIEW w AS {RENAMING}");
+    let materialized = format!("CREATE MATERIALIZED VIEW w AS {RENAMING}");
+    for (first, second, code) in [
+        (&*plain, SWAP, "2BP01"),
+        (&*materialized, SWAP, "2BP01"),
+        (SWAP, &*plain, "55000"),
+    ] {
+        let mut state = after(&[first], true);
+        let catalog = STORED.encode(&*state.catalog);
+        assert!(log(&mut state, second, true).is_err_and(|it| it.code == code));
+        assert_eq!(STORED.encode(&*state.catalog), catalog);
+    }
+}
+
+#[test]
+fn only_a_marked_rename_is_followed_by_a_window_of_time() {
+    let statements = [
+        "CREATE STREAM other (at TIMESTAMP, a INT)",
+        "CREATE VIEW p AS SELECT at, a FROM s",
+        "CREATE VIEW hours AS SELECT a FROM TUMBLE(p, at, INTERVAL '1 hour')",
+        "ALTER VIEW p RENAME TO old",
+        "CREATE VIEW p AS SELECT at, a FROM other",
+        "CREATE MATERIALIZED VIEW m AS SELECT a FROM hours",
+    ];
+    for (are_marked, source) in [(false, "other"), (true, "s")] {
+        let state = after(&statements, are_marked);
+        let view = state.catalog.view("m").expect("it was created");
+        assert_eq!(Vec::from_iter(view.streams().map(|it| &*it.name)), [source]);
+    }
+}

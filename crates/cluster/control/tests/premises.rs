@@ -96,6 +96,10 @@ fn the_encoding_of_conditional_entries_is_pinned() {
         encode(stopped),
         b"\x19\x05\x01\x07\x06\x09\x05\x19\x02\x03\x08\x07"[..]
     );
+    assert_eq!(
+        encode(Premise::Valid),
+        b"\x19\x05\x02\x05\x19\x02\x03\x08\x07"[..]
+    );
 }
 
 #[test]

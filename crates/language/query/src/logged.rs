@@ -2,8 +2,10 @@
 //!
 //! Every start applies the log's definitions again, and each takes the next ids. If one that was once
 //! accepted now failed, the streams after it would get other ids, and so lose their records or take
-//! another's. So a check that is added later must be left out when [`is_logged`]. Gateways try each new
-//! definition in full before they log it.
+//! another's. So a check or a meaning that was added later is left out when [`is_logged`].
+//!
+//! Gateways now mark the definitions that they log (`Premise::Valid`), and those are applied under the
+//! full rules. That fixes these rules too: a further change needs a mark of its own.
 
 use std::cell::Cell;
 

@@ -11,6 +11,7 @@ use sqlparser::ast::{self, TableAlias, TableFactor, VisitMut, VisitorMut};
 
 use super::{Catalog, PlainView};
 use crate::definition::Kind;
+use crate::logged::is_logged;
 use crate::lower::{printed, quoted};
 use crate::{SqlError, quote_identifier, syntax, time_windows};
 
@@ -96,9 +97,12 @@ impl VisitorMut for Renaming<'_> {
         ControlFlow::Continue(())
     }
 
-    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
+    /// TUMBLE and HOP name their relation in an argument, so they are written out first. The oldest
+    /// logs' renames left them alone, and what was built from them afterwards must keep its source.
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
-        if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
+        if !is_logged()
+            && let Ok(Some(windows)) = time_windows::as_subquery(factor)
+        {
             *factor = windows;
         }
         ControlFlow::Continue(())

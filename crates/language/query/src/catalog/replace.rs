@@ -95,7 +95,7 @@ impl Catalog {
     }
 
     /// Fails if a replacement would change the meaning of the new plain view `name`, and yet would not be
-    /// cancelled once that view is in the log.
+    /// cancelled under the rules of the oldest logs.
     pub(super) fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError> {
         let is_overlooked = |it| !self.fits(it) && crate::as_logged(|| self.fits(it));
         if self.replacements.iter().any(is_overlooked) {

@@ -1,16 +1,18 @@
-"""A check that only a gateway makes, and that a concurrent definition escapes. See journal/bug-refused-on-replay.md."""
+"""A replacement is checked again at its place in the log. See journal/bug-refused-on-replay.md."""
 
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
 from harness import PATIENCE, Cluster, patiently
-from stalls import known_issue
+from stalls import LONGEST_SECONDS
 from test_dropping import FLAGS, reroute
 from test_late_gateways import Relay, catch_up
 
 WINDOWS = "TABLE(TUMBLE(TABLE v, DESCRIPTOR(at), INTERVAL '1 hour')) w (t, x, y)"
 
 
-@known_issue("a replacement is not checked against a reader that renames a window's columns and is logged just before it")
+@pytest.mark.timeout(LONGEST_SECONDS)
 def test_a_delayed_replacement_keeps_the_columns_of_a_new_window_of_time(tmp_path):
     with Cluster(tmp_path, *FLAGS, workers=1) as cluster, ThreadPoolExecutor() as pool:
         cluster.sql("CREATE STREAM s (at TIMESTAMP, a INT, b INT); CREATE MATERIALIZED VIEW v AS SELECT at, a, b FROM s")
