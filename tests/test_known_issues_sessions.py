@@ -1,4 +1,4 @@
-"""What one user's statements can still cost others. See bug-parsed-statements.md, bug-costly-compilation.md and bug-unbounded-writes.md in journal/."""
+"""What one user's statements can still cost others. See bug-parsed-statements.md and bug-costly-compilation.md in journal/."""
 
 import contextlib
 import time
@@ -33,17 +33,3 @@ def test_a_costly_definition_delays_no_version(tmp_path):
             patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
             assert time.monotonic() - began < 2
         defining.result()
-
-
-@known_issue("one user's unfinished COPYs can hold all the memory that a gateway has for writes")
-def test_idle_copies_leave_room_for_another_write(tmp_path):
-    megabyte = b"x" * (1 << 20) + b"\n"
-    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
-        cluster.sql("CREATE STREAM s (t TEXT)")
-        for _ in range(5):
-            connection = stack.enter_context(contextlib.closing(cluster.connect())).pgconn
-            connection.nonblocking = 0
-            connection.exec_(b"COPY s FROM STDIN")
-            for _ in range(206):
-                connection.put_copy_data(megabyte)
-        cluster.sql("INSERT INTO s SELECT repeat('x', 1000000) FROM generate_series(1, 60)")

@@ -95,6 +95,7 @@ struct Shared {
     slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
     write_memory: Arc<memory::Pool>,
+    write_shares: memory::Shares,
     /// Held from the trial of a definition by a user who is no administrator until it is in the log.
     owners_turn: tokio::sync::Mutex<()>,
     connections: Connections,
@@ -177,6 +178,7 @@ impl Client {
             slow_readers: Arc::default(),
             memory: Arc::default(),
             write_memory: Arc::new(memory::Pool::new(writer::WRITE_LIMIT_BYTES)),
+            write_shares: memory::Shares::default(),
             owners_turn: tokio::sync::Mutex::default(),
             connections: Connections::default(),
             appender,

@@ -16,6 +16,8 @@ use crate::{Client, OUTCOME_UNKNOWN, ReadMemory, Submission};
 const SLICE_BYTES: usize = 2 << 20;
 /// What all of a gateway's statements may hold before they are saved.
 pub(crate) const WRITE_LIMIT_BYTES: usize = 1 << 30;
+/// What one user's may hold of that. A COPY need never end, so this leaves room for the largest statement.
+const SHARE_BYTES: usize = WRITE_LIMIT_BYTES - MAX_TOGETHER_BYTES;
 
 const _: () = assert!(MAX_WRITTEN_BYTES == MAX_TOGETHER_BYTES);
 
@@ -26,18 +28,21 @@ pub struct Writer {
     submission: Submission,
     records: Vec<Records>,
     bytes: usize,
+    /// The same bytes, counted in its user's share and in the gateway's pool.
+    share: ReadMemory,
     memory: ReadMemory,
 }
 
 impl Client {
-    /// Begins a statement that writes to the stream with this id.
-    pub fn writer(&self, stream: u64, submission: &Submission) -> Writer {
+    /// Begins a statement of `user` that writes to the stream with this id.
+    pub fn writer(&self, stream: u64, user: &str, submission: &Submission) -> Writer {
         Writer {
             client: self.clone(),
             stream,
             submission: submission.clone(),
             records: Vec::new(),
             bytes: 0,
+            share: ReadMemory::new(self.0.write_shares.of(user, SHARE_BYTES)),
             memory: ReadMemory::new(self.0.write_memory.clone()),
         }
     }
@@ -74,10 +79,12 @@ impl Writer {
 
     /// Counts its records against the gateway's memory, with `more_bytes` that will become records.
     pub fn hold(&self, more_bytes: usize) -> Result<(), SqlError> {
-        self.memory.set(self.bytes + more_bytes).map_err(|error| {
+        let bytes = self.bytes + more_bytes;
+        (self.share.set(bytes).and_then(|()| self.memory.set(bytes))).map_err(|error| {
             let message = format!(
-                "nothing was saved: out of memory: the statements that a gateway has yet to save may hold {} MiB together",
-                WRITE_LIMIT_BYTES >> 20
+                "nothing was saved: out of memory: the statements that a gateway has yet to save may hold {} MiB together, and one user's {} MiB",
+                WRITE_LIMIT_BYTES >> 20,
+                SHARE_BYTES >> 20
             );
             SqlError { message, ..error }
         })
@@ -90,7 +97,7 @@ impl Writer {
         }
         self.submission.begin();
         let receipt = self.append().await;
-        drop((self.records, self.memory));
+        drop((self.records, self.share, self.memory));
         let receipt = receipt.map_err(|refusal| match refusal {
             Refusal::Overloaded(why) => SqlError::new("53000", format!("nothing was saved: {why}")),
             Refusal::Unknown(why) => {

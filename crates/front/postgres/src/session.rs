@@ -73,6 +73,8 @@ pub(crate) struct Session {
     client: Client,
     engine: Engine,
     pub settings: Settings,
+    /// The name that logged in. No SET changes it.
+    user: String,
     rights: Rights,
     pub transaction: Option<Transaction>,
     /// Whether the statement that has yet to be answered has handed anything to the log.
@@ -80,11 +82,18 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(client: Client, engine: Engine, settings: Settings, rights: Rights) -> Self {
+    pub fn new(
+        client: Client,
+        engine: Engine,
+        settings: Settings,
+        user: String,
+        rights: Rights,
+    ) -> Self {
         Self {
             client,
             engine,
             settings,
+            user,
             rights,
             transaction: None,
             submission: Submission::default(),
@@ -143,7 +152,7 @@ impl Session {
             Command::Write(statement) => self.write(&statement).await?,
             Command::CopyFrom(copy) => {
                 self.allow_write()?;
-                let copy = CopyIn::begin(&self.client, copy, &self.submission).await?;
+                let copy = CopyIn::begin(&self.client, copy, &self.user, &self.submission).await?;
                 self.note_write();
                 Outcome::CopyIn(Box::new(copy))
             }
@@ -215,8 +224,8 @@ impl Session {
             ast::Statement::Insert(_) => self.reading(),
             _ => self.newest_reading(),
         };
-        let (settings, engine) = (&self.settings, &self.engine);
-        let tag = write::run(statement, reading, settings, engine, &self.submission).await?;
+        let (settings, engine, user) = (&self.settings, &self.engine, &self.user);
+        let tag = write::run(statement, reading, settings, engine, user, &self.submission).await?;
         Ok(self.wrote(tag))
     }
 

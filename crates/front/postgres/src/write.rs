@@ -24,12 +24,13 @@ impl CopyIn {
     pub async fn begin(
         client: &Client,
         copy: CopyFrom,
+        user: &str,
         submission: &Submission,
     ) -> Result<Self, SqlError> {
         let catalog = client.fresh_catalog().await?;
         let (stream, targets) = copy_target(&catalog, &copy.name, &copy.columns)?;
         Ok(Self {
-            writer: client.writer(stream.id, submission),
+            writer: client.writer(stream.id, user, submission),
             stream,
             targets,
             format: copy.format,
@@ -43,11 +44,12 @@ pub(crate) async fn run(
     reading: Reading,
     settings: &Settings,
     engine: &Engine,
+    user: &str,
     submission: &Submission,
 ) -> Result<String, SqlError> {
     let catalog = reading.client.fresh_catalog().await?;
     let write = Arc::new(Write::new(&catalog, statement)?);
-    let mut writer = reading.client.writer(write.stream.id, submission);
+    let mut writer = reading.client.writer(write.stream.id, user, submission);
     let tag = match &write.query {
         None => {
             let (_, batch) = insert_rows(&catalog, statement)?;

@@ -62,8 +62,8 @@ pub(super) async fn run(
         Err(error) => return say_farewell(socket, &error).await,
     };
     let claimed = settings.get("session_authorization").unwrap_or_default();
-    let name = user.as_ref().map_or(claimed, |user| &user.name);
-    let (registration, secret) = report::connected(&client, peer, name);
+    let name = user.as_ref().map_or(claimed, |user| &user.name).to_owned();
+    let (registration, secret) = report::connected(&client, peer, &name);
     socket.send(BackendKeyData::new(
         registration.pid(),
         SecretKey::I32(secret),
@@ -81,7 +81,7 @@ pub(super) async fn run(
     let mut connection = Connection {
         registration: registration.clone(),
         socket,
-        session: Session::new(client, engine, settings, rights),
+        session: Session::new(client, engine, settings, name, rights),
         named: Named::default(),
         application_name: None,
         has_written: false,
