@@ -16,11 +16,19 @@ deletion, so one damaged file cannot raise it. Brokers save it every 2 s, and no
 
 **The cost.** Each broker writes one small file every 2 s.
 
-## What remains
+## Messages that come back all the same
 
-Deleted messages still come back if no running broker knows of the deletion, and the one that takes the lead had not saved it. That needs an outage within about 2 s of the deletion,
-or of the last of a series, or a replica that was down meanwhile. Plain Kafka does the same for up to a minute. A stream that is still within 16 offsets of the start of its first epoch then counts those of earlier epochs, once.
-A table applies them after the later changes, so a row can go back to an older state, unless it has a version column. [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows that.
+**How it showed.** Deleted messages still come back if no running broker knows of the deletion, and the one that takes the lead had not saved it. That needs an outage within about 2 s of the deletion,
+or a replica that was down meanwhile. Plain Kafka does the same for up to a minute. A stream that was still within 16 offsets of the start of its first epoch then counted those of earlier epochs.
+A table applied them after the later changes, so a row went back to an older state.
 
-The cure would be for a copier to save where it first began, and to pass over what comes back before that. It must then tell those from the messages of brokers that were restored
-from a backup, which can lie at the same offsets. That has not been tried.
+**The fix.** Before a [copier](../crates/front/connectors/src/history.rs) takes a message for new, it looks up the first and last that it copied from each later epoch. If the partition holds one of them
+further on, with the same offset, epoch and checksum, the message is *bygone*: its number is marked as taken, and it gives no record. A lost tail that comes back, or a restore, replaces those later
+messages, so it is copied as before. Both messages are looked up again before anything is saved, in case a deposed leader gave the answer.
+
+**The tests.** [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py), and the made-up histories in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
+
+**The cost.** After a partition's history has changed, up to two lookups for each later epoch that was copied. There are none otherwise, and no format changes.
+
+**What remains.** Only a fingerprint is proof, since passing over a restored partition's new messages would lose them. So messages that come back are still copied, once, if compaction has also removed
+the first and the last copied message of every later epoch, as [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows. They are copied too if nothing after them was, but then they are in order.

@@ -1,75 +1,44 @@
 """Faults of brokers that are not cured yet. See journal/bug-silent-broker.md and journal/bug-deleted-records.md."""
 
-import contextlib
-import socket
-
 import pytest
 
-from broker_disks import NODES, Brokers
-from faults.partial import SECONDS_TO_GO_ON
-from harness import Cluster, eventually, ndjson
+from broker_disks import NODES
+from harness import Cluster
 from test_change_capture import create
+from test_kafka_broker_faults import brokers, going_on_afterwards, input_leader  # noqa: F401
 from test_kafka_changes import OneCopy
 from test_kafka_deleted_records import start_offsets
-from test_kafka_silent_broker import Mutes, leaders
+from test_kafka_silent_broker import Mutes
 
 
-class HangUps(Mutes):
-    """Ends each connection to the broker at one port, as a proxy does that cannot reach it."""
-
-    def carry(self, source, target, change):
-        def unless_muted(message):
-            if self.muted == target.getpeername()[1]:
-                source.shutdown(socket.SHUT_RDWR)
-            return change(message)
-
-        super().carry(source, target, unless_muted)
-
-
-@pytest.fixture(scope="module")
-def brokers(tmp_path_factory):
-    with Brokers(tmp_path_factory.mktemp("kafka")) as kafka:
-        yield kafka
+def compact_away(topic, offsets):
+    """Removes the batches that start at these offsets. The broker must be down."""
+    rest, kept = topic.segment().read_bytes(), b""
+    while rest:
+        length = 12 + int.from_bytes(rest[8:12], "big")
+        if int.from_bytes(rest[:8], "big") not in offsets:
+            kept += rest[:length]
+        rest = rest[length:]
+    topic.segment().write_bytes(kept)
 
 
-@contextlib.contextmanager
-def going_on_afterwards(directory, relays):
-    """A cluster is running within this context, and must take a write soon after it."""
-    with relays, Cluster(directory, "--input-partitions", 1, "--kafka-prefix", directory.name, workers=1, kafka=relays) as cluster:
-        cluster.sql("CREATE STREAM s (n INT)")
-        cluster.produce("s", "p", 0, ndjson([{"n": 0}]))
-        yield
-        eventually(lambda: cluster.post("s", "p", 1, ndjson([{"n": 1}]))[0] == 200, seconds=SECONDS_TO_GO_ON)
-
-
-def input_leader(kafka, directory):
-    return min(eventually(lambda: leaders(kafka, f"{directory.name}-input") & set(NODES)))
-
-
-@pytest.mark.xfail(reason="messages of an epoch that was never seen are taken for a lost tail that has come back", strict=False)
-def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path, brokers):
+@pytest.mark.xfail(reason="no fingerprinted message is left to tell deleted messages from those of a restored partition", strict=False)
+def test_a_deleted_change_that_comes_back_to_a_compacted_topic_does_not_replace_a_later_one(tmp_path, brokers):
     topic = OneCopy(brokers)
     topic.write(['{"k": 1, "v": 0}'])
     topic.while_down(lambda: None)
-    topic.write(['{"k": 1, "v": 1}'])
+    for change in ['{"k": 2, "v": 1}', '{"k": 1, "v": 1}', '{"k": 3, "v": 1}']:
+        topic.write([change])
     topic.delete_before(1)
     with Cluster(tmp_path, workers=1) as cluster:
         create(cluster, f"CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{brokers.bootstrap}')")
-        cluster.await_rows("SELECT * FROM t", [(1, 1)])
+        cluster.await_rows("SELECT sum(v) FROM t", [(3,)])
         cluster.stop()
-        # As if the broker had crashed before it saved the deletion.
-        topic.while_down(start_offsets(brokers, 1).unlink)
-        topic.write(['{"k": 2, "v": 2}'])
+        topic.write(['{"k": 2, "v": 2}', '{"k": 3, "v": 2}'])
+        topic.while_down(lambda: (start_offsets(brokers, 1).unlink(), compact_away(topic, {1, 3})))
         cluster.start()
-        cluster.await_rows("SELECT v FROM t WHERE k = 2", [(2,)])
+        cluster.await_rows("SELECT v FROM t WHERE k = 3", [(2,)])
         assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
-
-
-@pytest.mark.xfail(reason="hanging up counts as an answer, since a listener that expects TLS may do so", strict=False)
-def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
-    relays = HangUps(brokers)
-    with going_on_afterwards(tmp_path, relays):
-        relays.muted = list(relays.ports)[input_leader(brokers, tmp_path) - 1]
 
 
 @pytest.mark.xfail(reason="a broker can only stand aside wholly, and the other is too few to take appends", strict=False)

@@ -31,7 +31,6 @@ use crate::changes::Changes;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::deletions::{Deletions, KEYS_IN_A_READ, Versions, versions_of};
 use crate::describe::{Description, describe};
-use crate::history::Verdict;
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::{Known, Lookups};
 use crate::overlap::{self, Overlap};
@@ -373,7 +372,7 @@ impl Copier {
                 Some(read)
             };
             let source = &mut lookups.of(message.partition(), std::mem::take(known));
-            overlap.meet(stretch.push(fingerprint, source, read)? == Verdict::Repeat);
+            overlap.meet(!stretch.push(fingerprint, source, read)?.is_new());
         }
         for (partition, next) in reading.positions()? {
             if let Some(it) = partitions.get_mut(&partition) {

@@ -13,6 +13,10 @@
 //!
 //! History can also be rewritten within an epoch, if the brokers have no epochs, or resume from an
 //! image of their memory. A generation then *forks* at the first message that is provably new.
+//!
+//! Deleted messages can come back, if the brokers crash before they have saved the deletion. Those
+//! that lie before a copied message which the partition still holds are *bygone*: they would be
+//! applied out of order, so their numbers are taken without a record.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -58,6 +62,17 @@ pub enum Verdict {
         /// The message's number is the last of these, and the others hold no message.
         numbers: Range<u64>,
     },
+    /// It was not there when a later message was copied. Its numbers are as for a new one.
+    Bygone {
+        span: Span,
+        numbers: Range<u64>,
+    },
+}
+
+impl Verdict {
+    pub fn is_new(&self) -> bool {
+        matches!(self, Self::New { .. })
+    }
 }
 
 /// What the log holds of one span.
@@ -68,6 +83,13 @@ struct Copied {
     first: Option<FirstMessage>,
     last: Option<u64>,
     latest_millis: u64,
+}
+
+/// The outcome of a search for a copied message after those of one epoch.
+#[derive(Clone, Copy)]
+struct Later {
+    than_epoch: i32,
+    found: Option<Fingerprint>,
 }
 
 /// What has been copied from one partition, with what is about to be.
@@ -83,6 +105,10 @@ pub struct History {
     unchecked: Vec<Fingerprint>,
     /// The spans of its epoch that the partition holds, by the offset where each starts.
     present: BTreeMap<u64, Span>,
+    /// A copied message of a later epoch that the partition holds, once one has been looked for.
+    later: Option<Later>,
+    /// The last message that was found bygone, and the later one that showed it.
+    bygone: Option<[Fingerprint; 2]>,
     /// The leader's epoch, once it has been needed.
     present_epoch: Option<i32>,
     unsaved: BTreeMap<TopicNote, u64>,
@@ -146,6 +172,7 @@ impl History {
     /// Notes that the next message comes over another connection than the last.
     pub fn doubt_previous(&mut self) {
         self.unchecked.extend(self.previous);
+        self.later = None;
     }
 
     /// The first offset that [`Self::is_continuous`] will look up, if it needs any.
@@ -156,6 +183,7 @@ impl History {
     /// Whether the messages that have been judged all come from one history. If not, the verdicts
     /// must not be saved.
     pub fn is_continuous(&mut self, source: &mut impl Source) -> Result<bool> {
+        (self.unchecked).extend(self.bygone.take().into_iter().flatten());
         for it in std::mem::take(&mut self.unchecked) {
             let found = source.at(it.offset)?;
             if holds(found, it.epoch, it.offset, |sum| sum == it.checksum) == Some(false) {
@@ -189,7 +217,30 @@ impl History {
         copied.latest_millis = copied.latest_millis.max(message.millis);
         self.unsaved.insert(TopicNote::Last(span), last);
         (self.unsaved).insert(TopicNote::Latest(span), copied.latest_millis);
-        Ok(Verdict::New { span, numbers })
+        let Some(later) = self.copied_after(message, source)? else {
+            return Ok(Verdict::New { span, numbers });
+        };
+        self.bygone = Some([message, later]);
+        Ok(Verdict::Bygone { span, numbers })
+    }
+
+    /// A copied message of a later epoch that the partition holds after this one. Within an epoch
+    /// none is needed, since a span takes all the numbers before its first message.
+    fn copied_after(
+        &mut self,
+        message: Fingerprint,
+        source: &mut impl Source,
+    ) -> Result<Option<Fingerprint>> {
+        let than_epoch = message.epoch;
+        let found = match self.later.filter(|it| it.than_epoch == than_epoch) {
+            Some(later) => later.found,
+            None => (self.spans.iter().rev())
+                .take_while(|(span, _)| span.epoch > than_epoch)
+                .find_map(|(span, it)| held_after(*span, it, message.offset, source).transpose())
+                .transpose()?,
+        };
+        self.later = Some(Later { than_epoch, found });
+        Ok(found.filter(|later| later.offset > message.offset))
     }
 
     /// The first number of a span that has not been copied.
@@ -317,6 +368,30 @@ impl History {
 fn unpack_last(last: u64) -> (u64, impl Fn(u32) -> bool) {
     let matches = move |checksum: u32| (checksum ^ last as u32) & LAST_CHECKSUM_MASK == 0;
     (last >> LAST_CHECKSUM_BITS, matches)
+}
+
+/// The first or last message that was copied from a span, if the partition holds it after `offset`.
+fn held_after(
+    span: Span,
+    copied: &Copied,
+    offset: u64,
+    source: &mut impl Source,
+) -> Result<Option<Fingerprint>> {
+    let mut held_at = |at: u64, matches: &dyn Fn(u32) -> bool| -> Result<_> {
+        Ok(match (at > offset).then(|| source.at(at)).transpose()? {
+            Some(Found::Message(it)) if (it.epoch, it.offset) == (span.epoch, at) => {
+                matches(it.checksum).then_some(it)
+            }
+            _ => None,
+        })
+    };
+    if let Some(first) = copied.first
+        && let Some(held) = held_at(first.offset, &|sum| sum == first.checksum)?
+    {
+        return Ok(Some(held));
+    }
+    let last = copied.last.map(unpack_last);
+    last.map_or(Ok(None), |(at, matches)| held_at(at, &matches))
 }
 
 /// Whether the partition that has given `message` holds a span of the same epoch. `None` if

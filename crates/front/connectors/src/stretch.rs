@@ -172,7 +172,7 @@ impl Stretch {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.taken == self.position && self.notices.is_empty()
+        self.taken == self.position && self.notices.is_empty() && self.pieces.is_empty()
     }
 
     /// The messages that have not been taken, in their order.
@@ -188,8 +188,9 @@ impl Stretch {
         read: impl FnOnce(TopicPlace) -> Option<Message>,
     ) -> Result<Verdict> {
         let verdict = self.history.judge(message, source)?;
-        if let Verdict::New { span, ref numbers } = verdict {
-            if message.offset < self.position.offset() {
+        if let Verdict::New { span, numbers } | Verdict::Bygone { span, numbers } = &verdict {
+            let span = *span;
+            if verdict.is_new() && message.offset < self.position.offset() {
                 self.position = place(self.position.epoch() + 1, message.offset)?;
             }
             let piece = self.pieces.pop_if(|piece| piece.span == span);
@@ -199,7 +200,9 @@ impl Stretch {
                 messages: Vec::new(),
             });
             piece.numbers.end = numbers.end;
-            (piece.messages).extend(read(TopicPlace::from_number(numbers.end - 1)));
+            if verdict.is_new() {
+                (piece.messages).extend(read(TopicPlace::from_number(numbers.end - 1)));
+            }
             self.pieces.push(piece);
         }
         if let Some(doubt) = self.history.take_doubt() {

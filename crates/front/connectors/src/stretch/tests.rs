@@ -11,6 +11,8 @@ use super::*;
 use crate::history::Found;
 use crate::overlap::{Overlap, STEP};
 
+mod bygone;
+
 /// A partition. Each message holds a number that no other has, which is its timestamp too.
 #[derive(Clone, Default)]
 struct Partition {
@@ -108,7 +110,7 @@ impl Cluster {
                 let value = format!(r#"{{"n": {}}}"#, message.checksum);
                 let read = |place| Some(Message::new(place, None, Some(value.as_bytes())));
                 let verdict = stretch.push(*message, &mut partition, read)?;
-                overlap.meet(verdict == Verdict::Repeat);
+                overlap.meet(!verdict.is_new());
             }
             assert!(stretch.history.is_continuous(&mut partition)?);
             overlap.reach(partition.held.end);

@@ -1,0 +1,71 @@
+"""A broker brings deleted messages back, or hangs up on the nodes. See journal/bug-deleted-records.md and journal/bug-silent-broker.md."""
+
+import contextlib
+import socket
+
+import pytest
+
+from broker_disks import NODES, Brokers
+from faults.partial import SECONDS_TO_GO_ON
+from harness import Cluster, eventually, ndjson
+from test_change_capture import create
+from test_kafka_changes import OneCopy
+from test_kafka_deleted_records import start_offsets
+from test_kafka_silent_broker import Mutes, leaders
+
+
+class HangUps(Mutes):
+    """Ends each connection to the broker at one port, as a proxy does that cannot reach it."""
+
+    def carry(self, source, target, change):
+        def unless_muted(message):
+            if self.muted == target.getpeername()[1]:
+                source.shutdown(socket.SHUT_RDWR)
+            return change(message)
+
+        super().carry(source, target, unless_muted)
+
+
+@pytest.fixture(scope="module")
+def brokers(tmp_path_factory):
+    with Brokers(tmp_path_factory.mktemp("kafka")) as kafka:
+        yield kafka
+
+
+@contextlib.contextmanager
+def going_on_afterwards(directory, relays):
+    """A cluster is running within this context, and must take a write soon after it."""
+    with relays, Cluster(directory, "--input-partitions", 1, "--kafka-prefix", directory.name, workers=1, kafka=relays) as cluster:
+        cluster.sql("CREATE STREAM s (n INT)")
+        cluster.produce("s", "p", 0, ndjson([{"n": 0}]))
+        yield
+        eventually(lambda: cluster.post("s", "p", 1, ndjson([{"n": 1}]))[0] == 200, seconds=SECONDS_TO_GO_ON)
+
+
+def input_leader(kafka, directory):
+    return min(eventually(lambda: leaders(kafka, f"{directory.name}-input") & set(NODES)))
+
+
+def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path, brokers):
+    topic = OneCopy(brokers)
+    topic.write(['{"k": 1, "v": 0}'])
+    topic.while_down(lambda: None)
+    topic.write(['{"k": 1, "v": 1}'])
+    topic.delete_before(1)
+    with Cluster(tmp_path, workers=1) as cluster:
+        create(cluster, f"CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{brokers.bootstrap}')")
+        cluster.await_rows("SELECT * FROM t", [(1, 1)])
+        cluster.stop()
+        # As if the broker had crashed before it saved the deletion.
+        topic.while_down(start_offsets(brokers, 1).unlink)
+        topic.write(['{"k": 2, "v": 2}'])
+        cluster.start()
+        cluster.await_rows("SELECT v FROM t WHERE k = 2", [(2,)])
+        assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
+
+
+@pytest.mark.xfail(reason="hanging up counts as an answer, since a listener that expects TLS may do so", strict=False)
+def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
+    relays = HangUps(brokers)
+    with going_on_afterwards(tmp_path, relays):
+        relays.muted = list(relays.ports)[input_leader(brokers, tmp_path) - 1]
