@@ -15,12 +15,22 @@ becomes ready again even if a load balancer sends it nothing.
 **The cost.** A broker that is so overloaded that it answers nothing within a second, for two seconds on end and while the others do, now stands aside for a while.
 A gateway that is not ready for this reason may still serve reads, and writes to other partitions. A listener that expects TLS logs each try as a failed handshake.
 
-**What remains.** Nothing is tried until one of the node's appends, or requests for a partition's end, has been slow. A broker that hangs up at once, or that answers
-this one request and no other, passes for sound.
+**What remains.** Nothing is tried until one of the node's appends, or requests for a partition's end, has been slow. A broker that answers
+this one request and no other passes for sound.
 
-[`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows two stalls, which last until the link is mended. Neither loses a record.
+Two stalls last until the link is mended. Neither loses a record.
 
-- **A broker that hangs up,** as a proxy in front of it may. Hanging up counts as an answer for the sake of TLS. Kafka's own TLS listeners do send an alert first, so a node
-  could insist on one byte, at least if its settings name no TLS. That has not been tried.
-- **A silent broker while another is down.** If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
+- **A broker that hangs up on nodes that use TLS.** Kafka's own TLS listeners send an alert in answer to the plain request, but a sound proxy that ends TLS may just hang up, and must not be accused.
+  Telling the two apart needs a real handshake.
+- **A silent broker while another is down,** which [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows. If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
   only the lead, which needs the reordering of replicas that [was rejected](bug-partial-links.md#a-broker) as a risk to records. Start the broker that is down.
+
+## A broker that hangs up
+
+**How it showed.** A proxy in front of a broker ended each connection at once. The broker's partitions stalled, and `/readyz` stayed 200.
+
+**The cause.** Hanging up counted as an answer, for the sake of TLS.
+
+**The fix.** A node insists on one byte, unless its `security.protocol` names TLS. The test is in [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py).
+
+**The cost.** A broker that drops a node's new connections for being over `max.connections.per.ip` is now treated like one that refuses them.

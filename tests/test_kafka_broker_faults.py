@@ -64,7 +64,6 @@ def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path,
         assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
 
 
-@pytest.mark.xfail(reason="hanging up counts as an answer, since a listener that expects TLS may do so", strict=False)
 def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
     relays = HangUps(brokers)
     with going_on_afterwards(tmp_path, relays):

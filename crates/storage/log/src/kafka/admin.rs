@@ -49,6 +49,11 @@ impl Admin {
         Ok(Self { config, current })
     }
 
+    pub fn uses_tls(&self) -> bool {
+        let protocol = self.config.get("security.protocol");
+        protocol.is_some_and(|it| it.to_ascii_lowercase().contains("ssl"))
+    }
+
     /// The client, for one request.
     pub fn client(&self) -> Arc<AdminClient<DefaultClientContext>> {
         lock(&self.current).client.clone()

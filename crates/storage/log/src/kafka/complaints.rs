@@ -92,7 +92,7 @@ impl Complaints {
             return;
         }
         let addresses = lock(&self.addresses).clone();
-        let tries = addresses.values().map(answers);
+        let tries = addresses.values().map(|it| answers(it, admin.uses_tls()));
         let outcomes = addresses.keys().zip(join_all(tries).await);
         let mut missed = Vec::from_iter(outcomes.filter(|(_, is_up)| !is_up).map(|(id, _)| *id));
         self.is_in_doubt.fetch_or(!missed.is_empty(), Relaxed);
@@ -119,8 +119,8 @@ impl Complaints {
     }
 }
 
-/// A broker that expects TLS objects to the request or hangs up, and either shows that it is there.
-async fn answers((host, port): &(String, u16)) -> bool {
+/// A sound broker says something. But one that expects TLS may just hang up on this request.
+async fn answers((host, port): &(String, u16), expects_tls: bool) -> bool {
     let connecting = TcpStream::connect((host.as_str(), *port));
     let Ok(Ok(mut connection)) = timeout(CONNECT_TIMEOUT, connecting).await else {
         return false;
@@ -129,7 +129,8 @@ async fn answers((host, port): &(String, u16)) -> bool {
         connection.write_all(&PROBE).await?;
         connection.read_u8().await
     };
-    timeout(ANSWER_TIMEOUT, asking).await.is_ok()
+    let outcome = timeout(ANSWER_TIMEOUT, asking).await;
+    outcome.is_ok_and(|byte| byte.is_ok() || expects_tls)
 }
 
 async fn complain(admin: &Admin, hearer: i32, accused: i32) {
