@@ -127,7 +127,6 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
-- [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
 - [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
@@ -225,6 +224,7 @@ These are fixed:
 - [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
 - [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
+- [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)

@@ -1,4 +1,4 @@
-"""What one user's statements can still cost others. See bug-parsed-statements.md and bug-costly-compilation.md in journal/."""
+"""What one user's statements can still cost others. See bug-parsed-statements.md, bug-unbounded-writes.md and bug-costly-compilation.md in journal/."""
 
 import contextlib
 import time
@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from psycopg import pq
 
 from harness import Cluster, patiently
+from secured import Credentials, SecuredCluster
 from stalls import known_issue, memory_mib
 from test_costly_sql import listed
 
@@ -33,3 +34,20 @@ def test_a_costly_definition_delays_no_version(tmp_path):
             patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
             assert time.monotonic() - began < 2
         defining.result()
+
+
+@known_issue("each user has a share of the memory for writes, but two shares are more than all of it")
+def test_two_producers_unfinished_copies_leave_room_for_a_third_user(tmp_path):
+    megabyte = b"x" * (1 << 20) + b"\n"
+    credentials = Credentials(tmp_path / "credentials")
+    for user in "ann", "bob":
+        credentials.add_user(user, "--produce", "s")
+    with SecuredCluster(tmp_path / "cluster", credentials, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM s (t TEXT)")
+        for user in "ann", "ann", "bob", "bob":
+            connection = stack.enter_context(contextlib.closing(cluster.connect(user=user))).pgconn
+            connection.nonblocking = 0
+            connection.exec_(b"COPY s FROM STDIN")
+            for _ in range(250):
+                connection.put_copy_data(megabyte)
+        cluster.sql("INSERT INTO s SELECT repeat('x', 1000000) FROM generate_series(1, 60)")
