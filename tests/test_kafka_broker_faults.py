@@ -26,8 +26,9 @@ class HangUps(Mutes):
         super().carry(source, target, unless_muted)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def brokers(tmp_path_factory):
+    """Each test has its own, since a broker that holds another test's one-copy topic may not stand aside."""
     with Brokers(tmp_path_factory.mktemp("kafka")) as kafka:
         yield kafka
 
