@@ -65,6 +65,7 @@ def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path,
         assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
 
 
+@pytest.mark.alone
 def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
     relays = HangUps(brokers)
     with going_on_afterwards(tmp_path, relays):
