@@ -65,3 +65,4 @@ At 30fe1ef, 75 of the 79 reproductions held. Two did not: a broker that only bro
 | `test_kafka_silent_broker.py` | Its relays had not followed a change to the class that they extend. |
 | An upgrade, by hand | [Two new refusals applied to old logs too](bug-refused-on-replay.md). |
 | A full run of 30fe1ef | It was stopped after 47 minutes, at a load average near 280. It was still in the simulator's tests, and none had failed. |
+| The scenario `overload`, once, beside two full runs | Its search for the capacity left a backlog on the workers' one core, and no sample showed in the 19 s that it then measured. It offered three times nothing, and blamed the cluster for showing no records. Versions and other streams went on throughout. It now measures again. |

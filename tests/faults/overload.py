@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 from history import model
-from history.recorder import SAMPLES_SHARE
+from history.recorder import PATIENCE, SAMPLES_SHARE
 
 from .trial import Trial
 
@@ -39,7 +39,11 @@ def _capacity(trial):
     """Doubles the load until the views fall well short of it."""
     while (shown := _rate_shown(trial, 4)) > 0.6 * trial.clients.rate:
         trial.clients.rate *= 2
-    return _rate_shown(trial, STEP) or shown
+    # The last doubling can leave a backlog, and every sample is refused until that has gone.
+    for _ in range(int(PATIENCE // STEP)):
+        if capacity := _rate_shown(trial, STEP) or shown:
+            return capacity
+    raise AssertionError("nothing gets through, so there is no capacity to exceed")
 
 
 def overload(directory):
