@@ -48,6 +48,8 @@ def parse():
     parser.add_argument("--views", nargs="+", default=["peaks", "task_peaks"])
     parser.add_argument("--feeds", nargs="+", choices=YARDSTICKS, default=list(YARDSTICKS), help="for `rates`")
     parser.add_argument("--schemes", nargs="+", default=SCHEMES, help="the partitionings that `rates` compares")
+    # Gains a shorter run; by how much was not measured. Off because the highest fresh rate is the main figure. Turn it
+    # on when saturation alone is wanted, as in journal/warm-values.md.
     parser.add_argument("--no-search", action="store_true", help="do not search for the highest rate that stays fresh")
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--side-by-side", type=int, default=4, help="clusters at once; each needs about six cores")

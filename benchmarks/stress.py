@@ -38,8 +38,12 @@ def parse():
     parser.add_argument("--up", default="", help="flags for `skewproof up`")
     parser.add_argument("--quota", type=float, help="the share of a core that each worker gets")
     parser.add_argument("--link-mbit", type=float, help="the most Mbit/s that can reach each worker")
+    # Gains the log that a real cluster has, and brokers to kill; it is no gain in speed. Off because the brokers need
+    # Java, and share the host's cores. Turn it on to measure faults of the log. See journal/kafka.md.
     parser.add_argument("--kafka", action="store_true", help="keep the log on three brokers")
     parser.add_argument("--kill", action="append", default=[], metavar="ROLE@SECOND", help="`broker` too")
+    # Gains the slower way of noticing a death, by silence; the difference was not measured. Off because a killed
+    # process does close its connections. Turn it on to stand in for a lost machine. See journal/losing-a-machine.md.
     parser.add_argument("--silently", action="store_true", help="close no connections, like a lost machine")
     parser.add_argument("--lead", type=int, default=5, help="seconds for `bench` to preload and open its dashboards")
     parser.add_argument("bench", nargs="+")

@@ -9,6 +9,8 @@ import pytest
 from harness import BINARY
 
 
+# SKEWPROOF_FULL_SIZE gains the only test at the promised size, where the p99 was last 2.4 s. Off because of what it
+# takes. Turn it on after changing how a top-N is followed, or how checkpoints are taken. See journal/bug-top-drifts.md.
 @pytest.mark.skipif(not os.environ.get("SKEWPROOF_FULL_SIZE"), reason="it takes a release build, 32 idle cores and 20 minutes: set SKEWPROOF_FULL_SIZE=1")
 @pytest.mark.xfail(reason="the overall top 50 falls behind after about twelve minutes", strict=False)
 @pytest.mark.alone

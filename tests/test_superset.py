@@ -14,6 +14,8 @@ from harness import PATIENCE
 from postgres import Postgres
 from test_console import browser  # noqa: F401
 
+# Gains a check against the real Superset. Off because that installs a gigabyte more. Turn it on after changing the
+# catalog or the types that clients see. See journal/stock-clients.md.
 PROGRAM = os.environ.get("SKEWPROOF_SUPERSET")
 pytestmark = pytest.mark.skipif(not PROGRAM, reason="run it with scripts/test superset")
 SCHEMA = """

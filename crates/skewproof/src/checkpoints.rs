@@ -21,6 +21,10 @@ pub struct Checkpoints {
         requires = "checkpoints"
     )]
     checkpoints_settings: Option<PathBuf>,
+    // Gains a log on Kafka that stops growing, since input can be trimmed; the space saved was not
+    // measured. Off because we cannot tell whether a store is on one disk, and trimming would then
+    // leave an acknowledged record on one machine. Turn it on for a replicated bucket or file
+    // system. See journal/checkpoint-store.md.
     /// Declares that the store survives the loss of a machine. With Kafka, input is trimmed only then.
     #[arg(long, env = "SKEWPROOF_CHECKPOINTS_DURABLE", requires = "checkpoints")]
     checkpoints_durable: bool,

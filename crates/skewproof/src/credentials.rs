@@ -67,6 +67,9 @@ pub enum Command {
 #[derive(clap::Args)]
 #[group(required = true)]
 pub struct Roles {
+    // Each of these gains a user the right that it names, which is nothing to measure. All are off
+    // so that a right is never given by oversight. Turn on the least that the user's job needs. See
+    // journal/security.md.
     /// May read every view and system table.
     #[arg(long)]
     read: bool,
@@ -126,9 +129,15 @@ pub fn run(command: Command) -> Result<()> {
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Security")]
 pub struct Security {
+    // Gains TLS and a login on every port. Off because a first cluster listens only on loopback and
+    // should need no keys, and because it costs 13 to 14% of CPU efficiency. Turn it on before any
+    // node listens beyond loopback, or if the machine has other users. See journal/security.md.
     /// A folder from `skewproof credentials`. Every port then demands TLS and authentication.
     #[arg(long, env = "SKEWPROOF_CREDENTIALS", value_name = "DIR", value_parser = absolute)]
     pub credentials: Option<PathBuf>,
+    // Gains a cluster on several machines without keys, and so without the 13 to 14% of CPU
+    // efficiency that they cost. Off because any stranger could then read, write and drop
+    // everything. Turn it on only in a closed network, as for a benchmark. See journal/security.md.
     /// Listen beyond loopback without credentials. Whoever can connect can then do anything.
     #[arg(long, env = "SKEWPROOF_ALLOW_UNAUTHENTICATED_NETWORK", value_parser = BoolishValueParser::new())]
     allow_unauthenticated_network: bool,

@@ -92,6 +92,9 @@ pub struct Args {
     /// A file to keep locked while it runs, so that a second copy refuses to start.
     #[arg(long, env = "SKEWPROOF_LOCK_FILE")]
     lock_file: Option<PathBuf>,
+    // Gains a worker that refuses work instead of being killed: a backfill that had caused 86 kills
+    // in 90 s caused none. Off for a worker because we cannot know its share of its machine. Set
+    // it, somewhat below that share, on any cluster that matters. See journal/views-apart.md.
     /// The memory that a worker may use for views. At this size a large view is suspended or, if
     /// none can be, input is refused. For a gateway, the memory for the rows that its reads fetch
     /// [default: 4096].

@@ -22,6 +22,10 @@ pub struct Tuning {
     /// be the only one to know that the log has lost entries [default: 30000].
     #[arg(long, env = "SKEWPROOF_WITNESS_WAIT_MS")]
     witness_wait_ms: Option<u64>,
+    // Gains a way out of a mistaken halt, which is nothing to measure. Off because the halt is what
+    // keeps a log that has lost entries from being served. Give it only once you know that the
+    // node's note is from a copy of the log, or from before a return to a backup. See
+    // journal/bug-foreign-note.md.
     /// Ends the halt that has this number in its message, although the control log still lacks what
     /// a node remembered. Use it only if that node was mistaken.
     #[arg(long, env = "SKEWPROOF_LIFT_HALT", value_name = "NUMBER")]
@@ -29,6 +33,9 @@ pub struct Tuning {
     /// A view that is not critical is suspended once it is this far behind [default: 60000].
     #[arg(long, env = "SKEWPROOF_SUSPEND_AFTER_MS", value_parser = clap::value_parser!(u64).range(1..))]
     suspend_after_ms: Option<u64>,
+    // Gains a test many migrations: about 490 in the long run of journal/checking.md. Off because
+    // they are needless, and an arbitrary plan can be far worse than the planner's. Turn it on only
+    // to test migration.
     /// For tests: move every view to an arbitrary new plan this often.
     #[arg(long, env = "SKEWPROOF_SHUFFLE_PLANS_MS")]
     shuffle_plans_ms: Option<u64>,

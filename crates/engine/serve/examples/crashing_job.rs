@@ -46,6 +46,8 @@ struct Args {
     /// Versions to measure.
     #[arg(long, default_value_t = 400)]
     versions: i64,
+    // Gains the run to compare heavy keys with: the join took 27 ms a version, against 0.15. Off
+    // because workers do use heavy keys. Turn it on only to repeat that. See journal/heavy-keys.md.
     /// Join every change on arrival.
     #[arg(long)]
     no_heavy_keys: bool,

@@ -75,6 +75,9 @@ struct Parameters {
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Wait {
+    // Gains reads that see the records: 0 of 200 missed them, against 33 of 200. Off because the
+    // answer comes later, at a p50 of 9 ms instead of 4, and under load up to a cut's interval.
+    // Turn it on if the sender reads straight afterwards. See journal/waiting-for-visibility.md.
     /// Until a read on any gateway will see the records.
     Visible,
 }

@@ -38,6 +38,10 @@ const FIXED: &[(&str, &str)] = &[
     ("jit", "off"),
 ];
 
+// The three timeouts gain an end to runaway statements and forgotten sessions, and
+// `default_transaction_read_only` a guard against writes by mistake; none of that was measured.
+// They are off as in PostgreSQL, which clients expect. Turn them on for sessions that people type
+// in, or that a pool may abandon. See journal/connections.md and journal/sql-sessions.md.
 const DEFAULTS: &[(&str, &str)] = &[
     ("application_name", ""),
     ("default_transaction_isolation", "read committed"),

@@ -153,6 +153,10 @@ fn stream(parser: &mut Parser) -> Result<Definition, SqlError> {
 /// Reads `retention = '2 hours'`, which must be the only option left.
 fn retention(options: &[ast::SqlOption]) -> Result<Option<i64>, SqlError> {
     match options {
+        // Retention gains a log that stops growing; the space saved depends on the stream, and has
+        // no figure of its own. Off because a new view cannot be built from records that are gone.
+        // Turn it on for a busy stream whose views are all defined, or keep only a recent range.
+        // See journal/retention-by-archive.md.
         [] => Ok(None),
         [ast::SqlOption::KeyValue { key, value }] if syntax::name(key) == "retention" => {
             match Binder::duration(value, "retention")? {

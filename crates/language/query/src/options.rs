@@ -20,6 +20,9 @@ pub struct ViewOptions {
     pub priority: Priority,
     /// How many copies of each cell are kept.
     pub replicas: Replicas,
+    // Gains the suspension of this view before it crowds the others; that was not measured apart
+    // from the workers' own limit. Off because no size suits every view, and a view with a limit
+    // cannot be shared. Set it for a view whose growth is in doubt. See journal/views-apart.md.
     /// The most bytes that its cells may hold, over the whole cluster, before it is suspended.
     pub memory_limit: Option<u64>,
 }
@@ -30,6 +33,11 @@ pub enum Replicas {
     /// A lost cell is rebuilt before the view answers again.
     #[default]
     One,
+    // Gains answers while a lost cell is rebuilt. On ten machines the worst second at a loss was
+    // 2.4 to 5.3 s against 3.6 to 4.6 with one copy, and on a later build 5.6 to 19.1 against 10.9
+    // to 25.3. Off because it doubles the view's state and work, and migrations took 5 to 12 s
+    // instead of 1 to 3. Turn it on for a view that must answer through the loss of a machine. See
+    // journal/replicas.md.
     /// Each cell has a second copy on another machine, and either may answer.
     Two,
 }
@@ -49,6 +57,9 @@ pub enum Priority {
     /// It gets an equal share with the other such views, and may be suspended.
     #[default]
     Normal,
+    // Gains first place on every worker, and no suspension; that gain was not measured by itself.
+    // Off because such a view has its streams' input refused when it cannot keep up, and can delay
+    // the others. Turn it on for the few views that must never stop. See journal/views-apart.md.
     /// It is served first, and is never suspended.
     Critical,
 }
@@ -70,6 +81,9 @@ pub enum OnError {
     /// The reads that depend on them fail.
     #[default]
     Fail,
+    // Gains reads that go on past a bad record, which is nothing to measure. Off because the answer
+    // then lacks rows, where PostgreSQL would give an error. Turn it on if such an answer is better
+    // than none, and watch `skewproof.errors`. See journal/failing-records.md.
     /// They are left out.
     Skip,
 }

@@ -62,10 +62,16 @@ pub struct Args {
     /// Partitions of a new log's input [default: a multiple of the routers; at least 4, or 8 from 64 workers].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     input_partitions: Option<u32>,
+    // Gains workers that refuse work instead of being killed: a backfill that had caused 86 kills
+    // in 90 s caused none. Off because we cannot know a worker's share of its machine. Set it,
+    // somewhat below that share, on any cluster that matters. See journal/views-apart.md.
     /// The memory that each worker may use for views. At this size a large view is suspended or, if
     /// none can be, input is refused.
     #[arg(long)]
     memory_limit_mib: Option<u32>,
+    // Gains a fault that lasts, which is nothing to measure. Off because a cluster should heal by
+    // itself. Turn it on to test or watch recovery on the survivors, or to start nodes by hand. See
+    // journal/processes.md.
     /// Leave dead nodes dead.
     #[arg(long)]
     no_restart: bool,

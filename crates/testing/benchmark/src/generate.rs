@@ -18,6 +18,9 @@ pub struct Args {
     /// The cluster.json of the cluster to feed.
     #[arg(long, required_unless_present = "out", conflicts_with = "out")]
     cluster: Option<PathBuf>,
+    // Gains a feed that needs no setup, which is nothing to measure. Off so that feeding a cluster
+    // never changes its definitions unasked. Turn it on for an empty cluster. See
+    // journal/benchmark.md.
     /// Create the feed's streams and views, unless they exist.
     #[arg(long, requires = "cluster")]
     create: bool,

@@ -69,6 +69,9 @@ pub struct Settings {
     /// [default: the time at which it is sent, or in files the start of 2026]
     #[arg(long)]
     pub first_ts: Option<i64>,
+    // Gains a run that exercises replacement and deletion; it is no gain in speed. Off because the
+    // main benchmark is of streams. Turn it on to measure tables. See journal/tables.md and
+    // journal/ten-machines.md.
     /// Send machines, jobs and tasks as rows of keyed tables, which are replaced and deleted.
     #[arg(long)]
     pub tables: bool,

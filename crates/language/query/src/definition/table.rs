@@ -42,6 +42,10 @@ pub(super) fn parse(parser: &mut Parser) -> Result<Definition, SqlError> {
 
     let mut options = parser.parse_options(Keyword::WITH)?;
     let topic = TopicOptions::take_for_table(&mut options)?;
+    // A version column gains the same rows in any order of arrival, and lets the table use every
+    // partition; the gain in speed was not measured. Off because deletions must then be remembered.
+    // Turn it on if changes can arrive out of order. See journal/tables.md and
+    // journal/change-capture.md.
     let version = take(&mut options, "version_column");
     let version = (version.map(|written| version_column(&columns, &key, &written))).transpose()?;
     let remembered = take(&mut options, "remember_deletions");

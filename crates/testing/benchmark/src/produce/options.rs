@@ -20,9 +20,15 @@ pub struct Sending {
     /// The most requests that may await an answer. Beyond it, requests grow instead.
     #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(1..))]
     pub in_flight: u32,
+    // Gains a check that records count once, which is nothing to measure. Off because it adds load
+    // that the feed does not have. Turn it on to test exactness rather than speed. See
+    // journal/benchmark.md.
     /// The share of batches that are sent again: as they were, cut differently, or out of order.
     #[arg(long, default_value_t = 0.0)]
     pub resend: f64,
+    // Gains a measure of saturation that no queue of retries disturbs; the difference was not
+    // measured. Off because a real producer retries. Turn it on when offering more than the cluster
+    // can take. See journal/ingest-cost.md.
     /// Drop a request that is refused with 429, instead of sending it again.
     #[arg(long)]
     pub give_up: bool,

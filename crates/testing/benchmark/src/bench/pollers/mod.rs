@@ -50,6 +50,9 @@ pub struct PollerOptions {
     /// view `job_minutes` is kept, which gives the run to compare with.
     #[arg(long)]
     pollers: Option<usize>,
+    // Gains the run to compare kept reads with: on a starved host 75% of polls were answered,
+    // against 47%. Off because the cluster keeps reads unless told not to. Turn it on to measure
+    // what keeping is worth. See journal/kept-reads.md.
     /// Have the cluster keep nothing for those dashboards.
     #[arg(long, requires = "pollers")]
     keep_nothing: bool,
