@@ -26,7 +26,7 @@ A 200 means saved, not readable. So the README's example, pasted whole, ran its 
   needs no special case, since its first copy is earlier in the same partition.
 
 Kafka sometimes confirms an append without its offset. Asking for the partition's end would be the obvious remedy, but a deposed
-leader may put the end too early. So the gateway appends an empty entry, and waits for that.
+leader may put the end too early. So the gateway appends an empty entry, and waits for that. Such a report has since turned out to be [no confirmation](bug-inferred-acknowledgement.md), and is now an error.
 
 ## How it is checked
 

@@ -98,12 +98,13 @@ class Brokers(Kafka):
 
     def write(self):
         """Has a round of records acknowledged in each topic, one to a batch."""
-        producer = self.client(Producer, **{"enable.idempotence": True, "batch.num.messages": 1})
+        # With several requests in flight, the client can report one as delivered that the broker has refused.
+        producer = self.client(Producer, **{"enable.idempotence": True, "batch.num.messages": 1, "max.in.flight": 1})
         failures = []
 
         def note(error, message):
-            if error:
-                failures.append(error)
+            if error or message.offset() is None:
+                failures.append(error or "no broker has acknowledged it")
             else:
                 topic = message.topic().removesuffix("-input")
                 self.acknowledged[topic][message.offset()] = message.value().rstrip(b".")

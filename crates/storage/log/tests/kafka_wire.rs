@@ -139,3 +139,23 @@ async fn a_batch_that_is_shifted_on_its_way_makes_no_reader_skip_or_repeat_an_en
         assert!(relays.damage.lock().unwrap().is_none());
     }
 }
+
+/// A broker takes any first sequence number from a producer that is new to it. So it can refuse the
+/// first batch and accept the second, from which the client infers that it has both.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Java and Maven"]
+async fn an_entry_that_was_refused_is_not_acknowledged_along_with_the_next() {
+    let kafka = Kafka::start_steady();
+    let log = kafka.create_log().await;
+    let (relays, relayed) = Relays::open_log(&kafka).await;
+    append_once(&*log, INPUT, numbered(4, 100)).await;
+    // The first request goes to a partition that does not exist. Each entry fills a batch.
+    let addressed = |partition: u32| [&b"-input\x02"[..], &partition.to_be_bytes()].concat();
+    *relays.damage.lock().unwrap() = Some((addressed(0), addressed(99)));
+    let append = |number| append_once(&*relayed, INPUT, numbered(number, 3 << 20));
+    join_all((0..3).map(append)).await;
+    assert!(relays.damage.lock().unwrap().is_none());
+    eventually(|| log.append(INPUT, numbered(3, 100))).await;
+    let saved = read_all(&*log, INPUT).await;
+    assert!((0..3).all(|number| saved.contains(&number)), "{saved:?}");
+}

@@ -98,8 +98,10 @@ impl Producers {
         })?;
         let report = queued?;
         let delivery = report.map(|report| match report {
-            // After a retry, a successful report may have no offset.
-            Ok(Ok(delivery)) => Ok(u64::try_from(delivery.offset).ok()),
+            // A success without an offset is only the client's inference from a later entry's.
+            Ok(Ok(delivery)) => u64::try_from(delivery.offset)
+                .map(Some)
+                .map_err(|_| unavailable("no broker has confirmed the entry")),
             Ok(Err((error, _))) => Err(unavailable(error)),
             Err(_) => Err(unavailable("the producer was replaced")),
         });

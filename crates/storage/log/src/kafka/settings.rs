@@ -97,7 +97,8 @@ pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
         .set("enable.idempotence", "true")
         .set("linger.ms", "0")
         // A broker serves requests one by one, each with its own fsync. With one request in flight,
-        // the entries that wait share the next one.
+        // the entries that wait share the next one. With more, the client can take a refused entry for
+        // saved (see journal/bug-inferred-acknowledgement.md).
         .set("max.in.flight", "1")
         .set("batch.size", (4 << 20).to_string())
         .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
