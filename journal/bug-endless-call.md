@@ -23,4 +23,4 @@ Failing the record would have been simpler. But it would change the answers of v
 ## The cost
 
 `LIKE` counts its steps, and a view looks its pattern up once more for each record. Neither has been timed. A search goes on to its end after its view has been dropped. A node runs
-two at once of each of [three sizes](bug-waits-behind-others.md), so such searches can take six cores, and delay other views' searches of their own size.
+two at once of each of [three sizes](bug-waits-behind-others.md), so such searches can take six cores, and [slow down](bug-largest-searches.md) other views' searches of their own size.

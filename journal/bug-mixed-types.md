@@ -1,23 +1,16 @@
-# Mixed types in a list or in a chain of joins
+# A few mixtures of types gave other answers than PostgreSQL
 
-## How it showed
+**How they showed.** A tester of the clients saw these while comparing parameters, and another reproduced them with constants.
 
-`day IN (at, '2027-01-04 12:00')` was false for that day, and a double in a list rounded the integers beside it. A view that joined a `BIGINT` to an `INT`, and that
-to a `DECIMAL(38,20)`, failed every read once one `BIGINT` had 19 digits.
+| expression | what was wrong | the cause | now |
+|---|---|---|---|
+| `d IN (0.1::real, 0.2::real)`, for a decimal or an integer | It matched rows that PostgreSQL does not | The sought value was rounded to a `REAL` too | Refused by name |
+| `nullif(c, x)`, for a `CHAR` and a text | It kept its padding | PostgreSQL's result is a text | As in PostgreSQL |
+| `nullif('q', c)` | It was padded | PostgreSQL's result is a `CHAR` without a length, which we lack | Refused by name |
+| `CASE WHEN ... THEN x ELSE c END` | It lost its padding | The same, since `ELSE` decides the type | Refused by name |
 
-## The cause
+A bare `$1` in a `UNION` is also described as a text. A driver that believes that gives an error, and a cast cures it.
 
-`IN` gave all its items one type, whereas PostgreSQL does so only for the constants. Equalities that share a member were merged into one variable,
-even if no type held all their values.
+**The test.** In [`test_rare_answers.py`](../tests/test_rare_answers.py).
 
-## The fix
-
-`IN` compares each item that reads a column by itself. An equality that cannot be merged joins by sort keys, as a variable of its own.
-
-## The test
-
-`test_a_view_agrees_with_postgresql` in [`tests/test_true_answers.py`](../tests/test_true_answers.py).
-
-## The cost
-
-Such a chain has two variables in place of one. It changes how such views are compiled, so an older control log that defines one cannot be used.
+**The cost.** The refused forms need a cast. A view that was defined with one of these by an earlier build keeps its old meaning, until it is created again.

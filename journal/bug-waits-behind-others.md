@@ -23,4 +23,4 @@ Searches are in three classes by their worst cost, each with two places, so a se
 
 ## The cost
 
-The owner who is next in turn can still wait out two deadlines. Abandoned searches can take six cores instead of two. The highest class has no upper end, so a search whose worst case is over about half a minute can still wait for endless ones.
+The owner who is next in turn can still wait out two deadlines. Abandoned searches can take six cores instead of two. The highest class has no upper end, so a search whose worst case is over about half a minute could still wait for endless ones, until [a later fix](bug-largest-searches.md).

@@ -39,6 +39,22 @@ def test_endless_searches_do_not_hold_up_a_quick_one(tmp_path):
         cluster.await_rows("SELECT * FROM found", [(1,)])
 
 
+def test_endless_searches_do_not_hold_up_a_quick_one_whose_worst_case_is_as_long(tmp_path):
+    condition, length = ENDLESS["pattern"]
+    text, pattern = "repeat(t, k) || 'bbbc'", "(b{1,250})b{1,250}b{1,250}c"
+    found = f"{text} ~ '{pattern}' AND substring({text} FROM '{pattern}') = 'b'"
+    with Cluster(tmp_path, "--no-restart", "--suspend-after-ms", 600_000, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k INT, t TEXT); CREATE STREAM pages (k INT, t TEXT)")
+        cluster.sql(f"CREATE MATERIALIZED VIEW found AS SELECT count(*) FROM pages WHERE {found}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW endless AS SELECT count(*) FROM s WHERE {condition}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW another AS SELECT sum(k) FROM s WHERE {condition}")
+        cluster.produce("s", "p", 0, b'{"k": %d, "t": "a"}' % length)
+        eventually(lambda: searches(cluster) == 2)
+        cluster.sql("DROP MATERIALIZED VIEW endless, another")
+        cluster.produce("pages", "p", 0, b'{"k": 12000000, "t": "a"}')
+        cluster.await_rows("SELECT * FROM found", [(1,)])
+
+
 def test_owners_who_wait_for_a_silent_log_fail_together(tmp_path):
     credentials = Credentials(tmp_path / "credentials")
     credentials.add_user("ann", "--create-views")

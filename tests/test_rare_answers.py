@@ -243,3 +243,36 @@ def test_dropping_a_table_spares_the_only_record_of_a_stream(tmp_path):
         eventually(is_trimmed)
         ask(ours, "DROP TABLE pages CASCADE")
         assert ask(ours, "SELECT 1 FROM pg_matviews WHERE matviewname = 'history'").rows
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "d IN (0.1::real, 0.2::real)",
+        "d = ANY (ARRAY[0.1, 0.2]::real[])",
+        "i IN (16777216::real, 0.2::real)",
+        "nullif(c, x) || '|'",
+        "nullif(c, x) LIKE '%b'",
+        "nullif('q', c) LIKE 'q'",
+        "(CASE WHEN i = 0 THEN x ELSE c END) LIKE '%b'",
+    ],
+)
+def test_mixed_types_are_compared_and_padded_as_in_postgresql(ours, theirs, expression):
+    """See journal/bug-mixed-types.md."""
+    query = f"SELECT {expression} FROM (SELECT 0.1::decimal(10, 2) AS d, 16777217::bigint AS i, 'a b'::char(4) AS c, 'z'::text AS x) AS one"
+    assert_rows(ask(ours, query), run(theirs, query).rows)
+
+
+def test_a_mean_that_has_more_digits_than_its_parts_is_found(ours):
+    """See journal/bug-rounded-means.md."""
+    do(
+        ours,
+        "CREATE STREAM measured (k INT, g INT, x INT); CREATE STREAM keys (k INT)",
+        "CREATE MATERIALIZED VIEW means AS SELECT g, avg(x) AS mean FROM measured JOIN keys USING (k) GROUP BY g",
+        "INSERT INTO keys SELECT generate_series(1, 4000)",
+        "INSERT INTO measured SELECT k, 1, 10010 + j / 3 FROM generate_series(1, 4000) k, generate_series(1, 3) j",
+        "INSERT INTO measured VALUES (1, 2, 10010), (1, 2, 10010), (1, 2, 10011)",
+        "INSERT INTO measured SELECT k, k + 10, 5 FROM generate_series(1, 4000) k",
+    )
+    assert ask(ours, "SELECT g FROM means ORDER BY mean DESC, g LIMIT 1").rows == [("1",)]
+    assert sorted(ask(ours, "SELECT g FROM means WHERE mean >= 10010.3333333333333333").rows) == [("1",), ("2",)]

@@ -7,6 +7,7 @@
 mod aggregation;
 mod array;
 mod bind;
+mod captured;
 mod catalog;
 mod compile;
 mod contain;
@@ -47,6 +48,7 @@ mod write;
 pub use aggregation::{Aggregation, GroupedCall};
 pub use array::to_array;
 pub use bind::{Accepted, AggregateCall, accepted};
+pub use captured::SOURCE_PREFIX;
 pub use catalog::{BrokenView, Catalog, Defined, PlainView, Replacement};
 pub use compile::{Scope, Template, Written};
 pub use contain::{contain, is_contained};
@@ -60,7 +62,7 @@ pub use expr::{
 };
 pub use interval::Interval;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
-pub use logged::as_logged;
+pub use logged::{as_logged, is_logged};
 pub use lower::Lowered;
 pub use numeric::{MAX_PRECISION, Numeric};
 pub use options::{OnError, Priority, Replicas, ViewOptions};

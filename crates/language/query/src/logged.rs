@@ -28,6 +28,6 @@ pub fn as_logged<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Whether this thread is inside [`as_logged`].
-pub(crate) fn is_logged() -> bool {
+pub fn is_logged() -> bool {
     IS_LOGGED.get()
 }

@@ -138,14 +138,15 @@ fn or_failed(view: &View, condition: &Expr) -> Option<Expr> {
 }
 
 /// The keys that a selection's filter sets equal to constants. In a shared view, they say whose
-/// reader it is for.
+/// reader it is for. Those come first, so a reader's own condition on the same key is left out.
 pub(super) fn fixed_keys(selection: &Selection) -> Fixed {
     let conjuncts = selection.filter.iter().flat_map(Expr::conjuncts);
     let equalities = conjuncts.filter_map(|conjunct| {
         let unfolded = unfold(&selection.view, conjunct);
         (unfolded.as_equality()).map(|(key, value)| (key, value.clone()))
     });
-    equalities.collect()
+    let mut seen = std::collections::BTreeSet::new();
+    equalities.filter(|(key, _)| seen.insert(*key)).collect()
 }
 
 /// Whether the view's own expressions take little time on any group.

@@ -250,6 +250,13 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
                 mean - hair
             })
         }
+        // A decimal mean has at least 16 digits, but the group's may have more than its parts'.
+        (Function::Avg, Value::Decimal { digits, scale }) => {
+            let hair = digits.abs() / 10_i128.pow(13) + 1;
+            let digits = digits + if direction.descending { hair } else { -hair };
+            Value::Decimal { digits, scale }
+        }
+        (Function::Avg, Value::LongDecimal(_)) => return None,
         (_, value) => value,
     };
     Some(direction.place(value))

@@ -290,6 +290,14 @@ impl Binder<'_> {
     ) -> Result<Term, SqlError> {
         let mut results = self.terms(branches.iter().map(|branch| &branch.result))?;
         results.push(otherwise.map_or(Ok(Term::Untyped(None)), |otherwise| self.term(otherwise))?);
+        // PostgreSQL takes the type from ELSE first, which would give a CHAR without a length.
+        let ends_in_char = matches!(results.last().and_then(Term::ty), Some(Type::Char(_)));
+        let has_text = results.iter().any(|it| it.ty() == Some(Type::Text));
+        if ends_in_char && has_text && !crate::is_logged() {
+            return Err(SqlError::unsupported(
+                "a CASE of a text with a CHAR after ELSE",
+            ));
+        }
         let (results, ty) = unify_results(results, "CASE")?;
         let mut args = Vec::new();
         for (index, result) in results.into_iter().enumerate() {

@@ -115,10 +115,16 @@ fn with_items(sought: Term, list: Vec<Term>) -> Vec<Term> {
 
 fn comparable(terms: Vec<Term>) -> Result<Vec<Expr>, SqlError> {
     let of_type = |ty| Term::from(Expr::Literal(Value::Null, ty));
-    Ok(unify(compared(terms)?, |left, right| {
+    let is_exact = |ty: Type| ty.is_number() && !matches!(ty, Type::Real | Type::Double);
+    let seeks_exact = terms.len() > 2 && terms[0].ty().is_some_and(is_exact);
+    let (exprs, ty) = unify(compared(terms)?, |left, right| {
         missing("=", &[left, right].map(of_type))
-    })?
-    .0)
+    })?;
+    // PostgreSQL would round only the items, and then compare doubles.
+    if seeks_exact && ty == Type::Real && !crate::is_logged() {
+        return Err(SqlError::unsupported("an exact number among several REALs"));
+    }
+    Ok(exprs)
 }
 
 /// `value operator ANY (array)`, or with ALL.

@@ -161,7 +161,12 @@ impl Catalog {
                 let columns = (self.columns_of(&new.name), &new.columns[..]);
                 keeps_meaning(&new.name, columns, &dependent.name, &query)?;
             }
-            if view.plain_views() != dependent.plain_views() {
+            // The ids are not enough, since another plain view may lead to the one that was renamed.
+            let written_out = |view: &View| view.lowered.as_ref().map(|it| it.query.clone());
+            let reads_another = !crate::logged::is_logged()
+                && !dependent.plain_views().is_empty()
+                && written_out(&view) != written_out(dependent);
+            if reads_another || view.plain_views() != dependent.plain_views() {
                 let message = format!(
                     "cannot replace view {name}: view {} reads it, and a view that has been renamed",
                     view.name

@@ -2,12 +2,14 @@
 //!
 //! Views take turns on one thread, and a view's expressions have no limit on their cost. Our own
 //! matchers therefore report their [`Progress`]. The search of a regular expression cannot, so a long
-//! one runs [on another thread](apart) while its view waits. Neither changes any value.
+//! one runs [on another thread](apart) while its view waits. Those threads are few, and others' searches
+//! may keep them for hours. A search that gets none is made [in steps](super::stepwise) instead. None
+//! of this changes any value.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A matcher takes this many steps in a fraction of a millisecond.
 const STEPS_BETWEEN_PAUSES: usize = 1 << 16;
@@ -17,8 +19,13 @@ const MAX_SEARCHES: usize = 2;
 /// only for others of its class, so that one of hours holds up none that is quick.
 const CLASS_LIMITS: [usize; 2] = [64 << 20, 2 << 30];
 const WAIT_BETWEEN_PAUSES: Duration = Duration::from_micros(200);
+/// No search waits for a place in a class in which none has begun for so long.
+const STANDSTILL: Duration = Duration::from_millis(500);
 
-static SEARCHES: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
+/// For each class, how many searches run, and when the latest began.
+static SEARCHES: [Mutex<Searches>; 3] = [const { Mutex::new((0, None)) }; 3];
+
+type Searches = (usize, Option<Instant>);
 
 /// The steps that one call has taken since it last paused.
 #[derive(Default)]
@@ -36,23 +43,33 @@ impl Progress {
 }
 
 /// One of the [`MAX_SEARCHES`] places of a class.
-struct Place(&'static AtomicUsize);
+struct Place(usize);
+
+fn searches(class: usize) -> MutexGuard<'static, Searches> {
+    (SEARCHES[class].lock()).unwrap_or_else(PoisonError::into_inner)
+}
 
 impl Place {
-    fn take(cost: usize) -> Self {
-        let searches = &SEARCHES[CLASS_LIMITS.partition_point(|limit| *limit < cost)];
-        let one_more = |taken: usize| (taken < MAX_SEARCHES).then_some(taken + 1);
-        while searches.fetch_update(Relaxed, Relaxed, one_more).is_err() {
+    fn take(cost: usize) -> Option<Self> {
+        let class = CLASS_LIMITS.partition_point(|limit| *limit < cost);
+        loop {
+            match &mut *searches(class) {
+                (running @ ..MAX_SEARCHES, latest) => {
+                    (*running, *latest) = (*running + 1, Some(Instant::now()));
+                    return Some(Self(class));
+                }
+                (_, Some(latest)) if latest.elapsed() < STANDSTILL => {}
+                _ => return None,
+            }
             thread::sleep(WAIT_BETWEEN_PAUSES);
             skewproof_slice::end_step();
         }
-        Self(searches)
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        searches(self.0).0 -= 1;
     }
 }
 
@@ -62,7 +79,7 @@ pub(super) fn apart<T: Send + 'static>(
     cost: usize,
     search: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
-    let (place, (sender, result)) = (Place::take(cost), mpsc::channel());
+    let (place, (sender, result)) = (Place::take(cost)?, mpsc::channel());
     let run = move || {
         let _place = place;
         let _ = sender.send(search());

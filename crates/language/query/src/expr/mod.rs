@@ -21,6 +21,7 @@ mod pattern;
 mod quote;
 mod sort_key;
 mod statistics;
+mod stepwise;
 mod string;
 mod time;
 mod unit;

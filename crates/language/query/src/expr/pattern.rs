@@ -12,11 +12,14 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::fmt::Write;
+use std::ops::Range;
 use std::rc::Rc;
 use std::str::Chars;
 
 use regex::{Regex, RegexBuilder};
 
+use super::long_calls::Progress;
+use super::stepwise::Stepwise;
 use super::string::checked_length;
 use crate::{SqlError, Value};
 
@@ -29,11 +32,15 @@ const MAX_CAPTURES: usize = 9;
 
 /// The first and the last character of each range.
 type Ranges = Vec<(char, char)>;
+/// Where a match lies in the text, and then each of its groups.
+pub(super) type Groups = Vec<Option<Range<usize>>>;
 
 pub(super) struct Pattern {
     written: String,
     ignore_case: bool,
     regex: Regex,
+    /// Searches in place of `regex`, if there is one.
+    stepwise: Option<Stepwise>,
     is_chain: bool,
     /// About the most states that a search can be in at one place of a text.
     pub states: usize,
@@ -69,6 +76,7 @@ impl Pattern {
                     written,
                     ignore_case,
                     regex,
+                    stepwise: None,
                     is_chain: translated.is_chain,
                     states: translated.states,
                 }))
@@ -82,30 +90,62 @@ impl Pattern {
         })
     }
 
+    /// The same pattern, whose searches are slower but can be paused.
+    pub fn stepwise(&self) -> Option<Self> {
+        Some(Self {
+            written: self.written.clone(),
+            regex: self.regex.clone(),
+            stepwise: Some(Stepwise::new(self.regex.as_str())?),
+            ..*self
+        })
+    }
+
     pub fn is_match(&self, text: &str) -> bool {
-        self.regex.is_match(text)
+        match &self.stepwise {
+            Some(it) => it.find(text, 0, true, &mut Progress::default()).is_some(),
+            None => self.regex.is_match(text),
+        }
+    }
+
+    /// The first match that starts at `from` or later.
+    fn find(&self, text: &str, from: usize, progress: &mut Progress) -> Option<Groups> {
+        if let Some(stepwise) = &self.stepwise {
+            return stepwise.find(text, from, false, progress);
+        }
+        let groups = self.regex.captures_at(text, from)?;
+        Some(groups.iter().map(|group| Some(group?.range())).collect())
     }
 
     /// What the first group matches, or the whole pattern if it has no group.
     pub fn extract(&self, text: &str) -> Result<Value, SqlError> {
         let group = usize::from(self.regex.captures_len() > 1);
-        let found = self
-            .chain()?
-            .captures(text)
-            .and_then(|groups| groups.get(group));
-        Ok(found.map_or(Value::Null, |found| found.as_str().into()))
+        self.require_chain()?;
+        let groups = self.find(text, 0, &mut Progress::default());
+        let found = groups.and_then(|groups| groups[group].clone());
+        Ok(found.map_or(Value::Null, |found| text[found].into()))
     }
 
     /// In the replacement, `\1` to `\9` are groups, and `\&` is the whole match.
     pub fn replace(&self, text: &str, replacement: &str, all: bool) -> Result<Value, SqlError> {
-        let (regex, mut result, mut copied) = (self.chain()?, String::new(), 0);
+        self.require_chain()?;
+        let (mut result, mut copied, mut progress) = (String::new(), 0, Progress::default());
         let mut from = Some(0);
-        while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
-            let found = groups.get_match();
-            result.push_str(&text[copied..found.start()]);
+        while let Some(groups) = from.and_then(|from| self.find(text, from, &mut progress))
+            && let Some(found) = &groups[0]
+        {
+            result.push_str(&text[copied..found.start]);
+            if self.stepwise.is_some() {
+                progress.add(replacement.len());
+            }
             let mut chars = replacement.chars();
             while let Some(next) = chars.next() {
-                let group = |index: usize| groups.get(index).map_or("", |group| group.as_str());
+                let group = |index: usize| {
+                    groups
+                        .get(index)
+                        .cloned()
+                        .flatten()
+                        .map_or("", |group| &text[group])
+                };
                 match (next == '\\').then(|| chars.next()).flatten() {
                     Some('&') => result.push_str(group(0)),
                     Some(digit @ '1'..='9') => {
@@ -116,7 +156,7 @@ impl Pattern {
                 }
                 checked_length(result.len())?;
             }
-            copied = found.end();
+            copied = found.end;
             let step = if found.is_empty() {
                 text[copied..].chars().next().map(char::len_utf8)
             } else {
@@ -127,8 +167,8 @@ impl Pattern {
         Ok((result + &text[copied..]).as_str().into())
     }
 
-    fn chain(&self) -> Result<&Regex, SqlError> {
-        self.is_chain.then_some(&self.regex).ok_or_else(|| {
+    fn require_chain(&self) -> Result<(), SqlError> {
+        self.is_chain.then_some(()).ok_or_else(|| {
             SqlError::unsupported(format_args!(
                 "extracting or replacing with '{}', which has alternatives, a lazy repeat or a repeated group,",
                 self.written

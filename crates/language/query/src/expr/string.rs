@@ -1,6 +1,7 @@
 //! Functions of text. Positions count characters from 1, and case follows the C locale.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
@@ -115,16 +116,21 @@ impl TextFunction {
             && let cost = cost::of_call(Operator::Text(self), values, Type::Text)
             && cost > cost::LONG_SEARCH_COST
         {
-            let values = values.to_vec();
-            if let Some(result) = apart(cost, move || self.compute(&values)) {
-                return result;
-            }
+            let copied = values.to_vec();
+            let result = apart(cost, move || self.compute(&copied, false));
+            return result.unwrap_or_else(|| self.compute(values, true));
         }
-        self.compute(values)
+        self.compute(values, false)
     }
 
-    fn compute(self, values: &[Value]) -> Result<Value, SqlError> {
+    /// A search for a regular expression can be paused only if it is made `in_steps`.
+    fn compute(self, values: &[Value], in_steps: bool) -> Result<Value, SqlError> {
         use Value::{Int, Text};
+        let compiled = |written: &str, ignore_case| {
+            let pattern = Pattern::new(written, ignore_case)?;
+            let stepwise = in_steps.then(|| pattern.stepwise()).flatten();
+            Ok::<_, SqlError>(stepwise.map_or(pattern, Rc::new))
+        };
         let [Text(text), rest @ ..] = values else {
             return Err(ill_typed());
         };
@@ -167,20 +173,16 @@ impl TextFunction {
             (Self::StartsWith, [Text(prefix)]) => Value::Boolean(text.starts_with(&**prefix)),
             (Self::Join, _) => joined(rest.iter().filter(|part| !part.is_null()), text)?,
             (Self::Matches { ignore_case }, [Text(pattern)]) => {
-                Value::Boolean(Pattern::new(pattern, ignore_case)?.is_match(text))
+                Value::Boolean(compiled(pattern, ignore_case)?.is_match(text))
             }
-            (Self::Extract, [Text(pattern)]) => Pattern::new(pattern, false)?.extract(text)?,
+            (Self::Extract, [Text(pattern)]) => compiled(pattern, false)?.extract(text)?,
             (Self::ReplaceMatches, [Text(pattern), Text(to), Text(flags)]) => {
                 if flags.contains(|flag| !"gi".contains(flag)) {
                     return Err(SqlError::unsupported(format_args!(
                         "regexp_replace with the flags '{flags}'"
                     )));
                 }
-                Pattern::new(pattern, flags.contains('i'))?.replace(
-                    text,
-                    to,
-                    flags.contains('g'),
-                )?
+                compiled(pattern, flags.contains('i'))?.replace(text, to, flags.contains('g'))?
             }
             (Self::OctetLength, []) => Int(text.len() as i64),
             (Self::CodePoint, []) => Int(text

@@ -1,0 +1,11 @@
+# A filter or a top-N on a decimal mean could miss a group
+
+**How it showed.** One tester suspected it from the code, and another reproduced it. Two groups both had the mean 10010.3333333333333333. On three workers, `WHERE mean >= ` that number found only one.
+
+**The cause.** A group is looked at only if one of its parts reaches the threshold, since a mean lies between those of its parts. But a quotient has PostgreSQL's scale, which depends on its operands. Each part had 12 places, and so fell short of the whole's 16.
+
+**The fix.** A [part's mean](../crates/engine/serve/src/protocol/search.rs) is widened by a hair, as that of doubles already was.
+
+**The test.** The last in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+
+**The cost.** Groups whose means agree with the threshold to 13 digits are looked at too, and so is every group whose mean has over 38 digits.
