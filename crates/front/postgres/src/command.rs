@@ -237,12 +237,10 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
             ast::DiscardObject::ALL => Command::DiscardAll,
             _ => Command::NoEffect("DISCARD"),
         },
-        Sql::ShowVariable { variable } => {
-            let words: Vec<_> = variable.iter().map(names::folded).collect();
-            Command::Show(words.join(" "))
-        }
+        Sql::ShowVariable { variable } => Command::Show(shown_name(&variable)),
         Sql::Deallocate { name, .. } => {
-            Command::Deallocate(Some(names::folded(&name)).filter(|name| name != "all"))
+            let is_quoted = name.quote_style.is_some();
+            Command::Deallocate(Some(names::folded(&name)).filter(|it| is_quoted || it != "all"))
         }
         other => {
             let text = other.to_string();
@@ -250,6 +248,16 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
             return Err(SqlError::unsupported(opening.join(" ")));
         }
     })
+}
+
+/// The parser keeps no trace of the dots in a name such as `app.tenant`.
+fn shown_name(words: &[ast::Ident]) -> String {
+    let words: Vec<_> = words.iter().map(names::folded).collect();
+    let is_phrase = matches!(
+        words.first().map(String::as_str),
+        Some("time" | "transaction")
+    );
+    words.join(if is_phrase { " " } else { "." })
 }
 
 fn declare(declared: Vec<ast::Declare>) -> Result<CursorCommand, SqlError> {

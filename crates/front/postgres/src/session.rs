@@ -53,7 +53,12 @@ impl Transaction {
         for mode in modes {
             match mode {
                 TransactionMode::AccessMode(access) => {
-                    self.read_only = *access == TransactionAccessMode::ReadOnly;
+                    let is_read_only = *access == TransactionAccessMode::ReadOnly;
+                    if self.read_only && !is_read_only && self.reading.version().is_some() {
+                        let message = "transaction read-write mode must be set before any query";
+                        return Err(SqlError::new("25001", message));
+                    }
+                    self.read_only = is_read_only;
                 }
                 TransactionMode::IsolationLevel(level) => {
                     self.isolation = level.to_string().to_lowercase();

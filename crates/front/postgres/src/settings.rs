@@ -96,6 +96,19 @@ fn changes_answers(name: &str, value: &str) -> bool {
         }
         "transform_null_equals" | "quote_all_identifiers" => is_one_of(&["off", "false"]),
         "extra_float_digits" => is_one_of(&["1", "2", "3"]),
+        "role" => is_one_of(&["none"]),
+        // Whoever names only schemas that we lack expects other relations than ours.
+        "search_path" => value.split(',').any(|schema| {
+            let known = [
+                "",
+                "default",
+                "public",
+                "skewproof",
+                "pg_catalog",
+                "information_schema",
+            ];
+            known.contains(&schema.trim().trim_matches('"'))
+        }),
         _ => true,
     }
 }

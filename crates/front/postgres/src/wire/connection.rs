@@ -219,6 +219,7 @@ impl Connection {
 
     async fn query(&mut self, sql: &str) -> Result<(), Failure> {
         report::statement_began(&self.registration, report::listed_text(sql));
+        self.named.deallocate(Some(""));
         for command in Command::parse(sql)? {
             let outcome = self.run(command.with(&[])?).await?;
             if let Outcome::Rows(table) | Outcome::Fetched(table) = &outcome {
@@ -282,7 +283,17 @@ impl Connection {
                 copy::table(socket, &table, &format).await?;
                 format!("COPY {}", table.rows.len())
             }
-            Outcome::CopyIn(copy) => format!("COPY {}", copy_in::receive(socket, *copy).await?),
+            Outcome::CopyIn(copy) => {
+                let limit = self.session.settings.statement_timeout();
+                let copying = copy_in::receive(socket, *copy);
+                let rows = tokio::time::timeout(limit.unwrap_or(Duration::MAX), copying).await;
+                let late = |_| {
+                    self.session
+                        .submission
+                        .interrupted(crate::error::timed_out())
+                };
+                format!("COPY {}", rows.map_err(late)??)
+            }
             Outcome::Changes(columns, subscription) => {
                 report::subscribed(&self.registration);
                 return copy::changes(socket, &columns, subscription).await;

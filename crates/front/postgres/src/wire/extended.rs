@@ -75,8 +75,10 @@ impl Named {
     }
 
     pub fn deallocate(&mut self, name: Option<&str>) {
-        self.statements
-            .retain(|known, _| name.is_some_and(|name| name != known));
+        match name {
+            Some(name) => drop(self.statements.remove(name)),
+            None => self.statements.clear(),
+        }
     }
 
     pub fn open_cursor(&mut self, name: String, table: ResultSet) -> Result<(), SqlError> {
@@ -197,6 +199,10 @@ fn admit<T>(
 
 impl Connection {
     pub fn parse(&mut self, name: String, sql: &str, oids: Vec<u32>) -> Result<(), SqlError> {
+        // If this fails, the next Bind must not find the statement before it.
+        if name.is_empty() {
+            self.named.deallocate(Some(""));
+        }
         let (sql, mut oids) = type_lookup::equivalent(sql).unwrap_or((sql, oids));
         let command = parse_one(sql)?;
         let uses = command.parameter_uses();
@@ -366,6 +372,7 @@ impl Connection {
         if let Some(outcome) = self.start(name).await? {
             return self.deliver(outcome).await;
         }
+        self.session.check_not_failed()?;
         let portal = self.named.portal(name)?;
         let Progress::Rows { table, sent, verb } = &mut portal.progress else {
             return Err(SqlError::new("55000", format!("portal \"{name}\" cannot be run")).into());

@@ -2,6 +2,7 @@
 //!
 //! Only whole messages enter the output buffer, and a flush forgets only what it has written. So
 //! a statement may be cancelled at any await and the client still sees well-formed messages.
+//! Likewise, only whole messages leave the input buffer.
 
 use std::io;
 
@@ -41,7 +42,7 @@ impl Socket {
 
     /// The body of a packet that has no tag, as a connection's first ones do not.
     pub async fn greeting(&mut self) -> io::Result<Bytes> {
-        self.body(GREETING_LIMIT_BYTES).await
+        Ok(self.frame(0, GREETING_LIMIT_BYTES).await?.split_off(4))
     }
 
     /// The next message's tag and body.
@@ -55,21 +56,23 @@ impl Socket {
     }
 
     async fn tagged(&mut self, limit: usize) -> io::Result<(u8, Bytes)> {
-        self.fill(1).await?;
-        Ok((self.input.get_u8(), self.body(limit).await?))
+        let mut frame = self.frame(1, limit).await?;
+        Ok((frame.get_u8(), frame.split_off(4)))
     }
 
-    async fn body(&mut self, limit: usize) -> io::Result<Bytes> {
-        self.fill(4).await?;
-        let length = (self.input.get_u32() as usize).wrapping_sub(4);
+    /// A whole message, with its tag and its length.
+    async fn frame(&mut self, tag_bytes: usize, limit: usize) -> io::Result<Bytes> {
+        let header = tag_bytes + 4;
+        self.fill(header).await?;
+        let length = ((&self.input[tag_bytes..]).get_u32() as usize).wrapping_sub(4);
         if length > limit {
             let reason = format!("a message may have at most {limit} bytes");
             self.report("FATAL", &SqlError::new("54000", reason));
             self.flush().await?;
             return Err(io::ErrorKind::InvalidData.into());
         }
-        self.fill(length).await?;
-        Ok(self.input.split_to(length).freeze())
+        self.fill(header + length).await?;
+        Ok(self.input.split_to(header + length).freeze())
     }
 
     async fn fill(&mut self, length: usize) -> io::Result<()> {
