@@ -11,4 +11,4 @@ Deleting the row whatever its version was considered, and would be wrong: when D
 **The tests.** The case `default` and `test_only_a_captured_deletion_that_would_leave_its_row_is_rejected`, in [`test_misread_input.py`](../tests/test_misread_input.py).
 
 **The cost.** A fetch that has such a deletion waits until the one before it is visible, and reads one row for each. It waits while the table cannot be read. A deletion that Debezium repeats after its row has been written again
-is listed in the rejects, though nothing is wrong. Tables with no version column, or with `__source_lsn`, are not affected. No format changes.
+is listed in the rejects, though nothing is wrong. Tables with no version column are not affected. No format changes.

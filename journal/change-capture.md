@@ -21,7 +21,7 @@ Kafka Connect writes a timestamp as an integer and a decimal in base 64. Only th
 ## What Debezium repeats
 
 Debezium delivers at least once. After a crash it writes some events again at new offsets, and no reader can tell them from new ones by their offsets. Applied in order they end at the
-same rows, but a row can go back for a moment. A column `__source_lsn` as the version column prevents that. It is not the default, because it needs deletions to be remembered.
+same rows, but a row can go back for a moment. A column `__source_lsn` as the version column was once recommended against that, but [it lost changes](bug-lsn-order.md).
 
 ## What is refused
 

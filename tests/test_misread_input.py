@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import uuid
 
 import psycopg
@@ -63,6 +64,10 @@ CAPTURED = {
     "deletion": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0}, "after": None}], []),
     "default": ("INT", ", version_column = 'v'", [put(5), {"op": "d", "before": {"id": 1, "v": 0, "status": "new"}, "after": None}], []),
     "milliseconds": ("TIMESTAMP", "", [put(1714557600123)], [("2024-05-01 10:00:00.123",)]),
+    "last-day": ("TIMESTAMP", "", [put(253402300799000)], [("9999-12-31 23:59:59",)]),
+    "large-uuids": ("JSONB", "", [put(["a"]), put(["b68a35a7-17ad-35b3-af2a-ae46edb4545a"], "u")], [('["a"]',)]),
+    "large-array-of-bytes": ("JSONB", "", [put(["AQ=="]), put(["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="], "u")], [('["AQ=="]',)]),
+    "a-column-named-deleted": ("INT", "", [{"op": "c", "after": {"id": 1, "v": 5, "_deleted": True}}], [("5",)]),
     "large-array": ("JSONB", "", [put(["a"]), put(["__debezium_unavailable_value"], "u")], [('["a"]',)]),
     "large-bytes": ("TEXT", "", [put("AQ=="), put("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "u")], [("AQ==",)]),
     "large-hstore": ("JSONB", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a": "b"}',)]),
@@ -81,6 +86,40 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
     is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
     assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
+
+
+DECIMAL_KEY, ENVELOPE = "id DECIMAL(10,0) PRIMARY KEY, v TEXT", "id INT PRIMARY KEY, schema TEXT, payload JSONB"
+WRAPPED = {"schema": {"type": "struct", "fields": []}, "payload": {"schema": "s", "payload": 4}}
+# The columns, the messages as keys and values, the rows as text, and the offsets that are rejected.
+UPSERTS = {
+    "digits": (DECIMAL_KEY, [({"id": "1234"}, {"v": "a"}), ({"id": "1234"}, None)], [], []),
+    "base-64": (DECIMAL_KEY, [({"id": "1234"}, {"op": "c", "after": {"v": "a"}}), ({"id": "1234"}, None)], [], []),
+    "digits-or-base-64": (DECIMAL_KEY, [({"id": "1234"}, None), ({"id": "AQ=="}, None)], [], [0]),
+    "case": (
+        "id INT PRIMARY KEY, ab TEXT",
+        [(1, {"AB": "other", "ab": "mine"}), (2, {"id": 2, "ID": 77, "AB": "x"}), (3, {"AB": "x", "Ab": "y"})],
+        [("1", "mine"), ("2", "x")],
+        [2],
+    ),
+    "envelope": (
+        ENVELOPE,
+        [(1, {"schema": None, "payload": {"a": 1}}), (2, {"schema": "a", "payload": None}), (3, WRAPPED), (3, {"schema": None, "payload": None})],
+        [("1", None, '{"a": 1}'), ("2", "a", None), ("3", "s", "4")],
+        [3],
+    ),
+}
+
+
+@pytest.mark.parametrize("case", UPSERTS)
+def test_a_message_that_could_be_read_in_two_ways(cluster, kafka, case):
+    (columns, messages, rows, rejected), topic = UPSERTS[case], Topic(kafka, partitions=1)
+    for key, value in [*messages, (-1, {"id": -1})]:
+        topic.write([value and json.dumps(value)], key=lambda _: json.dumps(key))
+    table = new_table(cluster, f"({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    cluster.await_rows(f"SELECT count(*) FROM {table} WHERE id = -1", [(1,)])
+    texts = ", ".join(f"{name}::text" for name in re.findall(r"(?:^|, )(\w+)", columns))
+    assert cluster.sql(f"SELECT {texts} FROM {table} WHERE id <> -1 ORDER BY 1") == rows
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected ORDER BY 1", [(offset,) for offset in rejected])
 
 
 def test_a_deletion_is_not_rejected_for_a_value_that_it_does_not_need(cluster, kafka):

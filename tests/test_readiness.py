@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import Cluster, eventually
+from harness import Cluster, eventually, ndjson
 
 
 @pytest.mark.parametrize("node, words", [("log-0", b"control log"), ("router-0", b"no router")])
@@ -28,3 +28,19 @@ def test_a_gateway_is_ready_beside_a_view_that_reads_a_suspended_one(tmp_path):
         cluster.sql("ALTER MATERIALIZED VIEW source SET (memory_limit = '1 B')")
         cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'source'", [("suspended",)])
         eventually(lambda: cluster.request("GET", "/readyz")[0] == 200)
+
+
+def test_a_gateway_stays_ready_while_a_view_resyncs_with_its_source(tmp_path):
+    """See journal/bug-unready-in-a-resync.md."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW above AS SELECT k, count(*) AS n FROM s GROUP BY k")
+        cluster.produce("s", "p", 0, ndjson({"k": k} for k in range(200_000)))
+        cluster.sql("CREATE MATERIALIZED VIEW below AS SELECT k, max(n) FROM above GROUP BY k")
+
+        def has_resynced():
+            assert b"lost cells" not in cluster.request("GET", "/readyz")[1]
+            return cluster.sql("SELECT state FROM skewproof.views WHERE view = 'below'") == [("live",)]
+
+        for policy in "skip", "fail", "skip":
+            cluster.sql(f"ALTER MATERIALIZED VIEW above SET (on_error = '{policy}')")
+            eventually(has_resynced)

@@ -594,6 +594,11 @@ impl Client {
         }
     }
 
+    /// For how long this gateway has seen no new version. Even an idle cluster cuts several a second.
+    pub fn standstill(&self) -> std::time::Duration {
+        lock(&self.0.newest).1.elapsed()
+    }
+
     /// Whether the cluster is taking input and answering for every view, and if not, why.
     pub fn health(&self) -> Result<(), String> {
         let state = self.0.control.state();
@@ -603,12 +608,11 @@ impl Client {
             return Err(damage.to_string());
         }
         let layout = &state.layout;
-        // A view that reads a suspended one is waiting for its owner, and not for the cluster.
+        // A view that reads a suspended one is waiting for its owner, and not for the cluster. One that
+        // resyncs has lost nothing itself.
         let mut views = (layout.named()).filter(|view| layout.suspended_source(view).is_none());
-        let broken =
-            views.find(|view| view.serving().is_some_and(|grid| !layout.is_readable(grid)));
-        // Even an idle cluster cuts several versions a second.
-        let standstill = lock(&self.0.newest).1.elapsed();
+        let broken = views.find(|view| view.serving().is_some_and(|grid| !layout.is_whole(grid)));
+        let standstill = self.standstill();
         // The only router keeps its partitions even if it is stuck.
         let is_undelivered = lock(&self.0.delivered).1.elapsed() > timing::UNDELIVERED_AFTER
             && state.head() >= state.frontier() + MANY_UNDELIVERED_VERSIONS;

@@ -97,6 +97,7 @@ impl Client {
     }
 
     pub(super) async fn check_topic(&self, defined: &Defined) -> Result<(), SqlError> {
+        (defined.stream.iter()).try_for_each(|stream| stream.check_captured_version())?;
         let topic = (defined.stream.as_ref()).and_then(|stream| stream.topic.clone());
         match topic.zip(self.0.topic_check.get()) {
             Some((topic, check)) => check(topic).await,

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(17);
+pub(crate) const MESSAGES: Format = Format(19);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -393,6 +393,10 @@ pub struct NodeReport {
     pub saved: Vec<Saved>,
     /// How many damaged objects of checkpoints it has repaired.
     pub repairs: u64,
+    /// Rises while some read of the checkpoint store keeps failing, long after it began.
+    pub failed_reads: u64,
+    /// The error of the last of those.
+    pub read_error: String,
     /// A worker's counters for each view, in order of id.
     pub views: Vec<ViewWork>,
     /// The layout under which the node last looked at its views.

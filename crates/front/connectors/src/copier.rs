@@ -16,20 +16,20 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use rdkafka::Message as _;
 use rdkafka::consumer::Consumer;
 use skewproof_client::Client;
 use skewproof_input::{Producer, Progress, Records};
 use skewproof_net::{CopyProgress, Copying};
-use skewproof_query::{Catalog, Stream, Topic};
+use skewproof_query::{Catalog, Stream, Topic, Value, View};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::changes::Changes;
+use crate::changes::{Changes, LsnOrder, Preceding};
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
-use crate::deletions::{Deletions, KEYS_IN_A_READ, Versions, versions_of};
+use crate::deletions::{Deletions, KEYS_IN_A_READ, Versions, highest_of, versions_of};
 use crate::describe::{Description, describe};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::{Known, Lookups};
@@ -39,13 +39,15 @@ use crate::stretch::{Message, Stretch, most_messages};
 use crate::topics::BROKER_TIMEOUT;
 use crate::{Share, Topics};
 
-/// Messages are gathered for this long, or until there are this many bytes of them.
+/// Messages are gathered for this long, or until they may take this many bytes once decoded.
 const GATHERING: Duration = Duration::from_millis(50);
-const FULL_BYTES: usize = 4 << 20;
+const FULL_BYTES: usize = 6 << 20;
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the cluster may take to show what it has saved.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A copier whose gateway has seen no new version for this long says that it fails, so that another takes over.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -81,6 +83,7 @@ struct Partition {
     known: Known,
     /// [`Reading::breaks`] at its last message.
     breaks: u64,
+    preceding: Preceding,
 }
 
 type Partitions = BTreeMap<i32, Partition>;
@@ -173,6 +176,7 @@ impl Copier {
     /// Copies, and measures its lag, until it is stopped, the topic changes, or something fails.
     /// It starts `distance` offsets before those that the cluster lacks.
     fn attempt(&self, distance: u64, stop: &Stop) -> Result<Ended> {
+        self.stream.check_captured_version()?;
         let readers = &Readers::connect(&self.topics, &self.topic, &[])?;
         let describe = &|| describe(readers.any().client(), &self.topic.name, BROKER_TIMEOUT);
         let description = describe()?;
@@ -194,13 +198,17 @@ impl Copier {
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
             let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
-                self.report(lag.measure(|| saved.borrow().clone()));
+                self.report(match self.client.standstill() > CUT_OFF_AFTER {
+                    true => Err(anyhow!(
+                        "this gateway learns of no new version from the log"
+                    )),
+                    false => lag.measure(|| saved.borrow().clone()),
+                });
             })?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
-            let is_unchanged = || Ok(describe()? == description && is_in_contact());
+            let is_unchanged = || anyhow::Ok(describe()? == description && is_in_contact());
             let may_save = |partitions: &mut Partitions| {
-                self.check_deletions(description, partitions)?;
-                is_unchanged()
+                Ok(self.check_deletions(description, partitions)? && is_unchanged()?)
             };
             self.copy(reading, lookups, partitions, may_save, saved, stop)
         })
@@ -276,19 +284,35 @@ impl Copier {
         Ok(shown.context("the cluster does not say what it has copied")??)
     }
 
-    /// Rejects each gathered deletion that would lose to its own row.
-    fn check_deletions(&self, topic: Description, partitions: &mut Partitions) -> Result<()> {
+    fn table_view(&self) -> Result<Arc<View>> {
+        let catalog = self.client.catalog();
+        let view = catalog.view(&self.stream.name).filter(|view| {
+            view.streams().any(|it| it.id == self.stream.id) && view.table().is_some()
+        });
+        view.cloned().context("the table is gone")
+    }
+
+    /// The highest version among the rows, if it is an LSN, and otherwise 0.
+    fn highest_lsn(&self) -> Result<u64> {
+        let Some(at) = self.stream.lsn_version() else {
+            return Ok(0);
+        };
+        let selection = highest_of(at, &self.table_view()?);
+        let rows = self.runtime.block_on(self.client.select(&selection))?;
+        Ok(match rows.first().and_then(|row| row.first()) {
+            Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
+            _ => 0,
+        })
+    }
+
+    /// Rejects each gathered change of a doubtful version that would lose to its own row. Returns false
+    /// if that row may be one which another gateway has just copied from the same messages.
+    fn check_deletions(&self, topic: Description, partitions: &mut Partitions) -> Result<bool> {
         let messages = partitions.values_mut().flat_map(|it| it.stretch.messages());
         let Some(deletions) = Deletions::among(messages.collect(), &self.stream)? else {
-            return Ok(());
+            return Ok(true);
         };
-        let catalog = self.client.catalog();
-        let view = catalog
-            .view(&self.stream.name)
-            .filter(|view| {
-                view.streams().any(|it| it.id == self.stream.id) && view.table().is_some()
-            })
-            .context("the table is gone")?;
+        let view = &self.table_view()?;
         let mut versions = Versions::new();
         self.runtime.block_on(self.until_shown(topic))?;
         for keys in deletions.keys().chunks(KEYS_IN_A_READ) {
@@ -297,8 +321,11 @@ impl Copier {
                 versions.extend(row.pop().map(|version| (row, version)));
             }
         }
-        deletions.reject_the_losers(versions);
-        Ok(())
+        if !deletions.reject_the_losers(versions, &self.stream) {
+            return Ok(true);
+        }
+        let saved = self.progress(topic)?;
+        Ok(!(partitions.values()).any(|it| it.stretch.is_overtaken(&saved)))
     }
 
     /// Starts to read before the first offset that the cluster lacks, in each of our partitions.
@@ -311,7 +338,7 @@ impl Copier {
         distance: u64,
     ) -> Result<(Partitions, Reading<'a>)> {
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
-        let mut likely = BTreeMap::new();
+        let (mut likely, highest_lsn) = (BTreeMap::new(), self.highest_lsn()?);
         let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
         for (&partition, offsets) in &held {
             let stretch = Stretch::resume(topic.id, partition, progress, offsets.start)?;
@@ -325,6 +352,10 @@ impl Copier {
                     overlap,
                     known: Known::new(),
                     breaks: 0,
+                    preceding: Preceding {
+                        order: LsnOrder::resume(topic.id, partition, progress, highest_lsn),
+                        deleted_key: None,
+                    },
                 },
             );
         }
@@ -356,23 +387,32 @@ impl Copier {
                 overlap,
                 known,
                 breaks,
+                preceding,
             } = it.context("a message came from another partition")?;
             if std::mem::replace(breaks, reading.breaks()) != *breaks {
                 stretch.history.doubt_previous();
             }
             let (millis, value) = (message.timestamp().to_millis(), message.payload());
             let read = |place| {
-                let read = match &mut changes {
+                let mut read = match &mut changes {
                     None => Message::new(place, millis, value),
-                    Some(changes) => {
-                        Message::of_change(place, millis, (message.key(), value), changes)?
-                    }
+                    Some(changes) => Message::of_change(
+                        place,
+                        millis,
+                        (message.key(), value),
+                        changes,
+                        preceding,
+                    )?,
                 };
-                (room, bytes) = (room - 1, bytes + read.bytes().len());
+                (room, bytes) = (room - 1, bytes + read.weigh(&self.stream));
                 Some(read)
             };
             let source = &mut lookups.of(message.partition(), std::mem::take(known));
-            overlap.meet(!stretch.push(fingerprint, source, read)?.is_new());
+            let is_new = stretch.push(fingerprint, source, read)?.is_new();
+            overlap.meet(!is_new);
+            if let Some(changes) = changes.as_mut().filter(|_| !is_new) {
+                changes.pass_over(message.key(), value, preceding);
+            }
         }
         for (partition, next) in reading.positions()? {
             if let Some(it) = partitions.get_mut(&partition) {
@@ -388,10 +428,9 @@ impl Copier {
     fn save(&self, partitions: &[Vec<Records>], stop: &Stop) -> bool {
         let requests = Vec::from_iter(partitions.iter().filter(|requests| !requests.is_empty()));
         let save = |requests: &&Vec<Records>| self.client.save_together(requests.to_vec());
-        while (self
-            .runtime
-            .block_on(try_join_all(requests.iter().map(save))))
-        .is_err()
+        while (self.runtime)
+            .block_on(try_join_all(requests.iter().map(save)))
+            .is_err()
         {
             if stop.comes_within(PAUSE_AFTER_REFUSAL) {
                 return false;

@@ -4,20 +4,27 @@
 //! the columns' defaults. If one of them is the table's version, the deletion loses to its own row,
 //! and nothing in the event tells it from a sound one. So it is compared with that row. Rejecting a
 //! deletion that would lose changes nothing in the table, whatever else has been saved meanwhile.
+//!
+//! Where the version is an LSN, puts are compared too, until [their versions](crate::changes::LsnOrder)
+//! have passed those of the table's rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use skewproof_http::decode_objects;
-use skewproof_query::{Comparison, Expr, Operator, Row, Selection, Stream, Type, Value, View};
+use skewproof_query::{
+    Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
+};
 
 use crate::stretch::Message;
 
 /// Few enough that each key is looked up, and the table is not scanned.
 pub const KEYS_IN_A_READ: usize = 1024;
 const TOO_OLD: &str = "the deletion's version is lower than its row's, so the row stays; unless the \
-    event is a repeat, give the source table REPLICA IDENTITY FULL, or use __source_lsn as the version column";
+    event is a repeat, give the source table REPLICA IDENTITY FULL";
+const LSN_TOO_LOW: &str = "the change's LSN is not above its row's version, so the row stays; unless \
+    the event is a repeat, have Debezium take a new snapshot into a table without version_column";
 
 /// The version of each key that has a row.
 pub type Versions = BTreeMap<Row, Value>;
@@ -60,17 +67,42 @@ impl<'a> Deletions<'a> {
         Vec::from_iter(BTreeSet::from_iter(doubtful.map(|it| &it.key)))
     }
 
-    /// `versions` must show all that came before these messages.
-    pub fn reject_the_losers(self, mut versions: Versions) {
+    /// `versions` must show all that came before these messages. Returns whether any was rejected.
+    pub fn reject_the_losers(self, mut versions: Versions, stream: &Stream) -> bool {
+        let why = stream.lsn_version().map_or(TOO_OLD, |_| LSN_TOO_LOW);
+        let mut has_rejected = false;
         for change in self.0 {
-            let loses = (versions.get(&change.key)).is_some_and(|it| *it > change.version);
+            // Only a deletion is sure to win at its row's own version.
+            let loses = (versions.get(&change.key)).is_some_and(|it| {
+                *it > change.version || (*it == change.version && !change.is_deletion)
+            });
             match (loses, change.is_deletion) {
-                (true, _) if change.message.has_doubtful_version => change.message.reject(TOO_OLD),
+                (true, _) if change.message.has_doubtful_version => {
+                    change.message.reject(why);
+                    has_rejected = true;
+                }
                 (true, _) => {}
                 (false, true) => drop(versions.remove(&change.key)),
                 (false, false) => drop(versions.insert(change.key, change.version)),
             }
         }
+        has_rejected
+    }
+}
+
+/// Reads the highest value in one column of a table's view.
+pub fn highest_of(at: usize, view: &Arc<View>) -> Selection {
+    let column = Expr::Column(at, view.columns[at].ty);
+    Selection {
+        order: vec![SortKey {
+            expr: column.clone(),
+            descending: true,
+            nulls_first: false,
+        }],
+        limit: Some(1),
+        outputs: vec![column],
+        columns: vec![view.columns[at].clone()],
+        ..Selection::all(view.clone())
     }
 }
 

@@ -12,16 +12,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow::array::RecordBatch;
-use skewproof_http::decode_objects;
+use skewproof_http::{decode_objects, decoded_bytes};
 use skewproof_input::{Producer, Progress, Records, Span, TopicNote, TopicPlace};
 use skewproof_query::{Row, Stream, Value, to_array};
 
 use crate::agreement::Fingerprint;
-use crate::changes::Changes;
+use crate::changes::{Changes, Preceding};
 use crate::history::{History, Source, Verdict, place};
 
-/// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
+const MAX_DECODED_BYTES: usize = 16 << 20;
 const MAX_VALUES: usize = 1 << 18;
 const MAX_MESSAGES: usize = 8192;
 /// How much of a bad record, and of its error, is kept.
@@ -40,8 +41,10 @@ pub struct Message {
     value: Result<Vec<u8>, String>,
     /// The start of the value as the topic has it, if `value` is a table's record made from that.
     original: Option<Vec<u8>>,
-    /// Whether it is a deletion that must be compared with its row.
+    /// Whether it must be compared with its row.
     pub has_doubtful_version: bool,
+    /// What [`crate::changes::LsnOrder`] gave it.
+    lsn_version: Option<u64>,
 }
 
 impl Message {
@@ -60,6 +63,7 @@ impl Message {
             value,
             original: None,
             has_doubtful_version: false,
+            lsn_version: None,
         }
     }
 
@@ -69,10 +73,12 @@ impl Message {
         millis: Option<i64>,
         (key, value): (Option<&[u8]>, Option<&[u8]>),
         changes: &mut Changes,
+        preceding: &mut Preceding,
     ) -> Option<Self> {
-        let message = match changes.record(key, value).transpose()? {
+        let message = match changes.record(key, value, preceding).transpose()? {
             Ok(change) => Self {
                 has_doubtful_version: change.has_doubtful_version,
+                lsn_version: change.lsn_version,
                 ..Self::new(place, millis, Some(&change.json))
             },
             Err(why) => Self {
@@ -87,6 +93,19 @@ impl Message {
             original,
             ..message
         })
+    }
+
+    /// The room that its record takes. One that would take too much is rejected.
+    pub fn weigh(&mut self, stream: &Stream) -> usize {
+        let bytes = decoded_bytes(stream, self.bytes(), MAX_MESSAGE_BYTES);
+        if bytes > MAX_DECODED_BYTES {
+            let start = self.bytes().iter().take(QUOTED_BYTES).copied().collect();
+            self.original.get_or_insert(start);
+            self.reject(&format!(
+                "expected at most {MAX_DECODED_BYTES} bytes once decoded, found {bytes}"
+            ));
+        }
+        bytes
     }
 
     pub fn reject(&mut self, why: &str) {
@@ -171,6 +190,12 @@ impl Stretch {
         self.taken.offset()
     }
 
+    /// Whether the stream has `saved` more of the partition than has been taken from here.
+    pub fn is_overtaken(&self, saved: &[Progress]) -> bool {
+        let position = self.producer(TopicNote::Position);
+        (saved.iter()).any(|it| it.producer == position && it.next_sequence > self.taken.number())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.taken == self.position && self.notices.is_empty() && self.pieces.is_empty()
     }
@@ -219,6 +244,7 @@ impl Stretch {
             value: Err(notice),
             original: None,
             has_doubtful_version: false,
+            lsn_version: None,
         });
         Ok(())
     }
@@ -240,12 +266,14 @@ impl Stretch {
             let (producer, at) = (self.producer(TopicNote::Notices), notice.place.number());
             (sorted.bad).extend(number(rejects, &producer, &batch, &[at], at..at + 1));
         }
+        let highest_version = self.messages().filter_map(|it| it.lsn_version).max();
         for piece in std::mem::take(&mut self.pieces) {
             self.sort(piece, stream, rejects, &mut sorted)?;
         }
         self.taken = self.position;
         let mut notes = self.history.take_notes();
         notes.insert(TopicNote::Position, self.position.number());
+        notes.extend(highest_version.map(|it| (TopicNote::HighestVersion, it)));
         let no_rows = batch_of(stream, &[])?;
         for (note, value) in notes {
             (sorted.good).extend(number(

@@ -25,7 +25,7 @@ use axum::routing::{MethodRouter, get};
 use axum::serve::IncomingStream;
 use axum::{Router, middleware};
 use connections::AxumListener;
-pub use decode::{Decoder, Format, decode_objects};
+pub use decode::{Decoder, Format, decode_objects, decoded_bytes};
 use futures::FutureExt;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;

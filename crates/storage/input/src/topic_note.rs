@@ -50,6 +50,8 @@ pub enum TopicNote {
     Last(Span),
     /// The latest timestamp among the span's copied messages.
     Latest(Span),
+    /// The highest version that a table whose version column is an LSN has given to a message.
+    HighestVersion,
 }
 
 /// Presents all the notes and generations of a partition as the one producer that users know.

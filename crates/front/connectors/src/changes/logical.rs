@@ -109,9 +109,10 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
     }
 }
 
-/// As milliseconds, these reach the year 5138. As microseconds, they lie between 1966 and 1973.
+/// As milliseconds, these reach the first day after the year 9999. As microseconds, they lie between
+/// December 1961 and January 1978.
 fn may_be_millis(time: i64) -> bool {
-    (1..100_000_000_000_000).contains(&time.unsigned_abs())
+    (1..253_402_387_200_000).contains(&time.unsigned_abs())
 }
 
 impl Logical {

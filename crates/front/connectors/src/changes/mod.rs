@@ -10,34 +10,45 @@
 //! becomes one flat JSON object of the table's columns, which is then decoded like a stream's record.
 
 mod logical;
+mod lsn;
 #[cfg(test)]
 mod tests;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde_json::value::RawValue;
-use skewproof_query::{ChangeFormat, DELETED, Stream, Table, Type};
+use skewproof_query::{ChangeFormat, DELETED, SOURCE_PREFIX, Stream, Table, Type};
 
-use self::logical::{LogicalTypes, Schemas};
+use self::logical::{Logical, LogicalTypes, Schemas};
+pub use self::lsn::LsnOrder;
 
-/// A column with this prefix is filled from the event's `source`, as by Debezium's own transform.
-const SOURCE_PREFIX: &str = "__source_";
 /// What Debezium's flattening transform adds to a deleted row.
 const FLATTENED_DELETION: &str = "__deleted";
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
-/// an hstore (as a map, a string of JSON, and that string once it is read), and bytes in base 64.
-const UNAVAILABLE: [&str; 6] = [
+/// an hstore (as a map, a string of JSON, and that string once it is read), bytes in base 64, an array of
+/// those, and an array of UUIDs.
+const UNAVAILABLE: [&str; 8] = [
     r#""__debezium_unavailable_value""#,
     r#"["__debezium_unavailable_value"]"#,
     r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
     r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
     r#"{"__debezium_unavailable_value": "__debezium_unavailable_value"}"#,
     r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
+    r#"["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="]"#,
+    r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#,
 ];
 /// In an array of integers, it sends these bytes.
 const UNAVAILABLE_BYTES: &[u8] = b"__debezium_unavailable_value";
+const TRUNCATED: &str = "the source table was truncated, and its earlier rows stay here; delete \
+    just those, or make the table again from a new snapshot in a new topic";
+const UNCLEAR_TOMBSTONE: &str = "a decimal in the tombstone's key may be digits or base 64; \
+    say format = 'upsert' or format = 'debezium'";
+const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, so it cannot delete from this \
+    table; with format = 'debezium', one that follows its deletion is ignored";
+const LONE_TOMBSTONE: &str = "a tombstone has no version, and the deletion before it was not read, \
+    as after compaction; if its row is still here, delete it";
 
 type Object<'a> = BTreeMap<String, &'a RawValue>;
 
@@ -47,14 +58,26 @@ pub struct Changes {
     format: Option<ChangeFormat>,
     key_schemas: Schemas,
     value_schemas: Schemas,
+    /// For each kind of value that has been met, whether it is a Debezium event.
+    kinds: BTreeSet<bool>,
+}
+
+/// What is kept of one partition's earlier messages.
+#[derive(Default)]
+pub struct Preceding {
+    pub order: LsnOrder,
+    /// The key of the last message, if that was a deletion with a value.
+    pub deleted_key: Option<Vec<u8>>,
 }
 
 /// What a message does to a table.
 pub struct Change {
     /// One flat object of the table's columns.
     pub json: Vec<u8>,
-    /// Whether it is a deletion whose version Debezium may have made up: see [`crate::deletions`].
+    /// Whether it may wrongly lose to its row: see [`crate::deletions`].
     pub has_doubtful_version: bool,
+    /// The version that it was given, if the table's version column is an LSN.
+    pub lsn_version: Option<u64>,
 }
 
 /// The JSON of each of a record's columns, where the message has given it.
@@ -73,7 +96,20 @@ impl Changes {
             format: stream.topic.as_ref()?.format,
             key_schemas: Schemas::default(),
             value_schemas: Schemas::default(),
+            kinds: BTreeSet::new(),
         })
+    }
+
+    /// Takes note of a message that has been copied already, since its tombstone may come next.
+    pub fn pass_over(
+        &mut self,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        preceding: &mut Preceding,
+    ) {
+        let order = std::mem::take(&mut preceding.order);
+        let _copied = self.record(key, value, preceding);
+        preceding.order = order;
     }
 
     /// A message's record, `None` if it changes nothing, or what is wrong with it.
@@ -81,38 +117,60 @@ impl Changes {
         &mut self,
         key: Option<&[u8]>,
         value: Option<&[u8]>,
+        preceding: &mut Preceding,
     ) -> Result<Option<Change>, String> {
         let table = self.stream.table.as_ref().expect("it is a table's stream");
-        let mut record = Record {
-            stream: &self.stream,
-            values: vec![None; self.stream.columns.len()],
-            is_flattened_deletion: false,
+        let Preceding { order, deleted_key } = preceding;
+        let follows_its_deletion = key.is_some() && deleted_key.take().as_deref() == key;
+        let lsn_column = self.stream.lsn_version();
+        let needs_version = table.version.is_some() && lsn_column.is_none();
+        let mut record = Record::new(&self.stream);
+        let is_wrapper = |fields: &Object| match self.format {
+            Some(ChangeFormat::Debezium) => Ok(is_envelope(fields)),
+            _ => wraps_a_row(fields, table),
         };
+        let value = value.map(|value| unwrap(value, is_wrapper));
         let mut is_debezium = self.format != Some(ChangeFormat::Upsert);
-        let is_deletion = match value.map(unwrap).transpose()?.flatten() {
+        let value = value.transpose()?.flatten();
+        if let (None, Some(at)) = (&value, lsn_column) {
+            record.values[at] = Some("null".into());
+        }
+        let is_deletion = match value {
             Some((schema, fields)) => {
                 let types = self.value_schemas.types(schema)?;
                 is_debezium = match self.format {
                     Some(format) => format == ChangeFormat::Debezium,
                     None => is_change_event(&fields),
                 };
-                match is_debezium {
+                self.kinds.insert(is_debezium);
+                let is_deletion = match is_debezium {
                     true => record.fill_from_event(&fields, types)?,
                     false => record.fill_from_upsert(&fields, types)?,
+                };
+                let is_repeated = is_deletion && (is_debezium || table.version.is_some());
+                *deleted_key = key.filter(|_| is_repeated).map(Vec::from);
+                is_deletion
+            }
+            // Debezium's tombstone only repeats the deletion before it, unless compaction has removed that.
+            None if needs_version && self.format == Some(ChangeFormat::Debezium) => {
+                return follows_its_deletion
+                    .then_some(None)
+                    .ok_or(LONE_TOMBSTONE.into());
+            }
+            // Its key need not be the table's.
+            None if follows_its_deletion && !needs_version => return Ok(None),
+            None if needs_version => {
+                return Err(VERSIONLESS_TOMBSTONE.into());
+            }
+            None if self.format.is_some() => true,
+            // A tombstone's key is written as the values around it are.
+            None => {
+                is_debezium = self.kinds.last() != Some(&false);
+                if self.kinds.len() != 1 && key.is_some_and(|key| is_unclear_key(key, table)) {
+                    return Err(UNCLEAR_TOMBSTONE.into());
                 }
+                true
             }
-            // Debezium's tombstone only repeats the deletion before it.
-            None if table.version.is_some() && self.format == Some(ChangeFormat::Debezium) => {
-                return Ok(None);
-            }
-            None if table.version.is_some() => {
-                return Err(
-                    "a tombstone has no version, so it cannot delete from this table; \
-                    with format = 'debezium', tombstones are ignored"
-                        .into(),
-                );
-            }
-            None => true,
         };
         if let Some(key) = key.filter(|_| table.key.iter().any(|&at| record.values[at].is_none())) {
             record.fill_from_key(table, key, &mut self.key_schemas, is_debezium)?;
@@ -122,16 +180,35 @@ impl Changes {
             ignored.for_each(|at| record.values[at] = None);
             record.values[table.deleted_column()] = Some("true".into());
         }
+        if let Some(lsn) = lsn_column.and_then(|at| record.values[at].as_mut()) {
+            let version = order.version(lsn)?;
+            *lsn = version.to_string().into();
+            let json = record.to_json()?;
+            order.advance(version);
+            return Ok(Some(Change {
+                json,
+                has_doubtful_version: order.is_doubtful(version),
+                lsn_version: Some(version),
+            }));
+        }
         let is_captured = is_deletion && (is_debezium || record.is_flattened_deletion);
-        let is_from_the_row = |at: usize| !table.columns[at].name.starts_with(SOURCE_PREFIX);
         Ok(Some(Change {
             json: record.to_json()?,
-            has_doubtful_version: is_captured && table.version.is_some_and(is_from_the_row),
+            has_doubtful_version: is_captured && table.version.is_some(),
+            lsn_version: None,
         }))
     }
 }
 
 impl<'a> Record<'a> {
+    fn new(stream: &'a Stream) -> Self {
+        Self {
+            stream,
+            values: vec![None; stream.columns.len()],
+            is_flattened_deletion: false,
+        }
+    }
+
     /// Returns whether the event is a deletion.
     fn fill_from_event(
         &mut self,
@@ -146,11 +223,16 @@ impl<'a> Record<'a> {
         let (is_deletion, name) = match event.get("op").map(|op| op.get()) {
             Some("\"c\"" | "\"r\"" | "\"u\"") => (false, "after"),
             Some("\"d\"") => (true, "before"),
-            Some("\"t\"") => return Err("the source table was truncated: run TRUNCATE here".into()),
+            Some("\"t\"") => return Err(TRUNCATED.into()),
             _ => return Err("expected a Debezium event whose op is c, r, u or d".into()),
         };
+        // Only the op deletes, even if the source has a column of the name that does so here.
+        let (is_needed, declared) = (
+            needed(self.stream, is_deletion),
+            self.stream.declared_columns().len(),
+        );
         match part(name) {
-            Some(row) => self.fill(&row, types, true, needed(self.stream, is_deletion))?,
+            Some(row) => self.fill(&row, types, true, |at| at < declared && is_needed(at))?,
             None if is_deletion => {}
             None => return Err("expected a Debezium event with a row in \"after\"".into()),
         }
@@ -193,7 +275,7 @@ impl<'a> Record<'a> {
             {
                 bare = wrapper["payload"].get().as_bytes();
             }
-            Some(_) if let Some((schema, fields)) = unwrap(key)? => {
+            Some(_) if let Some((schema, fields)) = unwrap(key, |it| Ok(is_envelope(it)))? => {
                 let types = schemas.types(schema)?;
                 return self.fill(&fields, types, is_debezium, |at| table.key.contains(&at));
             }
@@ -215,7 +297,8 @@ impl<'a> Record<'a> {
         Ok(())
     }
 
-    /// Sets each wanted column that has no value yet to the field of its name.
+    /// Sets each wanted column that has no value yet to the field of its name or, failing that, to the
+    /// one that has its name in lower case.
     fn fill(
         &mut self,
         fields: &Object<'a>,
@@ -225,8 +308,19 @@ impl<'a> Record<'a> {
     ) -> Result<(), String> {
         let columns = &self.stream.columns;
         let position = |name: &str| columns.iter().position(|column| column.name == name);
+        let mut folded = BTreeSet::new();
         for (name, json) in fields {
-            let found = position(name).or_else(|| position(&name.to_lowercase()));
+            let mut found = position(name);
+            if found.is_none() {
+                let lower = name.to_lowercase();
+                found =
+                    position(&lower).filter(|&at| is_wanted(at) && !fields.contains_key(&lower));
+                if found.is_some_and(|at| !folded.insert(at)) {
+                    return Err(format!(
+                        "column \"{lower}\": two fields have its name, in different cases"
+                    ));
+                }
+            }
             let Some(at) = found.filter(|&at| is_wanted(at) && self.values[at].is_none()) else {
                 continue;
             };
@@ -283,19 +377,66 @@ fn is_envelope(fields: &Object) -> bool {
     fields.keys().eq(["payload", "schema"])
 }
 
+/// Whether a value is an envelope, and not a row of a table whose own columns have those names.
+fn wraps_a_row(fields: &Object, table: &Table) -> Result<bool, String> {
+    if !is_envelope(fields) {
+        return Ok(false);
+    }
+    let has = |name: &str| table.columns.iter().any(|column| column.name == name);
+    let [schema, payload] = ["schema", "payload"].map(|name| fields[name].get());
+    if schema != "null" {
+        let is_struct = |it: Object| it.get("type").is_some_and(|ty| ty.get() == "\"struct\"");
+        return Ok(
+            !(has("schema") || has("payload")) || object(schema.as_bytes()).is_some_and(is_struct)
+        );
+    } else if !(has("schema") && has("payload")) {
+        return Ok(true);
+    }
+    let may_be_row =
+        |it: Object| is_change_event(&it) || it.keys().any(|name| has(&name.to_lowercase()));
+    match payload == "null" || object(payload.as_bytes()).is_some_and(may_be_row) {
+        true => Err(
+            "the value may be a row, or an envelope around one; give it a third field, or a schema"
+                .into(),
+        ),
+        false => Ok(false),
+    }
+}
+
+/// Whether a key without a schema has a decimal that reads as one number in digits, and as another in
+/// base 64.
+fn is_unclear_key(key: &[u8], table: &Table) -> bool {
+    let Ok(Some((None, fields))) = unwrap(key, |it| Ok(is_envelope(it))) else {
+        return false;
+    };
+    let is_unclear = |ty: Type, json: &str| {
+        matches!(logical::assumed(ty, json), Some(Logical::Decimal(_)))
+            && json.trim_matches('"').parse::<f64>().is_ok()
+    };
+    let mut columns = table.key.iter().map(|&at| &table.columns[at]);
+    columns.any(|column| {
+        (fields.iter()).any(|(name, json)| {
+            name.eq_ignore_ascii_case(&column.name) && is_unclear(column.ty, json.get())
+        })
+    })
+}
+
 fn is_change_event(fields: &Object) -> bool {
     let has = |name| fields.contains_key(name);
     has("op") && (has("before") || has("after"))
 }
 
 /// The schema, if there is one, and the fields of a key or a value. `None` if it is null.
-fn unwrap(json: &[u8]) -> Result<Option<(Option<&str>, Object<'_>)>, String> {
+fn unwrap(
+    json: &[u8],
+    is_wrapper: impl Fn(&Object) -> Result<bool, String>,
+) -> Result<Option<(Option<&str>, Object<'_>)>, String> {
     let parse = |json| {
         let fields = serde_json::from_slice::<Option<Object>>(json);
         fields.map_err(|_| "expected one whole JSON object".to_owned())
     };
     Ok(match parse(json)? {
-        Some(fields) if is_envelope(&fields) => {
+        Some(fields) if is_wrapper(&fields)? => {
             let schema = Some(fields["schema"].get()).filter(|schema| *schema != "null");
             parse(fields["payload"].get().as_bytes())?.map(|payload| (schema, payload))
         }

@@ -13,7 +13,11 @@ fn read(definition: &str, key: Option<&str>, value: Option<&str>) -> String {
         .unwrap();
     let stream = catalog.stream("t").unwrap();
     let mut changes = Changes::new(stream).unwrap();
-    let record = match changes.record(key.map(str::as_bytes), value.map(str::as_bytes)) {
+    let record = match changes.record(
+        key.map(str::as_bytes),
+        value.map(str::as_bytes),
+        &mut Preceding::default(),
+    ) {
         Ok(Some(change)) => change.json,
         Ok(None) => return "nothing".into(),
         Err(error) => return error,
@@ -69,7 +73,7 @@ fn a_change_event_puts_its_after_or_deletes_its_before() {
     }
     assert_eq!(read(event("d", old, "null")), "1||t");
     assert_eq!(read(event("d", "null", "null")), "9||t");
-    assert!(read(event("t", "null", "null")).contains("truncated"));
+    assert!(read(event("t", "null", "null")).contains("delete just those"));
     let toasted = r#"{"id": 1, "name": "__debezium_unavailable_value"}"#;
     assert!(read(event("u", "null", toasted)).contains("REPLICA IDENTITY FULL"));
 }
@@ -85,9 +89,10 @@ fn a_version_can_come_from_the_events_source() {
     assert_eq!(read(&table(""), None, Some(event)), "1|42|t");
     assert_eq!(
         read(&table(", format = 'debezium'"), Some("1"), None),
-        "nothing"
+        "1|1|t"
     );
-    assert!(read(&table(""), Some("1"), None).contains("no version"));
+    let own = "(id INT PRIMARY KEY, v INT) WITH (kafka_topic = 't', version_column = 'v')";
+    assert!(read(own, Some("1"), None).contains("no version"));
 }
 
 #[test]

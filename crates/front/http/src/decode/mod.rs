@@ -14,7 +14,7 @@ mod table;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use skewproof_input::MAX_RECORDS_BYTES;
@@ -102,6 +102,28 @@ pub fn decode_objects(
     Ok((decode(&good)?, faults))
 }
 
+/// At least the room that an object takes in a batch of [`decode_objects`], if it is a good one.
+/// Padding and exponents can make that far more than its length. Above `roughly`, it is measured.
+pub fn decoded_bytes(stream: &Stream, object: &[u8], roughly: usize) -> usize {
+    // A JSONB gains a space after each separator.
+    let usual = row_width(stream) + object.len() * 3 / 2;
+    let mut types = stream.columns.iter().map(|column| column.ty);
+    let may_have_exponent =
+        |pair: &[u8]| matches!(pair, [b'0'..=b'9' | b'.', b'e' | b'E'] | b"\\u");
+    let may_swell = types.any(|ty| matches!(ty, Type::Numeric | Type::Jsonb))
+        && object.windows(2).any(may_have_exponent);
+    if usual <= roughly && !may_swell {
+        return usual;
+    }
+    let arrays = ndjson::decode_objects(stream, &[object]).unwrap_or_default();
+    let lengths = arrays.iter().filter_map(|it| {
+        let texts = it.as_string_opt::<i32>().map(|it| it.values().len());
+        texts.or_else(|| Some(it.as_binary_opt::<i32>()?.values().len()))
+    });
+    let text_bytes: usize = lengths.sum();
+    object.len().max(row_width(stream) + text_bytes)
+}
+
 fn assemble(
     stream: &Stream,
     schema: SchemaRef,
@@ -158,11 +180,15 @@ fn repeated(name: &str) -> Rejection {
 
 /// The most records that a request may hold. Columns that it leaves out take room too.
 fn max_rows(stream: &Stream) -> usize {
+    MAX_RECORDS_BYTES / row_width(stream).max(1)
+}
+
+fn row_width(stream: &Stream) -> usize {
     let widths = stream.columns.iter().map(|column| match column.ty {
         Type::Char(length) => 4 + usize::from(length),
         ty => ty.arrow().primitive_width().unwrap_or(4),
     });
-    MAX_RECORDS_BYTES / widths.sum::<usize>().max(1)
+    widths.sum()
 }
 
 /// The answer to records that are too large once decoded.

@@ -1,0 +1,33 @@
+"""Messages that are far larger once decoded. See journal/bug-swollen-messages.md."""
+
+import json
+
+import pytest
+
+from harness import eventually
+from test_kafka_topics import Topic
+
+
+def exponents(count):
+    return "[" + ",".join(["1e1999"] * count) + "]"
+
+
+# The columns, a message's fields, how many such messages there are, and how many are rejected.
+BACKLOGS = {
+    "padding": ("c CHAR(8000)", '"c": "x"', 4000, 0),
+    "exponents": ("j JSONB", f'"j": {exponents(400)}', 40, 0),
+    "escapes": ("a NUMERIC, b NUMERIC", '"a": "1\\u00651999", "b": "1\\u00651999"', 7000, 0),
+    "one": (", ".join(f"j{at} JSONB" for at in range(30)), ", ".join(f'"j{at}": {exponents(450)}' for at in range(30)), 1, 1),
+}
+
+
+@pytest.mark.parametrize("name", BACKLOGS)
+def test_a_backlog_that_swells_holds_nothing_back(cluster, kafka, name):
+    columns, fields, count, rejected = BACKLOGS[name]
+    topic = Topic(kafka, 1)
+    topic.write([f'{{"n": 1, {fields}}}'] * count + [json.dumps({"n": 1})])
+    brokers = "" if "--kafka" in cluster.flags else f", kafka_brokers = '{kafka.bootstrap}'"
+    cluster.sql(f"CREATE STREAM {name}_in (n INT, {columns}) WITH (kafka_topic = '{topic.name}'{brokers})")
+    cluster.sql(f"CREATE MATERIALIZED VIEW {name}_count AS SELECT COUNT(*) FROM {name}_in")
+    eventually(lambda: cluster.sql(f"SELECT * FROM {name}_count") == [(count + 1 - rejected,)])
+    assert cluster.sql(f"SELECT COUNT(*) FROM {name}_in_rejected") == [(rejected,)]
