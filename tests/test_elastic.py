@@ -75,3 +75,17 @@ def test_eight_workers_spread_a_hot_job_then_grow_to_sixteen_and_drain_back(tmp_
         assert sum(size > 0 for size, _ in moves) >= 2, moves
         assert all(reason for _, reason in moves)
         assert feed.poll() is None, "the feed ended early"
+
+
+def test_a_drained_worker_is_used_if_no_other_is_left(tmp_path):
+    with Cluster(tmp_path, "--no-restart", workers=2) as cluster:
+        cluster.sql("CREATE STREAM t (k INT); CREATE MATERIALIZED VIEW n AS SELECT count(*) FROM t")
+        cluster.sql("INSERT INTO t VALUES (1)")
+        cluster.sql("SELECT skewproof.drain('worker-0')")
+        state = "SELECT state FROM skewproof.nodes WHERE node = 'worker-0'"
+        cluster.await_rows(state, [("drained",)])
+        cluster.kill("worker-1")
+        cluster.await_rows(state, [("draining",)])
+        cluster.await_rows("SELECT * FROM n", [(1,)])
+        cluster.revive("worker-1")
+        cluster.await_rows(state, [("drained",)])

@@ -70,3 +70,20 @@ def test_a_user_beyond_its_memory_loses_only_its_own_large_view(secured):
     assert view == "large" and 'user "small"' in reason
     for name in ("main", "bobs", "tiny"):
         secured.await_rows(f"SELECT * FROM {name}", [(400_000,)])
+
+
+def test_a_view_that_must_stay_does_not_cost_its_owner_the_others(tmp_path):
+    """See journal/bug-limit-above-critical.md."""
+    credentials = Credentials(tmp_path / "credentials")
+    for name in "ann", "bob":
+        credentials.add_user(name, "--create-views", "--max-view-memory-mib", "4")
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (k BIGINT)")
+        for user, name, columns in ("ann", "large", "k, count(*)"), ("ann", "tiny", "max(k)"), ("bob", "alone", "k, sum(k)"):
+            with cluster.connect(user=user) as owner:
+                owner.execute(f"CREATE MATERIALIZED VIEW {name} AS SELECT {columns} FROM s {'GROUP BY k' * (name != 'tiny')}")
+        cluster.sql("CREATE MATERIALIZED VIEW below WITH (priority = 'critical') AS SELECT count(*) FROM large")
+        cluster.sql("INSERT INTO s SELECT generate_series(1, 400000)")
+        cluster.await_rows("SELECT * FROM below", [(400_000,)])
+        cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'alone'", [("suspended",)])
+        assert cluster.sql("SELECT view FROM skewproof.views WHERE state = 'suspended'") == [("alone",)]

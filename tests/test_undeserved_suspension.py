@@ -108,3 +108,17 @@ def test_small_views_outlive_many_rows_that_none_of_them_selects(trimmed):
     for first in range(100, 1_500_000, 100_000):
         write(trimmed, f"INSERT INTO s SELECT i, i FROM generate_series({first}, {first + 99_999}) i")
     assert read(trimmed, "SELECT * FROM v7") == [(0, 1)]
+
+
+def test_a_view_that_a_critical_one_reads_is_not_suspended_for_its_own_limit(tmp_path):
+    """See journal/bug-limit-above-critical.md."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        for name in "above", "alone":
+            cluster.sql(f"CREATE MATERIALIZED VIEW {name} WITH (memory_limit = '1 MB') AS SELECT k, count(*) FROM s GROUP BY k")
+        cluster.sql("CREATE MATERIALIZED VIEW below WITH (priority = 'critical') AS SELECT count(*) FROM above")
+        cluster.produce("s", "p", 0, ndjson({"k": k} for k in range(100_000)))
+        cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'alone'", [("suspended",)])
+        cluster.produce("s", "p", 100_000, ndjson([{"k": -1}]))
+        cluster.await_rows("SELECT * FROM below", [(100_001,)])
+        assert cluster.sql("SELECT view FROM skewproof.views WHERE state = 'suspended'") == [("alone",)]

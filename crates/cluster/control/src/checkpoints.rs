@@ -75,6 +75,9 @@ pub enum CheckpointChange {
     Archived(Version, Vec<Blob>),
     /// Records a problem with the store as a whole, or with `None` clears it.
     StoreTrouble(Option<String>),
+    /// The store lacks what was written for the archiving that began at this version, so it starts
+    /// again.
+    ArchiveAgain(Version),
 }
 
 impl Checkpoint {
@@ -211,7 +214,7 @@ impl ControlState {
     }
 
     /// Forgets the checkpoints that are no longer needed. A suspended view does not hold back
-    /// trimming, so its checkpoints go when the input after them does.
+    /// trimming unless it awaits workers, so its checkpoints go when the input after them does.
     pub(crate) fn prune_checkpoints(&mut self) {
         let origin = self.retention.origin_version().unwrap_or(0);
         Arc::make_mut(&mut self.checkpoints).prune(|view, version| {
@@ -266,6 +269,10 @@ impl ControlState {
                 }
             }
             CheckpointChange::Verify(version) => checkpoints.verified = version,
+            CheckpointChange::ArchiveAgain(version) => {
+                (self.retention.archiving)
+                    .take_if(|it| it.version == version && it.written.is_none());
+            }
             CheckpointChange::Archived(version, archives) => {
                 self.retention.note_archives(version, archives);
             }

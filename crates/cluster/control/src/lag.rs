@@ -4,13 +4,15 @@
 //! cells. If those outgrow their bound, the view is *detached*: it loses its cells, and is built
 //! again from its checkpoint and the log, which are not trimmed meanwhile. If that does not help,
 //! or if it takes too much memory, it is *suspended*. It then has no cells and holds nothing back,
-//! until it is resumed.
+//! until it is resumed. The exception is a view that is suspended while workers are missing. That one
+//! *awaits workers*: its input is not trimmed, and it is resumed when there may be room again.
 //!
 //! None of this can make an answer wrong. A view with no cells answers no read, and a view gets
 //! cells only from a build, which is exact whenever it starts.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +29,7 @@ pub struct Lag {
     pub detached_at: Option<i64>,
 }
 
-/// A decision about a view that cannot keep up. Each but the last has its reason.
+/// A decision about a view that cannot keep up. Most have their reason.
 #[derive(Serialize, Deserialize)]
 pub enum LagChange {
     /// The view is far behind.
@@ -38,13 +40,68 @@ pub enum LagChange {
     Suspend(String),
     /// The view is up to date again.
     CaughtUp,
+    /// The view is built again, if it awaits workers.
+    Resume,
 }
 
 /// Precedes the limit in the reason for a suspension by `memory_limit`. The log holds such reasons,
 /// and they are read back, so these words must not change.
 const BEFORE_LIMIT: &str = " bytes, but its memory_limit is ";
 
+/// Starts the reason of a view that awaits workers, and is followed by how many there were. These
+/// words must not change either.
+const BEFORE_WORKERS: &str = "it will be resumed once lost workers are made up for (there were ";
+
+/// These come last in the reason of any other view that keeps its input, around a number of seconds.
+const AROUND_KEPT: (&str, &str) = ("; its input is kept for ", " s");
+
+impl Lifecycle {
+    /// For how many microseconds the view keeps the input after its last checkpoint, if it is suspended.
+    pub(crate) fn keeps_input_for(&self) -> Option<i64> {
+        let Self::Suspended(reason) = self else {
+            return None;
+        };
+        let (_, seconds) = reason
+            .strip_suffix(AROUND_KEPT.1)?
+            .rsplit_once(AROUND_KEPT.0)?;
+        seconds.parse::<i64>().ok()?.checked_mul(1_000_000)
+    }
+
+    /// How many workers there were when the view was suspended, if it awaits more.
+    pub fn awaits_more_workers_than(&self) -> Option<usize> {
+        let Self::Suspended(reason) = self else {
+            return None;
+        };
+        let (workers, _) = reason.strip_prefix(BEFORE_WORKERS)?.split_once(')')?;
+        workers.parse().ok()
+    }
+}
+
 impl LagChange {
+    /// Makes a suspension last only until there are more than this many workers. More would not help
+    /// a view that has passed its own limit.
+    #[must_use]
+    pub fn until_more_workers_than(self, workers: usize) -> Self {
+        match self {
+            Self::Suspend(why) if !why.contains(BEFORE_LIMIT) => {
+                Self::Suspend(format!("{BEFORE_WORKERS}{workers}): {why}"))
+            }
+            other => other,
+        }
+    }
+
+    /// Has a view that is suspended keep its input for this long, unless it does so for longer.
+    #[must_use]
+    pub fn keeping_input_for(self, time: Duration) -> Self {
+        let ((before, after), seconds) = (AROUND_KEPT, time.as_secs());
+        match self {
+            Self::Suspend(why) if !why.starts_with(BEFORE_WORKERS) => {
+                Self::Suspend(format!("{why}{before}{seconds}{after}"))
+            }
+            other => other,
+        }
+    }
+
     /// Suspends a view that holds more than its `memory_limit`, unless that limit has been changed
     /// by the time that this is logged.
     pub fn over_limit(held: u64, limit: u64) -> Self {
@@ -58,7 +115,7 @@ fn names_old_limit(reason: &str, view: &Deployment) -> bool {
     let named = reason
         .strip_prefix("it held ")
         .and_then(|rest| rest.split_once(BEFORE_LIMIT));
-    named.is_some_and(|(_, limit)| Some(limit) != current.as_deref())
+    named.is_some_and(|(_, limit)| limit.split(AROUND_KEPT.0).next() != current.as_deref())
 }
 
 /// A view's state, as users see it.
@@ -95,6 +152,12 @@ impl Deployment {
 }
 
 impl Layout {
+    /// Whether the input since `view`'s checkpoints must stay in the log.
+    pub fn holds_input(&self, view: ViewId) -> bool {
+        let awaits_workers = |it: &Deployment| it.lifecycle.awaits_more_workers_than().is_some();
+        self.needs_checkpoints(view) || self.views.get(&view).is_some_and(awaits_workers)
+    }
+
     /// Whether `view` may be suspended to spare the others. That is pointless if it is being read
     /// and there are no others.
     pub fn may_suspend(&self, view: &Deployment) -> bool {
@@ -195,7 +258,11 @@ impl ControlState {
     /// A view may have been dropped, made critical or given another limit since the change was decided.
     pub(crate) fn change_lag(&mut self, view: ViewId, change: LagChange) {
         let deployment = self.layout.views.get(&view);
-        let Some(deployment) = deployment.filter(|it| it.lifecycle.is_active()) else {
+        let applies = |it: &&Deployment| match change {
+            LagChange::Resume => it.lifecycle.awaits_more_workers_than().is_some(),
+            _ => it.lifecycle.is_active(),
+        };
+        let Some(deployment) = deployment.filter(applies) else {
             return;
         };
         let (reason, detached_at) = match change {
@@ -210,6 +277,7 @@ impl ControlState {
                 return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
             }
             LagChange::CaughtUp => return drop(Arc::make_mut(&mut self.lagging).remove(&view)),
+            LagChange::Resume => return self.resume(view),
         };
         let lag = Lag {
             reason,

@@ -225,7 +225,7 @@ impl Retention {
         let next = self.archiving.clone()?;
         let written = next.written.as_ref()?;
         let is_awaited = |view| next.awaited.as_ref().is_none_or(|it| it.contains(&view));
-        if unneeded_through(layout, checkpoints, is_awaited) >= Some(next.point.version) {
+        if self.unneeded_through(layout, checkpoints, cut, is_awaited) >= Some(next.point.version) {
             self.archives = Arc::new(written.clone());
             self.trim_points
                 .retain(|it| it.version > next.point.version);
@@ -249,10 +249,10 @@ impl Retention {
             checkpoints.covers([view].into_iter()).is_none()
                 && checkpoints.trouble(Subject::View(view)).is_none()
         };
-        let (unneeded, grace) = match unneeded_through(layout, checkpoints, |_| true) {
+        let (unneeded, grace) = match self.unneeded_through(layout, checkpoints, cut, |_| true) {
             Some(unneeded) => (unneeded, 0),
             None => (
-                unneeded_through(layout, checkpoints, |view| !is_new(view))?,
+                self.unneeded_through(layout, checkpoints, cut, |view| !is_new(view))?,
                 POINTS_OF_GRACE,
             ),
         };
@@ -295,22 +295,33 @@ impl Retention {
         let is_worth_it = freed_values > 0 && kept_values <= freed_values.max(FEW_VALUES);
         (kept.is_empty() || is_worth_it).then_some(kept)
     }
-}
 
-/// The version up to which neither the routers nor the views for which `counts` holds need the input. A view that
-/// has no checkpoint would have to be rebuilt from the origin.
-fn unneeded_through(
-    layout: &Layout,
-    checkpoints: &Checkpoints,
-    counts: impl Fn(ViewId) -> bool,
-) -> Option<Version> {
-    let builds = layout.builds().filter(|(it, _)| counts(it.view.id));
-    let mut sources = builds.flat_map(|(_, build)| &build.sources);
-    if sources.any(|source| matches!(source, HistorySource::Replay { .. })) {
-        return None;
+    /// The version up to which neither the routers nor the views for which `counts` holds need the input. A view that
+    /// has no checkpoint would have to be rebuilt from the origin.
+    fn unneeded_through(
+        &self,
+        layout: &Layout,
+        checkpoints: &Checkpoints,
+        cut: &Cut,
+        counts: impl Fn(ViewId) -> bool,
+    ) -> Option<Version> {
+        let builds = layout.builds().filter(|(it, _)| counts(it.view.id));
+        let mut sources = builds.flat_map(|(_, build)| &build.sources);
+        if sources.any(|source| matches!(source, HistorySource::Replay { .. })) {
+            return None;
+        }
+        let is_in_grace = |view: ViewId| {
+            let grace = layout.views[&view].lifecycle.keeps_input_for();
+            // An idle cluster takes no checkpoints, so the view's own may be far older than that input.
+            let saved = checkpoints.newest_version(Subject::View(view));
+            let next = self.trim_points.iter().find(|it| Some(it.version) > saved);
+            let age = next.map_or(0, |it| it.age(cut.time_micros));
+            saved.is_some() && grace.is_some_and(|grace| age < grace)
+        };
+        let holds = |view: &ViewId| layout.holds_input(*view) || is_in_grace(*view);
+        let views = layout.views.keys().copied().filter(holds);
+        checkpoints.covers(views.filter(|view| counts(*view)))
     }
-    let views = layout.views.keys().copied();
-    checkpoints.covers(views.filter(|view| layout.needs_checkpoints(*view) && counts(*view)))
 }
 
 #[cfg(test)]

@@ -347,6 +347,10 @@ impl ControlState {
             if let Some(provider) = self.provider(view) {
                 self.resume(provider.view.id);
             }
+            // It may have been suspended while it was leaving a shared view, which still answers for it.
+            if !skewproof_query::is_logged() {
+                self.resume(view);
+            }
         }
         self.review_policies(&before);
         Ok(defined)

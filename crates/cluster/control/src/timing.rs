@@ -104,6 +104,12 @@ pub const BUILD_RETRY_PAUSE: Duration = Duration::from_millis(300);
 pub const MAX_BUILD_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A grid is not reshaped for fewer workers until the lost ones have had this long to return.
 pub const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
+/// A view that is suspended within this time of a worker's loss is not held to blame.
+pub const LOST_WORKERS_MISSED_FOR: Duration = Duration::from_secs(3600);
+/// Rows that a view lacks within this time of a change of routers may have been lost with one.
+pub const LOST_ROUTER_BLAMED_FOR: Duration = Duration::from_secs(30);
+/// A suspended view holds back the trimming of other streams for at most this long.
+pub const SUSPENDED_INPUT_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A worker that took over a lost cell must be overloaded for this long before the grid is
 /// reshaped to relieve it. A checkpoint or a backlog passes sooner.
 pub const OVERLOADED_FOR: Duration = Duration::from_secs(10);
@@ -236,6 +242,10 @@ pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A node that has waited this long for one blob uses the log instead, if the log still can serve.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read of one blob that has neither ended nor failed for this long counts as failing.
+pub const STORE_HUNG_AFTER: Duration = Duration::from_secs(60);
+/// A node that could not read a sound store is passed over for this long. It doubles each time.
+pub const UNREADING_NODE_AVOIDED_FOR: Duration = Duration::from_secs(60);
 /// The first wait before trying the store again. It doubles each time.
 pub const FIRST_STORE_RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// That wait doubles up to this.

@@ -12,11 +12,12 @@ use std::time::Duration;
 
 use skewproof_control::{
     Blob, Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Grid,
-    HistorySource, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, ViewId, WorkerId,
+    HistorySource, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, ViewId,
+    WorkerId,
 };
 use skewproof_hypercube::{CellIndex, Plan, Proposal};
 use skewproof_join::join_graph;
-use skewproof_net::Outcome;
+use skewproof_net::{Outcome, SourceReport};
 use skewproof_query::View;
 
 use crate::liveness::Liveness;
@@ -103,7 +104,10 @@ pub fn conclude(
             }
             Some(Outcome::Impossible(why)) if whole.is_none() => {
                 let why = why.clone();
-                return vec![Change::LoseView { view, why }];
+                return vec![match is_read_by_only_record(state, deployment) {
+                    true => Change::Lag(view, LagChange::Suspend(why)),
+                    false => Change::LoseView { view, why },
+                }];
             }
             Some(Outcome::Failed(why) | Outcome::Impossible(why)) => return vec![abort(why)],
             None | Some(Outcome::AwaitingStore) => {
@@ -119,6 +123,60 @@ pub fn conclude(
         }
     }
     total.map_or(takeovers, |bytes| vec![Change::FinishBuild { view, bytes }])
+}
+
+/// A node that holds up `build` because it lacks the store, and that a new build would do without.
+/// Its source cannot be taken over, since it is alive and may already have filled its own cell in part.
+pub fn reader_to_replace<'a>(
+    state: &'a ControlState,
+    liveness: &Liveness,
+    loads: &CellCounts,
+    build: &'a Build,
+) -> Option<&'a Node> {
+    build
+        .sources
+        .iter()
+        .enumerate()
+        .find_map(|(index, source)| {
+            let (node, is_passed_over) = match source {
+                HistorySource::Checkpoint { worker, .. } => (
+                    &state.layout.workers.get(worker)?.node,
+                    !loads.is_usable(*worker),
+                ),
+                HistorySource::Replay {
+                    router, partition, ..
+                } => {
+                    let successor = state.layout.assignment.get(*partition as usize)?.as_ref()?;
+                    (router, successor != router)
+                }
+                HistorySource::Cell(_) | HistorySource::Views { .. } => return None,
+            };
+            let is_delivered = |it: &SourceReport| {
+                (it.grid, it.source) == (build.grid.id, index)
+                    && matches!(it.outcome, Outcome::Delivered { .. })
+            };
+            (is_passed_over
+                && liveness.lacks_store(node)
+                && !liveness.report(node)?.sources.iter().any(is_delivered))
+            .then_some(node)
+        })
+}
+
+/// Whether a view that could not be built again reads `source`, which is being resumed. If that failed
+/// instead, its readers would lose their cells and checkpoints, although a later attempt may succeed.
+fn is_read_by_only_record(state: &ControlState, source: &Deployment) -> bool {
+    let is_only_record = |it: &&Deployment| {
+        state
+            .checkpoints
+            .newest(Subject::View(it.view.id))
+            .is_some()
+            && it.view.logged_streams().next().is_some()
+            && !state.can_replay(&it.view)
+    };
+    let readers = state.layout.dependents().filter(is_only_record);
+    let mut read = readers.flat_map(|it| state.layout.all_sources(it));
+    let is_resumed = source.serving().is_none() && !state.lagging.contains_key(&source.view.id);
+    is_resumed && !source.is_never_suspended() && read.any(|it| it.view.id == source.view.id)
 }
 
 /// Whether a build that is waiting for the store should replay the whole log instead. That discards

@@ -10,7 +10,7 @@ use skewproof_control::{
     HistorySource, Node, Subject, Version, ViewCheckpoint, ViewId, timing,
 };
 
-use crate::janitor::Findings;
+use crate::janitor::{Archived, Findings};
 use crate::liveness::Liveness;
 
 /// After this many attempts in a row have been given up, the next is spared where possible.
@@ -30,6 +30,8 @@ pub struct CheckpointSchedule {
     /// The janitor's findings that have not been logged yet, and the error from its last pass.
     findings: Vec<CheckpointChange>,
     store_trouble: Option<String>,
+    /// What the routers have archived. It is logged only once the janitor has found it in the store.
+    pub archived: Option<Archived>,
 }
 
 impl CheckpointSchedule {
@@ -97,13 +99,14 @@ impl CheckpointSchedule {
         }
         let archived = conclude_archiving(state, liveness);
         let not_archived = archived.as_ref().and_then(|it| it.as_ref().err()).cloned();
-        changes.extend(archived.and_then(Result::ok));
+        self.archived = archived.and_then(Result::ok);
         changes.append(&mut self.findings);
         let limit = interval + timing::SLOW_CHECKPOINT;
         let slow = || format!("a checkpoint has been running for more than {limit:?}");
-        let trouble =
-            (self.store_trouble.clone().or(not_archived)).or((running_for > limit).then(slow));
-        if trouble.is_some() != state.checkpoints.store_trouble.is_some() {
+        let unread = || (liveness.store_access).trouble(liveness.now, |it| !liveness.is_dead(it));
+        let trouble = (self.store_trouble.clone().or(not_archived).or_else(unread))
+            .or((running_for > limit).then(slow));
+        if trouble != state.checkpoints.store_trouble {
             changes.push(CheckpointChange::StoreTrouble(trouble));
         }
         changes
@@ -227,7 +230,7 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
 fn conclude_archiving(
     state: &ControlState,
     liveness: &Liveness,
-) -> Option<Result<CheckpointChange, String>> {
+) -> Option<Result<Archived, String>> {
     let task = (state.retention.archiving.as_ref()).filter(|task| task.written.is_none())?;
     let outcome = |(partition, router): (u32, &Option<Node>)| {
         let mut saved = liveness.report(router.as_ref()?)?.saved.iter();
@@ -248,7 +251,7 @@ fn conclude_archiving(
         written.clear();
     }
     let archives = written.into_iter().map(|(index, _)| index).collect();
-    Some(Ok(CheckpointChange::Archived(task.version, archives)))
+    Some(Ok((task.version, archives)))
 }
 
 #[cfg(test)]

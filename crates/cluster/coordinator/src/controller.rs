@@ -10,6 +10,7 @@
 //! from the old cells, which would each open a connection to every other worker to send a few
 //! rows. No input waits for any of this, so it holds up no other view.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skewproof_control::{
@@ -46,6 +47,8 @@ pub struct Review<'a> {
     pub policy: &'a Policy,
     pub stability: Stability,
     pub suspects: Suspects,
+    /// How many workers may be given cells of some view.
+    pub workers: usize,
     /// Each controller adds the cells that it places, so that the next one sees them.
     pub loads: CellCounts,
 }
@@ -63,6 +66,8 @@ pub struct ViewController {
     deferred: Option<Proposal>,
     /// When the view last had no build.
     idle_at: Duration,
+    /// How many workers there were when this controller last started a build.
+    placed_among: usize,
     gauges: Gauges,
     pub stored: StoredSamples,
     laggards: Laggards,
@@ -83,6 +88,7 @@ impl ViewController {
             retry_pause: Duration::ZERO,
             deferred: None,
             idle_at: Duration::ZERO,
+            placed_among: 0,
             gauges: Gauges::default(),
             stored: StoredSamples::default(),
             laggards: Laggards::default(),
@@ -98,17 +104,29 @@ impl ViewController {
 
     /// The changes that take the view on from the state that it is in.
     pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
+        let changes = self.step(review, deployment);
+        if (changes.iter()).any(|it| matches!(it, Change::StartBuild { .. })) {
+            self.placed_among = review.workers;
+        }
+        changes
+    }
+
+    fn step(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
         if let Some(grid) = deployment.serving().or(deployment.all_grids().next()) {
             self.stored.note_grid(grid);
         }
         let serving = deployment.serving().map(|grid| grid.id);
         self.overflows.note_serving(serving, review.liveness.now);
+        let first = deployment.lifecycle.build().filter(|_| serving.is_none());
+        (self.overflows).note_workers(review.workers, first.map(|build| build.grid.id));
         let dropped = (self.laggards).review(review.state, review.liveness, deployment);
         if !dropped.is_empty() {
             return dropped;
         }
         let replicas = deployment.options.replicas;
-        (review.loads).prepare_for(replicas, self.laggards.recent(&review.state.layout));
+        let (layout, liveness) = (&review.state.layout, review.liveness);
+        let without_store = (liveness.store_access).shut_out_workers(layout, liveness.now);
+        (review.loads).prepare_for(replicas, self.laggards.recent(layout), without_store);
         let may_build = review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
             && review.loads.workers() > 0
             && review.liveness.now >= self.next_build;
@@ -119,13 +137,16 @@ impl ViewController {
             }
             (Lifecycle::Backfilling(build), _) => (self.end_build(review, deployment, build))
                 .or_else(|| self.restart_backfill(review, build))
+                .or_else(|| self.spread_build(review, build))
                 .unwrap_or_default(),
             (Lifecycle::Migrating(build), _) => (self.defer_large_repartition(review, build))
                 .or_else(|| self.end_build(review, deployment, build))
+                .or_else(|| self.spread_build(review, build))
                 .unwrap_or_default(),
             (Lifecycle::Recovering(build), Some(grid)) => (self
                 .end_build(review, deployment, build))
             .or_else(|| self.widen_recovery(review, grid, build))
+            .or_else(|| self.spread_build(review, build))
             .unwrap_or_default(),
             (
                 Lifecycle::Created
@@ -313,6 +334,19 @@ impl ViewController {
         Some(vec![self.abort("more workers are silent"), start])
     }
 
+    /// Gives up a build that has overfilled the few workers that there were, if more have come. It may
+    /// have paused there for good. The next one is placed on them all.
+    fn spread_build(&self, review: &Review<'_>, build: &Build) -> Option<Vec<Change>> {
+        let is_cramped = review.state.backpressure.contains_key(&self.view)
+            && review.stability.since_admission >= timing::STABLE_BEFORE_PLANNING;
+        if !is_cramped {
+            return None;
+        }
+        let used = BTreeSet::from_iter(build.grid.cells.iter().map(|cell| cell.worker)).len();
+        (review.workers > used.max(self.placed_among))
+            .then(|| vec![self.abort("its workers are full, and more have come")])
+    }
+
     /// Gives up a migration if some cell would hold up a version for too long to add the rows that
     /// it gains. The plan is kept for the next build, which replaces every cell.
     fn defer_large_repartition(
@@ -343,7 +377,12 @@ impl ViewController {
         let Review {
             state, liveness, ..
         } = review;
-        let ending = builds::conclude(state, liveness, &review.suspects, deployment, build);
+        let mut ending = builds::conclude(state, liveness, &review.suspects, deployment, build);
+        if ending.is_empty()
+            && let Some(reader) = builds::reader_to_replace(state, liveness, &review.loads, build)
+        {
+            ending.push(self.abort(&format!("{} cannot read the checkpoint store", reader.name)));
+        }
         match ending.last()? {
             Change::FinishBuild { .. } => {
                 self.retry_pause = Duration::ZERO;

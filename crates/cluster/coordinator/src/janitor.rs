@@ -44,6 +44,9 @@ const SCRUB_BYTES: u64 = 8 << 20;
 const MIN_BYTES_COUNTED: u64 = 128 << 10;
 const READS_AT_ONCE: usize = 16;
 
+/// The version at which an archiving began, and the indexes that the routers have written for it.
+pub type Archived = (Version, Vec<Blob>);
+
 /// The outcome of one pass.
 #[derive(Default)]
 pub struct Findings {
@@ -88,11 +91,15 @@ impl Janitor {
         }
     }
 
-    pub async fn pass(mut self, state: Arc<ControlState>) -> (Self, Findings) {
+    pub async fn pass(
+        mut self,
+        state: Arc<ControlState>,
+        archived: Option<Archived>,
+    ) -> (Self, Findings) {
         let mut findings = Findings::default();
         self.strangers.begin_pass(state.head());
         self.reservations.begin_pass(state.head());
-        if let Err(error) = self.tend(&state, &mut findings).await {
+        if let Err(error) = self.tend(&state, archived, &mut findings).await {
             findings.trouble = Some(error.to_string());
         }
         self.blobs.report_repairs();
@@ -102,6 +109,7 @@ impl Janitor {
     async fn tend(
         &mut self,
         state: &ControlState,
+        archived: Option<Archived>,
         found: &mut Findings,
     ) -> Result<(), Unavailable> {
         let store = self.blobs.store();
@@ -118,7 +126,12 @@ impl Janitor {
         faults.extend((scrubbed.into_iter()).filter_map(|(blob, end)| Some((blob, end.err()?))));
 
         let is_newest_whole = judge(state, (&listing, marked), &uses, &faults, found);
-        if marked.is_none() && is_newest_whole {
+        // A marker makes a loss of whatever is missing. That may still be in the original of a copy,
+        // or on a disk that is not mounted. Views can be saved again, but archives cannot.
+        if marked.is_none()
+            && is_newest_whole
+            && (faults.is_empty() || !(marker::may_archive(state) || store.is_copy().await?))
+        {
             store.mark(marker::newest_version(state)).await?;
         }
         let newest = state.checkpoints.newest_version(Subject::Partitions);
@@ -128,6 +141,9 @@ impl Janitor {
             found
                 .changes
                 .extend(unverified.map(CheckpointChange::Verify));
+        }
+        if let Some(archived) = archived.filter(|_| marked.is_some() && found.trouble.is_none()) {
+            (found.changes).push(check_archives(&store, &listing, &uses, archived).await?);
         }
         if knows_all_uses {
             let views = (state.checkpoints.all().iter()).flat_map(|it| it.views.values());
@@ -170,12 +186,13 @@ impl Janitor {
         faults
     }
 
-    /// The same for the indexes of archives. One that is beyond repair is known to need nothing.
+    /// The same for the indexes of archives. One that is beyond repair needs nothing, but it is read
+    /// again in each pass, since the store may then be another.
     async fn read_archives(&mut self, store: &Store, state: &ControlState) -> Vec<(Blob, Error)> {
         let next =
             (state.retention.archiving.iter()).flat_map(|task| task.written.iter().flatten());
         let mut wanted = BTreeSet::from_iter(state.retention.archives.iter().chain(next).copied());
-        self.archives.retain(|blob, _| wanted.remove(blob));
+        (self.archives).retain(|blob, segments| !segments.is_empty() && wanted.remove(blob));
         let mut faults = Vec::new();
         for blob in wanted {
             match store.get::<Archive>(blob).await {
@@ -232,6 +249,29 @@ impl Janitor {
     }
 }
 
+/// Has an archiving logged if the store has all that it added. A router may have written to a disk that
+/// was not mounted, and the input is trimmed as soon as it is logged.
+async fn check_archives(
+    store: &Store,
+    listing: &Listing,
+    uses: &Uses,
+    (version, indexes): Archived,
+) -> Result<CheckpointChange, Unavailable> {
+    let has = |blob: Blob| uses.contains_key(&blob) || listing.has(blob);
+    for &index in indexes.iter().filter(|index| !uses.contains_key(index)) {
+        let is_whole = has(index)
+            && match store.get::<Archive>(index).await {
+                Ok(archive) => archive.blobs().all(has),
+                Err(Error::Damaged(_)) => false,
+                Err(Error::Unavailable(why)) => return Err(why),
+            };
+        if !is_whole {
+            return Ok(CheckpointChange::ArchiveAgain(version));
+        }
+    }
+    Ok(CheckpointChange::Archived(version, indexes))
+}
+
 /// Brings the store's marker up to date if it may be, and returns the version that it then has.
 async fn renew_marker(store: &Store, state: &ControlState, listing: &Listing) -> Option<Version> {
     let marked = store.marked().await.ok()??;
@@ -254,8 +294,12 @@ fn judge(
     let checkpoints = &state.checkpoints;
     let (mut changes, mut is_newest_whole) = (BTreeMap::new(), true);
     for (blob, fault) in faults {
-        if uses.get(blob).is_some_and(Vec::is_empty) {
-            tracing::warn!("a part of the input's archive cannot be read: {fault}");
+        if uses.get(blob).is_none_or(Vec::is_empty) {
+            let why = format!("a part of the input's archive cannot be read: {fault}");
+            tracing::warn!("{why}");
+            if let Error::Unavailable(_) = fault {
+                found.trouble = Some(why);
+            }
         }
         for &(subject, version) in uses.get(blob).into_iter().flatten() {
             let is_newest = checkpoints.newest_version(subject) == Some(version);

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Cut, Deployment, LagChange, Role, Version, ViewId, first_to_suspend,
-    timing,
+    Change, ControlState, Cut, Deployment, LagChange, Role, Version, ViewId, ViewState,
+    first_to_suspend, timing,
 };
 use skewproof_net::{Setback, ViewStatus};
 
@@ -14,6 +14,7 @@ use crate::Policy;
 use crate::excuses::Excuses;
 use crate::liveness::Liveness;
 use crate::overflows::Remedy;
+use crate::shortage::Shortage;
 use crate::stuck_sharing::{self, StuckSharing};
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
@@ -40,6 +41,10 @@ struct Reported<'a> {
     deferred: Option<Version>,
     /// Whether the cause of its backlog may be a large statement, and not the view itself.
     is_excused: bool,
+    /// Whether a partition has lately changed routers, which would explain rows that are lost.
+    has_new_router: bool,
+    /// Whether a view that it reads has lately held it up.
+    has_had_to_wait: bool,
     /// What becomes of it, if it has overfilled a worker.
     remedy: Remedy,
 }
@@ -149,6 +154,9 @@ pub struct LagMonitor {
     /// The views that were excused at the last review.
     excused: BTreeSet<ViewId>,
     stuck_sharing: StuckSharing,
+    shortage: Shortage,
+    /// When each of these views was last slow enough to hold up its readers.
+    slow_at: BTreeMap<ViewId, Duration>,
 }
 
 /// Whether versions are reaching the workers.
@@ -195,7 +203,7 @@ impl LagMonitor {
             return Vec::new();
         }
         self.next_review = liveness.now + timing::LAG_REVIEW_INTERVAL;
-        let (mut changes, mut scarce) = (Vec::new(), Vec::new());
+        let (mut changes, mut scarce) = (self.shortage.review(state, liveness), Vec::new());
         let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
         let overdue = std::mem::take(&mut self.overdue);
         let chances = std::mem::take(&mut self.chances);
@@ -204,9 +212,12 @@ impl LagMonitor {
         (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
         self.stuck_sharing.review(state, liveness);
         self.excused.clear();
+        (self.slow_at).retain(|_, at| liveness.now < *at + timing::LAGGING_AFTER);
         let views = state.layout.views.values().zip(gather(state, liveness));
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
+            reported.has_new_router = self.shortage.has_new_router(liveness.now);
+            reported.has_had_to_wait = self.has_had_to_wait(state, view, &reported, liveness.now);
             self.excused.extend(reported.is_excused.then_some(id));
             if !reported.is_excused
                 && self.stuck_sharing.should_give_up(state, view)
@@ -250,7 +261,7 @@ impl LagMonitor {
             }
             changes.extend(
                 judge(state, policy, view, &reported, (has_lost_rows, is_overdue))
-                    .map(|it| Change::Lag(id, it)),
+                    .map(|it| Change::Lag(id, self.shortage.soften(state, view, it))),
             );
             // A first build that starts again is not behind, and must not have its streams' input refused.
             let is_first_build = view.serving().is_none() && !state.lagging.contains_key(&id);
@@ -263,14 +274,43 @@ impl LagMonitor {
             }
         }
         changes.extend(over_quota(state, &sizes));
-        if liveness.now >= self.next_release
-            && let Some(view) = first_to_suspend(&scarce, WORTH_SUSPENDING_BYTES)
-        {
-            self.next_release = liveness.now + timing::MEMORY_RELEASE_TIME;
-            let why = "it is large, and its workers' machines have almost no memory left";
-            changes.push(Change::Lag(view, LagChange::Suspend(why.into())));
-        }
+        changes.extend(self.release(state, &scarce, liveness.now));
         changes
+    }
+
+    /// Suspends one of these views, each with what it holds on machines that are short of memory.
+    fn release(
+        &mut self,
+        state: &ControlState,
+        scarce: &[(ViewId, u64)],
+        now: Duration,
+    ) -> Option<Change> {
+        let view = first_to_suspend(scarce, WORTH_SUSPENDING_BYTES)
+            .filter(|_| now >= self.next_release)?;
+        self.next_release = now + timing::MEMORY_RELEASE_TIME;
+        let why = "it is large, and its workers' machines have almost no memory left";
+        let change = LagChange::Suspend(why.into());
+        let change = (self.shortage).soften(state, &state.layout.views[&view], change);
+        Some(Change::Lag(view, change))
+    }
+
+    /// Whether a source of `view` has lately been slow, which need not have been logged yet. A suspended
+    /// one holds up nothing. It must be asked about each view after its sources.
+    fn has_had_to_wait(
+        &mut self,
+        state: &ControlState,
+        view: &Deployment,
+        reported: &Reported,
+        now: Duration,
+    ) -> bool {
+        let is_late = state.view_state(view).0 != ViewState::Live
+            && state.layout.suspended_source(view).is_none();
+        if is_late || reported.waited.0 > timing::CAUGHT_UP_WITHIN {
+            self.slow_at.insert(view.view.id, now);
+        }
+        let sources = state.layout.all_sources(view).into_iter();
+        let mut times = sources.filter_map(|it| self.slow_at.get(&it.view.id));
+        times.any(|at| now < *at + timing::LAGGING_AFTER)
     }
 
     /// What must be logged with `cut`, so that it suspends no view that a large statement holds up.
@@ -290,6 +330,11 @@ impl LagMonitor {
     }
 }
 
+/// Whether `view` may be suspended for its own limit, or for its owner's.
+fn is_limited(state: &ControlState, view: &Deployment) -> bool {
+    !view.is_never_suspended() && !state.layout.is_urgent(view)
+}
+
 /// Suspends one view of each user whose views hold more than its quota, given the size of each
 /// deployment. A shared view's size is divided among its views, and it is never the one to go.
 fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
@@ -304,8 +349,12 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
             && let Some(bytes) = sizes.get(&deployment.view.id)
         {
             let (total, own) = users.entry((&owner.name, owner.max_bytes)).or_default();
+            // Suspending the others could not make up for a view that must stay.
+            if !is_limited(state, deployment) {
+                continue;
+            }
             *total = total.saturating_add(bytes / readers[&provider(view.id)]);
-            if deployment.view.id == view.id && !deployment.is_never_suspended() {
+            if deployment.view.id == view.id {
                 own.push((view.id, *bytes));
             }
         }
@@ -358,9 +407,9 @@ fn judge(
 ) -> Option<LagChange> {
     let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
     let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
-    let is_to_blame = was_detached && !reported.is_excused;
+    let is_to_blame = was_detached && !reported.is_excused && !reported.has_had_to_wait;
     let may_suspend = || state.layout.may_suspend(view);
-    let memory_limit = (view.options.memory_limit).filter(|_| !view.is_never_suspended());
+    let memory_limit = (view.options.memory_limit).filter(|_| is_limited(state, view));
     if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
         return Some(LagChange::over_limit(reported.limited_bytes, limit));
     }
@@ -383,7 +432,7 @@ fn judge(
             format!("its work met an internal error on {node}, whose log has the details"),
             was_detached,
         )),
-        None => has_lost_rows.then(|| (lost.into(), is_to_blame)),
+        None => has_lost_rows.then(|| (lost.into(), is_to_blame && !reported.has_new_router)),
     };
     if let Some((why, is_final)) = setback {
         return Some(match is_final && may_suspend() {
@@ -400,14 +449,19 @@ fn judge(
         format!("it cannot keep up: its input has waited more than {seconds} s on {place}")
     };
     if is_overdue && may_suspend() && state.late_source(view).is_none() {
-        Some(LagChange::Suspend(behind(patience(
-            state, policy, view, reported,
-        ))))
+        let why = behind(patience(state, policy, view, reported));
+        // A source's old versions cost more the older they are, so starting from its newest may help.
+        Some(match view.view.reads_views() && !was_detached {
+            true => LagChange::Detach(why),
+            false => LagChange::Suspend(why),
+        })
     } else if lag.is_none() {
         (waited > timing::LAGGING_AFTER).then(|| LagChange::Behind(behind(timing::LAGGING_AFTER)))
     } else {
-        let is_rebuilt =
-            view.serving().is_some_and(|grid| !grid.is_interrupted()) && reported.version.is_some();
+        // Below a suspended view, a grid stays interrupted however well it keeps up with the rest.
+        let cannot_resync = state.layout.suspended_source(view).is_some();
+        let is_rebuilt = (view.serving()).is_some_and(|it| cannot_resync || !it.is_interrupted())
+            && reported.version.is_some();
         (waited < timing::CAUGHT_UP_WITHIN && (is_rebuilt || !was_detached))
             .then_some(LagChange::CaughtUp)
     }

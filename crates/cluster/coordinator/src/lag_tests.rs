@@ -51,7 +51,14 @@ fn cluster() -> ControlState {
 /// The fate of a view whose next version has long been waiting. `heard` says, for each review,
 /// whether the worker awaits the rows of version 1, and the oldest version that the router owes it.
 fn fate(was_detached: bool, heard: impl Fn(u64) -> (bool, Option<Version>)) -> &'static str {
-    let mut state = cluster();
+    fate_in(cluster(), was_detached, heard)
+}
+
+fn fate_in(
+    mut state: ControlState,
+    was_detached: bool,
+    heard: impl Fn(u64) -> (bool, Option<Version>),
+) -> &'static str {
     let view = state.catalog.view("v").expect("it was defined").id;
     if was_detached {
         let lag = Lag {
@@ -109,6 +116,13 @@ fn a_view_whose_rows_were_lost_is_rebuilt_once_before_it_is_suspended() {
     assert_eq!(fate(false, |_| (true, None)), "rebuilt");
     assert_eq!(fate(false, |_| (true, Some(2))), "rebuilt");
     assert_eq!(fate(true, |_| (true, None)), "suspended");
+}
+
+#[test]
+fn rows_that_were_lost_with_a_router_never_suspend_a_view() {
+    let mut state = cluster();
+    Arc::make_mut(&mut state.layout).assignment = vec![Some(node(Role::Router))];
+    assert_eq!(fate_in(state, true, |_| (true, None)), "rebuilt");
 }
 
 #[test]

@@ -37,8 +37,10 @@ mod placement;
 mod reservations;
 mod reshape_delay;
 mod room;
+mod shortage;
 mod snapshots;
 mod starvation;
+mod store_access;
 mod stored;
 mod stuck_sharing;
 mod suspects;
@@ -172,7 +174,7 @@ struct Coordinator {
     janitor: Option<Janitor>,
     writers: Writers,
     /// When the janitor's last pass began, and the newest checkpoint at that time.
-    last_pass: Option<(Duration, Option<Version>)>,
+    last_pass: Option<(Duration, [Option<Version>; 2])>,
     next_link_tests: Duration,
     /// Until when to wait for the last entry to be read back.
     awaiting: Option<Duration>,
@@ -212,7 +214,7 @@ impl Coordinator {
                 ended = &mut self.jobs => {
                     if let Some((janitor, findings)) = ended {
                         self.janitor = Some(janitor);
-                        self.decider.schedule.note_findings(findings);
+                        self.note_findings(findings);
                     }
                 }
                 () = &mut wake => {}
@@ -417,18 +419,27 @@ impl Coordinator {
         }
     }
 
-    /// Has the janitor make a pass after each checkpoint, and at intervals.
+    /// Has the janitor make a pass after each checkpoint and each archiving, and at intervals.
     fn tend_store(&mut self) {
         let (state, now) = (&self.decider.state, self.decider.liveness.now);
+        let archived = &self.decider.schedule.archived;
         let newest = state.checkpoints.newest_version(Subject::Partitions);
+        let newest = [newest, archived.as_ref().map(|(version, _)| *version)];
         let is_due = (self.last_pass)
             .is_none_or(|(at, seen)| seen != newest || now >= at + timing::STORE_SWEEP_INTERVAL);
         let may_act = self.decider.term().is_some() && state.halted.is_none();
         if let Some(janitor) = self.janitor.take_if(|_| is_due && may_act) {
             self.last_pass = Some((now, newest));
-            let pass = janitor.pass(state.clone());
+            let pass = janitor.pass(state.clone(), archived.clone());
             self.jobs.start(Job::TendStore, async { Some(pass.await) });
         }
+    }
+
+    fn note_findings(&mut self, findings: Findings) {
+        let (began, _) = self.last_pass.unwrap_or_default();
+        let liveness = &mut self.decider.liveness;
+        (liveness.store_access).note_pass(began, liveness.now, findings.trouble.is_none());
+        self.decider.schedule.note_findings(findings);
     }
 
     /// Trims the input that `state`, which has been read back, no longer needs.

@@ -30,11 +30,13 @@ use skewproof_net::{Heartbeat, NodeReport, Usage};
 
 use crate::links::Links;
 use crate::starvation::Starvation;
+use crate::store_access::StoreAccess;
 
 #[derive(Default)]
 pub struct Liveness {
     pub now: Duration,
     pub links: Links,
+    pub store_access: StoreAccess,
     heard: BTreeMap<Node, Heard>,
     most_are_silent: bool,
     /// A long silence from which a worker recently came back, plus a margin, and the time until
@@ -80,6 +82,9 @@ impl Liveness {
             let silence = self.silence(&node);
             self.note_survived_silence(silence);
             self.starvation.hear(now, node.incarnation, silence);
+        }
+        if (self.report(&node)).is_some_and(|old| report.failed_reads > old.failed_reads) {
+            (self.store_access).note_failure(&node, &report.read_error, now);
         }
         let is_router = node.role == Role::Router;
         let heard = self.heard.entry(node).or_insert_with(|| Heard {
@@ -154,6 +159,7 @@ impl Liveness {
         let now = self.now;
         self.heard
             .retain(|_, heard| now < heard.at + timing::FORGOTTEN_AFTER);
+        (self.store_access).retain(|node| self.heard.contains_key(node));
         let members = &state.layout.workers;
         let silent = members
             .values()
@@ -277,6 +283,11 @@ impl Liveness {
     /// Whether `node` can keep its duties.
     pub fn is_fit(&self, node: &Node) -> bool {
         !self.is_dead(node) && !self.is_quarantined(node)
+    }
+
+    /// Whether `node` has lately been unable to read a checkpoint store that was sound.
+    pub fn lacks_store(&self, node: &Node) -> bool {
+        self.store_access.is_shut_out(node, self.now)
     }
 
     /// Why `node` was found unfit, for the operator.

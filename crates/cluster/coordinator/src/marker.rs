@@ -5,8 +5,10 @@
 //! some view, as an old snapshot has. Recoveries then wait for the right store, or replay the log.
 //! A store that has missed only the newest is accepted, because the one before it can take its place.
 
+use std::collections::BTreeSet;
+
 use skewproof_checkpoint::Listing;
-use skewproof_control::{Checkpoint, ControlState, Subject, Version};
+use skewproof_control::{Checkpoint, ControlState, Subject, TrimPoint, Version};
 
 /// The version of the newest blob that `state` refers to.
 pub fn newest_version(state: &ControlState) -> Version {
@@ -14,6 +16,13 @@ pub fn newest_version(state: &ControlState) -> Version {
     let trim_points = state.retention.all().map(|point| point.version);
     let checkpoint = state.checkpoints.newest_version(Subject::Partitions);
     (archives.chain(trim_points).chain(checkpoint).max()).unwrap_or(0)
+}
+
+/// Whether the log's origin is needed for more than new views of recent records. It is then what
+/// archives are made from, and it is never saved again.
+pub fn may_archive(state: &ControlState) -> bool {
+    let retentions = BTreeSet::from_iter(state.catalog.streams().map(|it| it.retention_micros));
+    retentions.len() > 1 || !state.retention.archives.is_empty()
 }
 
 /// The version to give a marker that has `marked`, if that should change.
@@ -27,7 +36,7 @@ pub fn next_version(state: &ControlState, listing: &Listing, marked: Version) ->
     (marked < newest && is_recent_enough(state, listing, marked)).then_some(newest)
 }
 
-/// Whether a store was given the archives, and some checkpoint of each view whose input may have
+/// Whether a store was given the archives and their origin, and some checkpoint of each view whose input may have
 /// been trimmed for a verified one. The partition states stand for their whole checkpoint.
 fn is_recent_enough(state: &ControlState, listing: &Listing, marked: Version) -> bool {
     let was_given = |checkpoint: &Checkpoint| {
@@ -38,6 +47,11 @@ fn is_recent_enough(state: &ControlState, listing: &Listing, marked: Version) ->
     let verified = (kept.iter()).filter(|it| it.version <= state.checkpoints.verified);
     let mut views = verified.flat_map(|it| it.views.keys());
     let mut archives = state.retention.archives.iter();
+    let has_origin = |origin: &TrimPoint| {
+        origin.version <= marked || origin.partitions.iter().all(|it| listing.has(*it))
+    };
+    let origin = state.retention.origin.as_deref();
     views.all(|view| given.iter().any(|it| it.has(Subject::View(*view))))
         && archives.all(|index| index.version <= marked || listing.has(*index))
+        && (!may_archive(state) || origin.is_none_or(has_origin))
 }

@@ -52,16 +52,22 @@ fn assign_routers(
     partitions: usize,
     needs_calm: bool,
 ) -> Vec<Option<Node>> {
+    // A router needs the store to find where a partition starts.
+    let has_reader = (liveness.available(Role::Router)).any(|it| !liveness.lacks_store(it));
+    let may_serve = |router: &&Node| !(has_reader && liveness.lacks_store(router));
     let mut assignment: Vec<Option<&Node>> = (0..partitions)
         .map(|index| {
             current
                 .get(index)?
                 .as_ref()
-                .filter(|router| liveness.is_fit(router))
+                .filter(|router| liveness.is_fit(router) && may_serve(router))
         })
         .collect();
-    let mut counts: BTreeMap<&Node, usize> =
-        liveness.available(Role::Router).map(|r| (r, 0)).collect();
+    let mut counts: BTreeMap<&Node, usize> = liveness
+        .available(Role::Router)
+        .filter(may_serve)
+        .map(|r| (r, 0))
+        .collect();
     for router in assignment.iter().flatten() {
         counts.entry(router).and_modify(|count| *count += 1);
     }

@@ -32,6 +32,10 @@ pub struct Overflows {
     is_known: bool,
     /// The grid that served when it last did.
     serving: Option<GridId>,
+    /// How many workers there were at the last review.
+    workers: Option<usize>,
+    /// A first grid that was placed before some of them had come.
+    cramped: Option<GridId>,
 }
 
 /// What the samples of a view's cells show.
@@ -60,6 +64,15 @@ impl Overflows {
         (self.is_known, self.serving) = (true, grid);
     }
 
+    /// What overflowed on fewer workers says nothing about these. `first` is the grid that is being
+    /// built, if none serves.
+    pub fn note_workers(&mut self, workers: usize, first: Option<GridId>) {
+        if self.workers.replace(workers).is_some_and(|it| it < workers) {
+            self.heard_at.clear();
+            self.cramped = first;
+        }
+    }
+
     /// The remedy for the overflow of `grid`.
     pub fn judge(
         &mut self,
@@ -68,6 +81,9 @@ impl Overflows {
         is_sampled: bool,
         outlook: impl FnOnce() -> Outlook,
     ) -> Remedy {
+        if self.cramped == Some(grid) {
+            return Remedy::Rebuild;
+        }
         (self.heard_at).retain(|_, at| now < *at + timing::OVERFLOWS_COUNTED_FOR);
         let since = *self.heard_at.entry(grid).or_insert(now);
         if self.heard_at.len() > MAX_REBUILDS {
@@ -98,6 +114,24 @@ mod tests {
         let remedies = [1, 1, 2, 3, 4].map(|grid| judge(grid, Duration::ZERO));
         assert_eq!(remedies, [Rebuild, Rebuild, Rebuild, Rebuild, Suspend]);
         assert_eq!(judge(5, timing::OVERFLOWS_COUNTED_FOR), Rebuild);
+    }
+
+    #[test]
+    fn overflows_on_fewer_workers_are_not_held_against_a_view() {
+        let mut overflows = Overflows::default();
+        let judge =
+            |it: &mut Overflows, grid, outlook| it.judge(grid, Duration::ZERO, true, || outlook);
+        overflows.note_workers(3, None);
+        for grid in 1..=3 {
+            judge(&mut overflows, grid, Outlook::BetterPlan);
+        }
+        overflows.note_workers(4, Some(4));
+        assert_eq!(judge(&mut overflows, 4, Outlook::NoRoom), Remedy::Rebuild);
+        assert_eq!(
+            judge(&mut overflows, 5, Outlook::BetterPlan),
+            Remedy::Rebuild
+        );
+        assert_eq!(judge(&mut overflows, 6, Outlook::NoRoom), Remedy::Suspend);
     }
 
     #[test]

@@ -22,10 +22,20 @@ pub struct CellCounts {
 
 impl CellCounts {
     pub fn new(layout: &Layout, suspects: &Suspects) -> Self {
-        let eligible = layout
-            .workers
-            .iter()
-            .filter(|(id, member)| !member.draining && !suspects.include(**id));
+        Self::with_draining(layout, suspects, &BTreeSet::new())
+    }
+
+    /// The same, where the `needed` workers may keep cells although they are draining. So may any
+    /// worker, if no other is left.
+    pub fn with_draining(
+        layout: &Layout,
+        suspects: &Suspects,
+        needed: &BTreeSet<WorkerId>,
+    ) -> Self {
+        let heard = (layout.workers.iter()).filter(|(id, _)| !suspects.include(**id));
+        let are_all_draining = layout.workers.values().all(|it| it.draining);
+        let eligible =
+            heard.filter(|(id, it)| !it.draining || needed.contains(id) || are_all_draining);
         let (mut loads, mut seats, mut machines) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let mut hosts: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
@@ -58,12 +68,17 @@ impl CellCounts {
     }
 
     /// Says what the next view to be placed needs. Its laggards are used only if there is no other
-    /// worker.
-    pub fn prepare_for(&mut self, replicas: Replicas, laggards: BTreeSet<WorkerId>) {
-        (self.replicas, self.avoided) = (replicas, laggards);
-        if self.usable().next().is_none() {
-            self.avoided.clear();
-        }
+    /// worker, and those that cannot read the store only if there is no laggard either.
+    pub fn prepare_for(
+        &mut self,
+        replicas: Replicas,
+        laggards: BTreeSet<WorkerId>,
+        without_store: BTreeSet<WorkerId>,
+    ) {
+        let leaves_some = |avoided: &BTreeSet<_>| self.cells.keys().any(|id| !avoided.contains(id));
+        let choices = [&laggards | &without_store, without_store];
+        self.avoided = choices.into_iter().find(leaves_some).unwrap_or_default();
+        self.replicas = replicas;
     }
 
     /// The workers that may be given cells of that view, each with its number of cells.

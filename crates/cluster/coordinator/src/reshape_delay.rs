@@ -3,12 +3,13 @@
 //! When a worker is lost, its cells move to other workers, which then hold two each. No other state
 //! moves. Reshaping the grid would move nearly all the state, and would help only those few
 //! workers. So it waits for the lost workers to come back. If only a few were lost, it also waits
-//! until a worker with two cells is overloaded.
+//! until a worker with two cells is overloaded. It does not wait while those cells take memory for
+//! want of which input is refused, or a view is suspended.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Grid, timing};
+use skewproof_control::{ControlState, Deployment, Grid, timing};
 use skewproof_hypercube::CellLoad;
 
 /// A grid is left as it is indefinitely if at most one cell in this many shares a worker.
@@ -37,15 +38,21 @@ impl ReshapeDelay {
         let mut seen = BTreeSet::new();
         let mut shared =
             (grid.cells.iter().zip(cells)).filter(|(cell, _)| !seen.insert(cell.worker));
-        let is_overloaded = !state.backpressure.is_empty()
-            || shared
-                .any(|(_, load)| load.cpu_fraction.max(load.busy_fraction) > OVERLOADED_FRACTION);
+        let is_overloaded =
+            shared.any(|(_, load)| load.cpu_fraction.max(load.busy_fraction) > OVERLOADED_FRACTION);
         self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
         let missing = grid.cells.len().saturating_sub(present);
         let is_bearable = missing * CELLS_FOR_EACH_SHARED <= grid.cells.len()
             && (self.overloaded_since).is_none_or(|since| now < since + timing::OVERLOADED_FOR);
         let is_draining = state.layout.workers.len() > present;
-        match !is_draining && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS) {
+        let awaits_workers = |it: &Deployment| it.lifecycle.awaits_more_workers_than().is_some();
+        // If half the cells or more have been lost, no survivor is likely to have room to spare.
+        let is_pressed = missing < present
+            && (!state.backpressure.is_empty() || state.layout.views.values().any(awaits_workers));
+        match !is_draining
+            && !is_pressed
+            && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS)
+        {
             true => present + missing,
             false => present,
         }

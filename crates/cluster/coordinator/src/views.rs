@@ -12,6 +12,7 @@ use crate::controller::{Review, Stability, ViewController};
 use crate::liveness::Liveness;
 use crate::overflows::Remedy;
 use crate::placement::CellCounts;
+use crate::room::Room;
 use crate::suspects::Suspects;
 
 #[derive(Default)]
@@ -54,8 +55,11 @@ impl Views {
         stability: Stability,
     ) -> Vec<Change> {
         let suspects = Suspects::new(&state.layout, liveness);
+        let needed = Room::new(state, liveness).drains_that_must_wait();
+        let loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
         let mut review = Review {
-            loads: CellCounts::new(&state.layout, &suspects),
+            workers: loads.workers(),
+            loads,
             suspects,
             state,
             liveness,

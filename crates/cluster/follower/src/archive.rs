@@ -30,7 +30,7 @@ pub type ArchivedEntries = Vec<Bytes>;
 pub struct Archive {
     /// Each stream's segments, oldest first. No list is empty.
     segments: BTreeMap<u64, Vec<Segment>>,
-    /// The streams that may have lost records with an index that was damaged beyond repair.
+    /// The streams that may have lost records with an index, or an origin, that was damaged beyond repair.
     pub damaged: BTreeSet<u64>,
 }
 

@@ -42,9 +42,9 @@ impl Archiver {
     /// Returns the index of the new archive, and its size, which is zero only if it is empty.
     pub async fn run(&self) -> Result<(Blob, u64), String> {
         let (retention, index) = (&self.state.retention, self.partition as usize);
-        let start: PartitionState = match &retention.origin {
-            Some(origin) => self.blobs.read(origin.partitions[index]).await?,
-            None => PartitionState::default(),
+        let start = match &retention.origin {
+            Some(origin) => self.blobs.read(origin.partitions[index]).await,
+            None => Ok(PartitionState::default()),
         };
         let (mut archive, mut old) = (Archive::default(), None);
         if let Some(&blob) = retention.archives.get(index) {
@@ -52,12 +52,23 @@ impl Archiver {
                 Ok(read) => (archive, old) = (read.clone(), Some((read, blob))),
                 Err(why) => {
                     tracing::error!("the archive of input partition {index} is lost: {why}");
-                    archive.damaged.extend(start.seen.streams());
+                    let known = match &start {
+                        Ok(start) => start,
+                        Err(_) => &self.blobs.read(self.task.point.partitions[index]).await?,
+                    };
+                    archive.damaged.extend(known.seen.streams());
                 }
             }
         }
         archive.expire(&self.state.catalog, self.state.time_micros());
-        self.copy(start, &mut archive).await?;
+        match start {
+            Ok(start) => self.copy(start, &mut archive).await?,
+            // Repeats cannot be told from new records without it, so no view could read these.
+            Err(why) => {
+                tracing::error!("the start of input partition {index} is lost: {why}");
+                archive.damaged.extend(&self.task.streams);
+            }
+        }
         let bytes = archive.blobs().map(|blob| blob.bytes()).sum::<u64>();
         let bytes = bytes.max(archive.damaged.len() as u64);
         match old.filter(|(old, _)| *old == archive) {

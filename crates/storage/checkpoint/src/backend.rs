@@ -75,10 +75,21 @@ impl fmt::Display for Location {
 /// Opens a store, and creates its folder if it has one. It sends no request,
 /// so a node can start while S3 is down. `settings` names a file of settings for S3.
 pub fn open(location: &Location, settings: Option<&Path>) -> io::Result<Store> {
-    let (servers, folder) = match (location, settings) {
-        (Location::Folder(path), None) => (vec![open_folder(path)?], Some(path.clone())),
+    let (servers, place, folder) = match (location, settings) {
+        (Location::Folder(path), None) => {
+            let servers = vec![open_folder(path)?];
+            // Its age tells it from another disk at the same path, where the file system records that.
+            let created = fs::metadata(path)?.created().ok();
+            let created = created.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+            let nanos = created.unwrap_or_default().as_nanos();
+            let place = format!("{} {nanos}", fs::canonicalize(path)?.display());
+            (servers, place, Some(path.clone()))
+        }
         (Location::Folder(_), Some(_)) => return Err(io::Error::other("a folder has no settings")),
-        (Location::S3(url), _) => (crate::s3::open(url, settings)?, None),
+        (Location::S3(url), _) => {
+            let (servers, endpoints) = crate::s3::open(url, settings)?;
+            (servers, format!("{url} {endpoints}"), None)
+        }
     };
     let threads = Arc::new(Threads::start()?);
     let backend = |objects| -> Arc<dyn Objects> {
@@ -92,15 +103,22 @@ pub fn open(location: &Location, settings: Option<&Path>) -> io::Result<Store> {
         [only] => only.clone(),
         several => Arc::new(Spread(several.to_vec())),
     };
-    Ok(Store::new(objects).with_threads(threads.handle.clone()))
+    let store = Store::new(objects).in_place(place.as_bytes());
+    Ok(store.with_threads(threads.handle.clone()))
 }
 
-/// Nobody but its owner can enter the folder, and it survives a loss of power.
+/// Nobody but its owner can enter the folder, unless it is shared on purpose, and it survives a loss
+/// of power.
 fn open_folder(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
     let path = std::path::absolute(path)?;
     let created = path.ancestors().take_while(|it| !it.exists()).count();
     fs::create_dir_all(&path)?;
-    fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+    let mode = fs::metadata(&path)?.permissions().mode();
+    if rustix::fs::Mode::from_raw_mode(mode).contains(rustix::fs::Mode::SVTX) {
+        tracing::warn!("{} stays open to other accounts", path.display());
+    } else {
+        fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+    }
     for folder in path.ancestors().take(created + 1) {
         fs::File::open(folder)?.sync_all()?;
     }

@@ -10,8 +10,8 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 
 /// Takes its settings from the `AWS_*` environment variables, and then from a file with a
-/// `name=value` on each line. Returns a client for each endpoint that the settings list.
-pub fn open(url: &str, settings: Option<&Path>) -> io::Result<Vec<Arc<dyn ObjectStore>>> {
+/// `name=value` on each line. Returns a client for each endpoint that the settings list, and that list.
+pub fn open(url: &str, settings: Option<&Path>) -> io::Result<(Vec<Arc<dyn ObjectStore>>, String)> {
     let place = url.trim_start_matches("s3://");
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
     // Callers try again themselves, and must hear of an outage soon enough to report it.
@@ -36,13 +36,15 @@ pub fn open(url: &str, settings: Option<&Path>) -> io::Result<Vec<Arc<dyn Object
         Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
     };
     match builder.get_config_value(&AmazonS3ConfigKey::Endpoint) {
-        None => Ok(vec![client(builder)?]),
+        None => Ok((vec![client(builder)?], String::new())),
         // The client's errors quote the endpoint, and are logged.
         Some(endpoints) if endpoints.contains('@') => Err(io::Error::other(
             "an endpoint cannot hold a user or a password: set access_key_id and secret_access_key",
         )),
-        Some(endpoints) => (endpoints.split(','))
-            .map(|endpoint| client(builder.clone().with_endpoint(endpoint.trim())))
-            .collect(),
+        Some(endpoints) => {
+            let at = |endpoint: &str| client(builder.clone().with_endpoint(endpoint.trim()));
+            let clients = endpoints.split(',').map(at).collect::<io::Result<_>>()?;
+            Ok((clients, endpoints))
+        }
     }
 }

@@ -58,6 +58,8 @@ enum Gap {
 pub struct Store {
     objects: Arc<dyn Objects>,
     folder: Arc<str>,
+    /// What its marker calls the place where it is.
+    place: Option<Arc<str>>,
     shard_bytes: usize,
     /// Where encoding and decoding run, if not on the caller's thread.
     threads: Option<Handle>,
@@ -70,6 +72,7 @@ impl Store {
         Self {
             objects,
             folder: "default".into(),
+            place: None,
             shard_bytes: DEFAULT_SHARD_BYTES,
             threads: None,
             repairs: Arc::default(),
@@ -80,6 +83,13 @@ impl Store {
     #[must_use]
     pub(crate) fn with_threads(mut self, runtime: Handle) -> Self {
         self.threads = Some(runtime);
+        self
+    }
+
+    /// Says where the objects are, so that a copy of them elsewhere is known for one.
+    #[must_use]
+    pub(crate) fn in_place(mut self, words: &[u8]) -> Self {
+        self.place = Some(marker::place(words).into());
         self
     }
 
@@ -154,13 +164,21 @@ impl Store {
 
     /// Notes in the store that it is the one that holds this cluster's checkpoints up to `version`.
     pub async fn mark(&self, version: u64) -> Result<(), Unavailable> {
-        (self.write_verified(MARKER, marker::text(version).into())).await
+        let text = marker::text(version, self.place.as_deref());
+        self.write_verified(MARKER, text.into()).await
     }
 
-    /// The version in the store's marker, if it has one.
+    /// The version in the store's marker, if it has one of its own.
     pub async fn marked(&self) -> Result<Option<u64>, Unavailable> {
         let bytes = self.read(MARKER).await?;
-        Ok(bytes.and_then(|bytes| marker::version(&bytes)))
+        let own = bytes.filter(|it| !marker::is_copied(it, self.place.as_deref()));
+        Ok(own.and_then(|bytes| marker::version(&bytes)))
+    }
+
+    /// Whether the store's marker was written in another place.
+    pub async fn is_copy(&self) -> Result<bool, Unavailable> {
+        let bytes = self.read(MARKER).await?;
+        Ok(bytes.is_some_and(|it| marker::is_copied(&it, self.place.as_deref())))
     }
 
     /// Writes or replaces the reservation with this name.
@@ -257,6 +275,9 @@ impl Store {
             Some(version) if version >= blob.version => Ok(()),
             Some(version) => Err(Unavailable(format!(
                 "{fault}, and {marker} dates from version {version}: is this an old copy of the store?"
+            ))),
+            None if self.is_copy().await? => Err(Unavailable(format!(
+                "{fault}, and {marker} was written elsewhere: is this an unfinished copy of the store?"
             ))),
             None => Err(Unavailable(format!(
                 "{fault}, and so is {marker}: is this the store that the cluster wrote to?"

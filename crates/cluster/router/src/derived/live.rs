@@ -68,7 +68,7 @@ impl Live {
             let is_obsolete = |state: &ControlState| {
                 (state.derived_through(self.view)).is_none_or(|through| through >= next.get())
                     || (sources.iter())
-                        .any(|it| it.on_error != state.catalog.options(it.id).on_error)
+                        .any(|it| it.on_error != super::source::policy_of(state, it.id))
             };
             // The first branch is polled first, so that the second never acts on such a state.
             tokio::select! {

@@ -44,6 +44,13 @@ pub struct Intake<'a> {
     is_urgent: &'a Cell<bool>,
 }
 
+/// What a source does with its errors. The catalog forgets that once the view has been replaced, while
+/// its readers may still be behind.
+pub fn policy_of(state: &ControlState, source: ViewId) -> OnError {
+    let deployment = state.layout.views.get(&source);
+    deployment.map_or_else(OnError::default, |it| it.options.on_error)
+}
+
 /// The merger of each slice.
 type Mergers = BTreeMap<u32, Merger>;
 
@@ -53,7 +60,7 @@ impl Source {
         let source = |id| {
             Some(Self {
                 id,
-                on_error: state.catalog.options(id).on_error,
+                on_error: policy_of(state, id),
                 derivation: Derivation::new(&state.layout.views.get(&id)?.view, program.clone())
                     .into(),
                 slices: slices.clone(),

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use skewproof_checkpoint::{Error, Store};
 use skewproof_control::{Blob, GridId, Version, timing};
 use skewproof_net::{Endpoint, Outcome, SourceReport};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// A page's alias and its number in the cell.
 pub type PageName = (usize, u32);
@@ -66,12 +66,16 @@ impl Blobs {
         blob: Blob,
     ) -> Result<T, String> {
         let (store, mut pause) = (self.store(), timing::FIRST_STORE_RETRY_PAUSE);
+        let overdue_at = Instant::now() + timing::STORE_TIMEOUT;
         loop {
-            let read = store.get(blob).await;
+            let read = self.report_if_hung(store.get(blob)).await;
             self.report_repairs();
             match read {
                 Ok(value) => return Ok(value),
                 Err(Error::Damaged(why)) => return Err(why),
+                Err(error) if Instant::now() >= overdue_at => {
+                    self.report_failure(error.to_string())
+                }
                 Err(error) if pause == timing::FIRST_STORE_RETRY_PAUSE => {
                     tracing::warn!("waiting to read a checkpoint: {error}");
                 }
@@ -80,6 +84,24 @@ impl Blobs {
             sleep(pause).await;
             pause = timing::MAX_STORE_RETRY_PAUSE.min(2 * pause);
         }
+    }
+
+    async fn report_if_hung<T>(&self, reading: impl Future<Output = T>) -> T {
+        let (mut reading, mut patience) = (std::pin::pin!(reading), timing::STORE_HUNG_AFTER);
+        loop {
+            if let Ok(read) = timeout(patience, &mut reading).await {
+                return read;
+            }
+            self.report_failure("it does not answer".into());
+            patience = timing::MAX_STORE_RETRY_PAUSE;
+        }
+    }
+
+    /// Tells the coordinator, which gives the work to other nodes if the store itself is sound.
+    fn report_failure(&self, error: String) {
+        let mut report = self.endpoint.report();
+        report.failed_reads += 1;
+        report.read_error = error;
     }
 
     /// Like [`Self::read`], on behalf of a build's source. While the read is overdue, the node's

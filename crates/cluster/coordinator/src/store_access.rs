@@ -1,0 +1,86 @@
+//! Finds the nodes that cannot read the checkpoint store although the leader can.
+//!
+//! A node reports a read that has been failing for [`timing::STORE_TIMEOUT`]. If the janitor found the
+//! store sound in the midst of that time, the fault is the node's own, and it is *shut out*: other
+//! nodes get its work, if there are any. A store that is slow fails no read, and one that is down for
+//! everybody fails the janitor too, so neither costs a build its progress.
+//!
+//! A node that is given nothing to read cannot show that it has been mended, so the judgement expires.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use skewproof_control::{Layout, Node, WorkerId, timing};
+
+/// A failure this close to the edge of an outage may have been the store's.
+const MARGIN: Duration = Duration::from_millis(1500);
+/// A pass that takes longer than this does not vouch for the store.
+const SLOW_PASS: Duration = Duration::from_secs(15);
+const MAX_DOUBLINGS: u32 = 4;
+
+/// Times are on the clock of [`Liveness`](crate::liveness::Liveness).
+#[derive(Default)]
+pub struct StoreAccess {
+    /// When the janitor's latest passes ended, since the last one that met trouble.
+    sound_at: VecDeque<Duration>,
+    failing: BTreeMap<Node, Failing>,
+}
+
+#[derive(Default)]
+struct Failing {
+    /// The first error of a series, so that the log does not get an entry for each.
+    error: String,
+    shown_until: Duration,
+    shut_out_until: Duration,
+    times_shut_out: u32,
+}
+
+impl StoreAccess {
+    pub fn note_pass(&mut self, began: Duration, now: Duration, is_sound: bool) {
+        self.sound_at.push_back(now);
+        let vouches = is_sound && now < began + SLOW_PASS;
+        (self.sound_at).retain(|at| vouches && now < *at + timing::STORE_TIMEOUT);
+    }
+
+    /// Notes that an overdue read has just failed on `node`.
+    pub fn note_failure(&mut self, node: &Node, error: &str, now: Duration) {
+        let failing = self.failing.entry(node.clone()).or_default();
+        if now >= failing.shown_until.max(failing.shut_out_until) {
+            failing.error = error.into();
+        }
+        failing.shown_until = now + timing::STORE_TIMEOUT;
+        let is_amid =
+            |at: &Duration| (MARGIN..timing::STORE_TIMEOUT - MARGIN).contains(&(now - *at));
+        if now < failing.shut_out_until || !self.sound_at.iter().any(is_amid) {
+            return;
+        }
+        let period = timing::UNREADING_NODE_AVOIDED_FOR;
+        failing.shut_out_until = now + period * (1 << failing.times_shut_out.min(MAX_DOUBLINGS));
+        failing.times_shut_out += 1;
+        // A recovery may have to try many such nodes in turn, and must not come round to the first.
+        for other in (self.failing.values_mut()).filter(|it| now < it.shut_out_until) {
+            other.shut_out_until = other.shut_out_until.max(now + period);
+        }
+    }
+
+    pub fn retain(&mut self, is_known: impl Fn(&Node) -> bool) {
+        self.failing.retain(|node, _| is_known(node));
+    }
+
+    pub fn is_shut_out(&self, node: &Node, now: Duration) -> bool {
+        (self.failing.get(node)).is_some_and(|it| now < it.shut_out_until)
+    }
+
+    pub fn shut_out_workers(&self, layout: &Layout, now: Duration) -> BTreeSet<WorkerId> {
+        let members = layout.workers.iter();
+        let shut_out = members.filter(|(_, member)| self.is_shut_out(&member.node, now));
+        shut_out.map(|(id, _)| *id).collect()
+    }
+
+    /// What to tell the operator about the first of the living nodes that have such trouble.
+    pub fn trouble(&self, now: Duration, is_alive: impl Fn(&Node) -> bool) -> Option<String> {
+        let (node, Failing { error, .. }) = (self.failing.iter())
+            .find(|(node, it)| now < it.shown_until.max(it.shut_out_until) && is_alive(node))?;
+        Some(format!("{} cannot read the store: {error}", node.name))
+    }
+}

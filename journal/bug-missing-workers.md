@@ -1,0 +1,32 @@
+# A view was lost for good because workers were missing for a while
+
+**How it showed.** A tester of the operator's tools stopped a cluster, as for an upgrade, and started its four workers 8 s apart. A view that took 58% of their memory limits was suspended.
+It stayed so when all were back, and after the next trim it could not be resumed. Draining two of the four did the same with no fault at all, and reported them `drained`.
+A table or a critical view hung for good instead: its recovery paused on the first worker, at twice the limit, beside three empty ones.
+
+A tester of [an earlier fix](bug-full-recovery.md) found three relatives, with workers 54 to 66% full. One worker's death suspended a second view that the survivors had room for. The fourth short outage in ten minutes, as in a rolling restart,
+suspended a view that always fitted. And a table or a critical view had its input refused for 64 s.
+
+**The cause.** Cells are given to the workers that are there. A view that overfills them is suspended, and nothing asked whether others were missing. Nothing resumed it, and a suspended view does not hold back trimming.
+A drain never asked whether the cells would fit. A lost cell goes whole to one survivor and stayed there for a minute, whatever that crowded out. Rebuilds that had succeeded still counted towards a view's three attempts.
+
+**The fix.**
+
+- A view that is suspended for its size or its speed while [workers are missing](../crates/cluster/coordinator/src/shortage.rs) *awaits workers*. Its reason says so, and its checkpoints and the input after them are kept.
+  It is resumed whenever there are more workers than at its last attempt, and otherwise after 5 s, 10 s and so on up to ten minutes. It goes back to waiting after each attempt that fails.
+- Workers count as missing if the leader has seen more in the last hour, or if some view's checkpoint has more cells than there are workers, which a new leader knows too. They also do while a worker holds two cells of one view.
+- A grid is [reshaped](../crates/cluster/coordinator/src/reshape_delay.rs) for the survivors at once if input is refused for want of memory, or a view awaits workers, unless half its workers are gone.
+- A build whose input is refused is given up if more workers have come since it began. The next is placed on them all.
+- Overflows on fewer workers do not count towards a view's three attempts.
+- A worker stays `draining`, and keeps its cells, while the views would not [fit on the others](../crates/cluster/coordinator/src/room.rs) however they were spread. If they seem to fit and do not, the first rule keeps the view.
+
+Another tester broke the first form of this in four ways, which are mended too. A view was resumed before the others had made room, and was then suspended for good. A lost worker was forgotten after two checkpoints. And a migration hung where only a recovery was given up. A drain that would have fitted also waited, because second copies were counted that would go with it. The first cure for that let drains through that did not fit, so second copies are now left out only if one worker stays.
+
+We did not simply leave such a view detached, because it would be built again without a pause, and each time fill the workers that the other views need.
+
+**The tests.** [`test_missing_workers.py`](../tests/test_missing_workers.py).
+
+**The cost.** The log grows while a view awaits workers, until it has been built or is dropped. That holds too if it has meanwhile outgrown all the workers: it is then tried every ten minutes. A reshaping that no longer waits is wasted if the worker returns within the minute. There is a new kind of decision in the control log, which an older build cannot read.
+
+**What remains.** A leader that takes over more than two checkpoints after the loss does not know that a worker is missing. A view that then outgrows the survivors is suspended like any other that is too large.
+The control state would have to hold the cluster's size. [`test_known_issues_missing_workers.py`](../tests/test_known_issues_missing_workers.py) shows it, and is expected to fail.

@@ -1,0 +1,23 @@
+# One node that could not read the store held up a recovery
+
+**How it showed.** A tester of the operator's tools restarted one of four workers on a mount point without its disk. Every view whose input had been trimmed then stayed `lagging`. Every node was `up`, and only that worker's own output said why.
+A router in that state stopped its partitions.
+
+**The cause.** A node that is given a checkpoint to read tries for ever. The coordinator replayed the log instead if it could, and gave the reading to another node only if the first was lost.
+
+**The fix.** A node's heartbeats now report a read that has been failing for 5 s, or has hung for 60 s, and `skewproof.checkpoints.error` names the node. If the leader's janitor found the store sound in the midst of those failures,
+the node is [shut out](../crates/cluster/coordinator/src/store_access.rs): a worker gets no new cells, a router loses its partitions, and a build that waits for either is given up and started again.
+The source is not taken over, because a living reader may have delivered straight into its own cell, with no mark by which those rows could be discarded.
+
+A store that is only slow fails no read, and one that is down for everybody fails the janitor too, so [such a recovery keeps its progress](resumable-recovery.md). So does one that has no other node to use.
+
+**The test.** [`test_store_access.py`](../tests/test_store_access.py), for a worker and for a router. The hung read has no test.
+
+**The cost.** Heartbeats have two more fields, so the format of messages changed. A build that is given up loses what it had loaded.
+A node that reads nothing cannot show that it has been mended, so it stays out, and the error stays, for a minute or until it is restarted. That time doubles with each relapse, up to 16 minutes.
+
+## What remains
+
+- A node is found out only by a read, which takes 5 to 10 s. A router that still lacks the store when its time is up stops its partitions for that long again.
+- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble.
+- A tester found that a node whose requests are never answered is found out only after 62 s, and that such a router stops the views for that long again each time it is let back. A read of the marker should be the condition for that. [`test_known_issues_store_access.py`](../tests/test_known_issues_store_access.py) shows the first wait, and is expected to fail.
