@@ -33,6 +33,13 @@ class TooLarge(Rejected):
     """The cluster may take the same records in smaller batches."""
 
 
+class NoRedirects(urllib.request.HTTPRedirectHandler):
+    """A redirect would be followed without the records, and its 200 would prove nothing."""
+
+    def redirect_request(self, *_):
+        return None
+
+
 def json_value(value):
     """JSON has no numbers for NaN and the infinities, so the cluster reads them from strings."""
     return json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value
@@ -52,6 +59,7 @@ class Producer:
         self.headers = {"Content-Type": "application/x-ndjson"}
         if token:
             self.headers["Authorization"] = f"Bearer {token}"
+        self.opener = urllib.request.build_opener(NoRedirects)
         self.saved = sequence  # Every record below this number is saved.
         self.lines, self.bytes = [], 0
 
@@ -95,7 +103,7 @@ class Producer:
         url = f"{next(self.gateways).rstrip('/')}{self.path}&sequence={self.saved}"
         request = urllib.request.Request(url, body, self.headers)
         try:
-            urllib.request.urlopen(request, timeout=ANSWER_TIMEOUT_SECONDS).close()
+            self.opener.open(request, timeout=ANSWER_TIMEOUT_SECONDS).close()
             return None
         except urllib.error.HTTPError as answer:
             if answer.code == 429:

@@ -41,6 +41,12 @@ def test_systemd_accepts_the_units_of_the_example(tmp_path):
         assert verdict.returncode == 0 and "skewproof" not in verdict.stderr, verdict.stderr
 
 
+def test_a_unit_waits_for_its_machines_checkpoint_folder_and_may_write_to_it(tmp_path):
+    assert deploy(tmp_path, EXAMPLE.replace("memory-limit-mib = 4096", 'checkpoints = "/mnt/c"')).returncode == 0
+    unit = tmp_path / "units/w1/skewproof-worker-0.service"
+    assert setting(unit, "RequiresMountsFor") == setting(unit, "ReadWritePaths") == "/mnt/c"
+
+
 @pytest.mark.parametrize(
     "right, wrong, complaint",
     [
@@ -49,6 +55,8 @@ def test_systemd_accepts_the_units_of_the_example(tmp_path):
         ("input-partitions = 12", 'kafka-prefix = "a%b"', "unusual character"),
         ("workers = 20", "worker = 20", "unknown field `worker`"),
         ('credentials = "/etc/skewproof"', "", "without authentication"),
+        ("s3://example-bucket/skewproof", "saved", "needs an absolute path"),
+        ('"s3://example-bucket/skewproof"', '"/mnt/c"\ncheckpoints-settings = "/etc/s3"', "a folder has no settings"),
         ("gateway = true", "", "no machine has a gateway"),
         ('"w2"', '"w1"', "w1 has worker-0 twice"),
         ('"w2"', '"../w2"', "neither a host's name nor an IP address"),

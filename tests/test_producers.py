@@ -1,5 +1,6 @@
 """The Rust library and the Python example, each through its `send_lines` program."""
 
+import http.server
 import subprocess
 import sys
 import threading
@@ -78,3 +79,28 @@ def test_a_decimal_keeps_every_digit(cluster, send_lines):
     command = [*send_lines, "sums", "p", *cluster.http_urls]
     subprocess.run(command, input=b'{"d": 12345678901234567890.12}\n', check=True, timeout=PATIENCE, cwd=ROOT)
     cluster.await_rows("SELECT * FROM owed", [("12345678901234567890.12",)])
+
+
+def test_a_redirect_is_not_taken_for_a_saved_batch(send_lines):
+    """See journal/bug-redirected-producer.md."""
+
+    class SignIn(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.answer(302)
+
+        def do_GET(self):
+            self.answer(200)
+
+        def answer(self, status):
+            self.send_response(status)
+            self.send_header("Location", "/sign-in")
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), SignIn) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        command = [*send_lines, "s", "p", f"http://127.0.0.1:{proxy.server_port}"]
+        ended = subprocess.run(command, input=b'{"k": 1}\n', capture_output=True, timeout=PATIENCE)
+        proxy.shutdown()
+    assert ended.returncode != 0 and b"302" in ended.stderr

@@ -238,6 +238,37 @@ def test_a_removed_user_loses_its_sessions_and_subscriptions(secured):
         assert stayer.execute("SELECT 1").fetchall() == [(1,)]
 
 
+@pytest.mark.parametrize("path, body", [(records("wages", "late"), RECORD), ("/v1/sql", b"SELECT 1")], ids=["records", "sql"])
+def test_a_request_that_a_removed_user_had_begun_is_refused(secured, path, body):
+    token = secured.credentials.add_user("slow", "--administer")
+    status = lambda: secured.request("GET", "/absent", user="slow")[0]
+    eventually(lambda: status() == 404)
+    begun = secured.https()
+    headers = {"Authorization": f"Bearer {token}", "Content-Length": str(len(body)), "Expect": "100-continue"}
+    begun.request("POST", path, headers={"Content-Type": NDJSON, **headers})
+    assert begun.sock.recv(100).startswith(b"HTTP/1.1 100")
+    secured.credentials.command("remove-user", "slow")
+    eventually(lambda: status() == 401)
+    with suppress(OSError):
+        begun.send(body)
+    assert begun.getresponse().status == 401
+
+
+def test_a_shared_folder_for_checkpoints_is_warned_of_and_left_open(tmp_path):
+    shared = tmp_path / "shared"
+    shared.mkdir()
+    shared.chmod(0o1777)
+    with Cluster(tmp_path / "cluster", "--checkpoints", shared, workers=1) as cluster:
+        assert shared.stat().st_mode & 0o7777 == 0o1777
+        assert "stays open to other accounts" in Path(cluster.node("worker-0")["output"]).read_text()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_is_warned_of_a_folder_that_another_account_owns(tmp_path):
+    os.chown(tmp_path, 65534, 65534)
+    assert "belongs to another account" in run(BINARY, "credentials", "init", tmp_path).stderr
+
+
 def test_no_token_is_stored_and_keys_are_private(secured):
     folder = secured.credentials.directory
     files = [*folder.iterdir(), secured.directory / "cluster.json", *(secured.directory / "output").iterdir()]

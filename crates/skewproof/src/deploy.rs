@@ -87,17 +87,17 @@ fn units(description: &Description) -> Result<BTreeMap<PathBuf, String>> {
     let coordinators = Vec::from_iter(coordinators.map(Node::address)).join(",");
     let (mut files, mut wants) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     for node in &nodes {
-        let command = node.command(description, &coordinators);
-        let command = command.with_context(|| format!("{} on {}", node.unit, node.host))?;
+        let place = || format!("{} on {}", node.unit, node.host);
+        let command = node
+            .command(description, &coordinators)
+            .with_context(place)?;
         let name = format!("skewproof-{}.service", node.unit);
         let text = SERVICE.replace("{unit}", &node.unit);
         let mut text = text.replace("{command}", &command);
-        // The unit makes every other folder read-only.
-        let store = description
-            .settings
-            .get("checkpoints")
-            .and_then(toml::Value::as_str);
-        if let Some(Ok(Location::Folder(folder))) = store.map(str::parse) {
+        if let Some(folder) = node.checkpoint_folder(description).with_context(place)? {
+            let mounts = format!("[Unit]\nRequiresMountsFor={}\n", folder.display());
+            text = text.replacen("[Unit]\n", &mounts, 1);
+            // The unit makes every other folder read-only.
             text += &format!("ReadWritePaths={}\n", folder.display());
         }
         let earlier = files.insert(Path::new(node.host).join(&name), text);
@@ -170,6 +170,24 @@ impl Node<'_> {
             Ok(_) => self.listen(self.port),
             Err(_) => format!("{}:{}", self.host, self.port),
         }
+    }
+
+    /// The folder that it keeps checkpoints in, unless they go to S3.
+    fn checkpoint_folder(&self, description: &Description) -> Result<Option<PathBuf>> {
+        let setting = |name: &str| self.settings.get(name).or(description.settings.get(name));
+        let store = setting("checkpoints").and_then(toml::Value::as_str);
+        let Some(Ok(Location::Folder(folder))) = store.map(str::parse) else {
+            return Ok(None);
+        };
+        ensure!(
+            folder.is_absolute(),
+            "a folder for checkpoints needs an absolute path"
+        );
+        ensure!(
+            setting("checkpoints-settings").is_none(),
+            "a folder has no settings"
+        );
+        Ok(Some(folder))
     }
 
     /// The unit's command line, which `skewproof node` has been seen to accept.

@@ -51,6 +51,8 @@ pub fn create_dir(dir: &Path) -> Result<()> {
     let close = || fs::set_permissions(dir, Permissions::from_mode(mode & !GROUP_AND_OTHERS));
     if mode & GROUP_AND_OTHERS != 0 && (mode & STICKY != 0 || close().is_err()) {
         tracing::warn!("{} stays open to other accounts", dir.display());
+    } else if metadata.uid() != rustix::process::geteuid().as_raw() {
+        tracing::warn!("{} belongs to another account", dir.display());
     }
     Ok(())
 }

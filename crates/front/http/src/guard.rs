@@ -29,7 +29,11 @@ pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> 
         Ok(user) => user,
         Err(rejection) => return refuse(rejection, &head.headers, body).await,
     };
-    let response = next.run(Request::from_parts(head, body)).await;
+    let response = tokio::select! {
+        biased;
+        () = users.clone().revoked(user.clone()) => return stranger().into_response(),
+        response = next.run(Request::from_parts(head, body)) => response,
+    };
     let kind = response.headers().get(header::CONTENT_TYPE);
     if kind.is_none_or(|kind| kind != "text/event-stream") {
         return response;
@@ -54,10 +58,13 @@ fn authorise(users: &Users, head: &Parts) -> Result<Arc<User>, Rejection> {
 /// The user whose token a request bears.
 pub fn identify(users: &Users, headers: &HeaderMap) -> Result<Arc<User>, Rejection> {
     let user = token(headers).and_then(|token| users.bearer_of(token));
-    user.ok_or_else(|| {
-        let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
-        Rejection::new(StatusCode::UNAUTHORIZED, error)
-    })
+    user.ok_or_else(stranger)
+}
+
+/// The answer to a request whose token is nobody's, or has been revoked since the request began.
+pub fn stranger() -> Rejection {
+    let error = "expected the header Authorization: Bearer TOKEN, with a user's token";
+    Rejection::new(StatusCode::UNAUTHORIZED, error)
 }
 
 /// Answers a request whose body has not been read.

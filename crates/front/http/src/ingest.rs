@@ -146,6 +146,11 @@ impl Ingest {
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
         let body = self.bodies.read(head.expects_continue, body).await;
+        if let (Some(users), Some(user)) = (&self.users, &head.user)
+            && !users.include(user)
+        {
+            return Err(guard::stranger());
+        }
         let bytes = body.as_ref().map(|body| &body.bytes);
         let (stream, records) = self.resolve(&head, bytes).await?;
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);

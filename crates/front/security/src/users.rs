@@ -112,6 +112,11 @@ impl Users {
         Some((Scram::start(user.hashes.clone(), message, &nonce)?, user))
     }
 
+    /// Whether `user` is still there, with the same rights and token.
+    pub fn include(&self, user: &Arc<User>) -> bool {
+        self.table.borrow().values().any(|current| current == user)
+    }
+
     /// Ends when `user` is removed, or has other rights or another token.
     pub async fn revoked(mut self, user: Arc<User>) {
         let gone = |table: &UsersByName| !table.values().any(|current| *current == user);
