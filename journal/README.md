@@ -89,6 +89,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the fixes](checking-the-fixes.md): the outside reproductions before and after, and what full runs of the tests found.
 - [Checking the list again](checking-the-list-again.md): random faults found nothing, and reading the code found sixteen more bugs.
 - [Checking the list a third time](checking-the-list-a-third-time.md): a misbehaving bucket, 7,400 interrupted writes, and eight more bugs found by reading.
+- [Checking the list a fourth time](checking-the-list-a-fourth-time.md): random faults found no loss, and reading and following the operator's pages found about forty bugs.
 - [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
 - [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
@@ -126,20 +127,31 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
+- [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
+- [More of Debezium's values were misread](bug-misread-values.md)
+- [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
 - [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
+- [Second copies are made again where they do not fit](bug-copies-that-do-not-fit.md)
+- [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
+- [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
+- [One partition without a leader stops the rest of a gateway's share](bug-leaderless-partition.md)
 - [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
 - [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
 - [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
+- [One producer can have every other's requests refused, or held up](bug-unfinished-uploads.md)
+- [One node that could not read the store held up a recovery](bug-worker-without-store.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
+- [The whole cluster stalls for a second or more, several times a minute](bug-periodic-stalls.md)
+- [A view that had fallen behind a table did not catch up, and was suspended](bug-slow-catching-up.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
 - [One wrong clock expired data](bug-one-clock.md)
-- [A large statement was seen in parts](bug-statement-in-parts.md)
+- [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 
 These are fixed:
 
@@ -149,12 +161,15 @@ These are fixed:
 - [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
 - [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
+- [The data of a cancelled COPY could be run as a statement](bug-cancelled-copy.md)
 - [A write that said it had failed took effect](bug-cancelled-writes.md)
+- [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
 - [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
 - [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
 - [A literal of type CHAR is cut to one character](bug-char-literal.md)
 - [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
 - [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
+- [A deleted row stayed, because compaction had left only its tombstone](bug-compacted-deletion.md)
 - [A gzip or zstd batch could not be read](bug-compressed-topics.md)
 - [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
 - [A copy of the log made the original answer wrongly](bug-copied-log.md)
@@ -173,6 +188,7 @@ These are fixed:
 - [One listed value that failed broke every read](bug-failing-keys.md)
 - [A router that kept dying stopped all checkpoints](bug-failing-router.md)
 - [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
+- [Four pages left out what a user must know](bug-false-instructions.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
 - [An outage during a topic's first compaction could erase its newest messages](bug-first-compaction.md)
@@ -187,6 +203,7 @@ These are fixed:
 - [Idle transactions stopped all input](bug-idle-transactions.md)
 - [TRUNCATE of one partition deleted every row](bug-ignored-clauses.md)
 - [INSERT ignores some clauses](bug-ignored-insert-clauses.md)
+- [Kafka's client can acknowledge a record that the broker refused](bug-inferred-acknowledgement.md)
 - [An INSERT stored other values than it was given](bug-insert-types.md)
 - [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
 - [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
@@ -194,24 +211,32 @@ These are fixed:
 - [A kept aggregate can filter groups in place of rows](bug-kept-filter.md)
 - [A kept aggregate counts a group that its view skips](bug-kept-overflow.md)
 - [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
+- [The largest searches waited behind another user's endless ones](bug-largest-searches.md)
 - [A late drop removed somebody else's view](bug-late-drop.md)
 - [A guard that was paused could elect a copy that was behind](bug-late-election.md)
 - [A test went on before its node had stopped](bug-late-pause.md)
 - [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
+- [A view that a critical view reads was suspended for its memory limit](bug-limit-above-critical.md)
 - [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
 - [A long `IN` stalled every view](bug-long-list.md)
+- [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
+- [After the store was emptied, input was never trimmed again](bug-lost-origin.md)
 - [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
 - [A deleted row stayed, because Debezium made up its version](bug-made-up-version.md)
 - [A store that was out of date for a moment cost every view](bug-misleading-store.md)
 - [Some of Debezium's events are misread](bug-misread-changes.md)
+- [Rare forms of upserts were misread](bug-misread-upserts.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
-- [Mixed types in a list or in a chain of joins](bug-mixed-types.md)
+- [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
+- [A read of a shared view could get another copy's error](bug-neighbours-error.md)
 - [New views kept the log from being trimmed](bug-new-views-keep-log.md)
 - [A RANGE frame over a NUMERIC misses rows at its edge](bug-numeric-frames.md)
 - [One old disk lost messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
+- [Five small departures from the operator's documents](bug-operator-departures.md)
 - [A view that reads others could be suspended for a large statement](bug-outrun-by-a-statement.md)
+- [A constant with very many zeros at its end is refused](bug-padded-constant.md)
 - [A panic in taking a read's request ended the worker](bug-panic-in-request.md)
 - [A password in an S3 endpoint reached the logs](bug-password-in-endpoint.md)
 - [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
@@ -224,15 +249,20 @@ These are fixed:
 - [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
 - [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
+- [The Python producer took a redirect for success](bug-redirected-producer.md)
 - [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
+- [A replacement pointed a dependent at another relation](bug-renamed-twice-read.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
+- [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)
 - [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
 - [One broker's bad disk erased the two good copies](bug-returning-disk.md)
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)
 - [Rewriting a view's subquery changed its rows](bug-rewritten-subqueries.md)
 - [Two keys of a ROLLUP that had the same value were taken for one](bug-rollup-keys.md)
+- [A filter or a top-N on a decimal mean could miss a group](bug-rounded-means.md)
 - [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
+- [A session could run what PostgreSQL would have refused](bug-session-leftovers.md)
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
 - [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
 - [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
@@ -244,19 +274,24 @@ These are fixed:
 - [A prepared statement misread a replaced view](bug-stale-statement.md)
 - [Subscribers that stopped reading exhausted a gateway's memory](bug-stalled-readers.md)
 - [Readers starved a recovery](bug-starved-recovery.md)
+- [A large statement was seen in parts](bug-statement-in-parts.md)
 - [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
 - [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
 - [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
+- [A view that was suspended as it left a shared view could not be resumed](bug-suspended-while-leaving.md)
 - [One short statement made values without bound](bug-swollen-values.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
 - [Times that changed on their way in](bug-time-parameters.md)
 - [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
 - [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
+- [Views were given up in an unfinished copy of the store](bug-unfinished-copy.md)
+- [A disk that was not mounted for a few seconds cost the archives](bug-unmounted-archives.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
+- [Every gateway was unready while one view resynced](bug-unready-in-a-resync.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
 - [Two bounds on hostile users made others wait](bug-waits-behind-others.md)

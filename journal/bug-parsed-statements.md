@@ -25,3 +25,5 @@ A statement that found no room is parsed at each use, for as long as it is prepa
 
 The trees of requests that are running are not counted, nor are texts and half-received messages. A request can run for as long as its client likes, by beginning with a `COPY` that it never ends.
 No fix has been tried. `--max-connections` for a user bounds what that user can take. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), and is expected to fail.
+
+Counting all of a gateway's memory by user [was tried, and undone](bug-unfinished-uploads.md).

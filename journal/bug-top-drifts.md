@@ -17,7 +17,7 @@ On one host it began after 13 minutes.
 [asks for its groups' memory](../crates/engine/serve/src/gateway/warming.rs) a batch ahead. Neither can change an answer. With 88,000 groups in nine cells, a version cost
 the gateway's thread 0.35 s instead of 0.9, in a build with assertions.
 
-**What is left.** A round over the crowd still takes 0.5 to 0.9 s, so the top 50 is about 1.5 s stale. A stall of a second in the whole cluster then takes it past 2 s.
+**What is left.** A round over the crowd still takes 0.5 to 0.9 s, so the top 50 is about 1.5 s stale. [A stall of a second in the whole cluster](bug-periodic-stalls.md) then takes it past 2 s.
 The work is still in proportion to the crowd. We rejected two cures on paper. A precision of 128 leaves up to 75,000 suspects in a model of the feed, and would announce most changes of a young view.
 Sending only the scores of a crowd's parts needs a second kind of following in the protocol. That is the next thing to try.
 

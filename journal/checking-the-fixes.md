@@ -65,4 +65,7 @@ At 30fe1ef, 75 of the 79 reproductions held. Two did not: a broker that only bro
 | `test_kafka_silent_broker.py` | Its relays had not followed a change to the class that they extend. |
 | An upgrade, by hand | [Two new refusals applied to old logs too](bug-refused-on-replay.md). |
 | A full run of 30fe1ef | It was stopped after 47 minutes, at a load average near 280. It was still in the simulator's tests, and none had failed. |
-| The scenario `overload`, once, beside two full runs | Its search for the capacity left a backlog on the workers' one core, and no sample showed in the 19 s that it then measured. It offered three times nothing, and blamed the cluster for showing no records. Versions and other streams went on throughout. It now measures again. |
+| The scenario `overload`, once, beside two full runs | Its search for the capacity left a backlog on the workers' one core, and no sample showed in the 19 s that it then measured. It offered three times nothing, and blamed the cluster for showing no records. Versions and other streams went on throughout. It now measures again. A reviewer who had not written that found it as strict for everything that is promised, and stricter in CI, where a capacity of nothing used to pass. In the reviewer's run, refusals of 13 to 29 s were ordinary. |
+| `test_kafka_complaints.py`, in a full run of f8820fe and once more | [The harness's client reported a record as delivered that no broker had taken](bug-inferred-acknowledgement.md). It now keeps one request in flight, as Skewproof does. |
+| `test_column_types.py` | A new refusal of cut-off spaces went against SQL's rule, which that test asks for. The refusal was undone. |
+| The simulator's `chains`, seed 91 | [A new rule for a refused `RESUME`](bug-lost-by-suspension.md) also suspended a view whose checkpoints were lost, which should fail. The rule was narrowed. |

@@ -25,7 +25,7 @@ The checks compared 350 subscribers and samples of rows, at three versions durin
 - **`task_peaks`** kept its 16 cores nearly full. In the second run, six of the first 600 seconds had a p99 over 2 s. Five of them came as all dashboards reconnected, and the worst was 4.6 s.
   So ten minutes of it are **not shown** to be under 2 s in every minute. In the last two minutes, 45 seconds were over 2 s, against 110 in the first run.
 - **All dashboards of `task_peaks` stalled about every 13 s**, for longer as the view grew, and at the end for 1 to 3 s. That is the rhythm of checkpoints, which took the spare cores in the run of `peaks`.
-  We did not separate their CPU time from their writes, which share a disk with the log.
+  We did not check that they were the cause. [At reduced sizes, such stalls came from migrations](bug-periodic-stalls.md).
 
 ## Dashboards that poll
 

@@ -9,6 +9,7 @@ import psycopg
 from drawn.subscriber import Subscriber
 from harness import CSV, Cluster, eventually
 from stalls import csv, known_issue
+from test_kept_for_resuming import rewrite_a_table_many_times
 from test_stuck_shared_view import define_alike
 
 FRESH_SECONDS = 2
@@ -62,3 +63,13 @@ def test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber(tmp_p
                 time.sleep(0.1)
         assert max(ages) < FRESH_SECONDS
         assert max(waits) < FRESH_SECONDS
+
+
+@known_issue("each version of a table costs its reader more the further behind that is")
+def test_a_view_catches_up_with_its_table_soon_after_a_burst(tmp_path):
+    """See journal/bug-slow-catching-up.md."""
+    with Cluster(tmp_path, workers=2) as cluster:
+        expected = rewrite_a_table_many_times(cluster)
+        with cluster.connect() as connection:
+            connection.execute("SET statement_timeout = 10000")
+            assert connection.execute("SELECT DISTINCT x FROM sums").fetchall() == expected
