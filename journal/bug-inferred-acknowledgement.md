@@ -10,6 +10,6 @@ The harness had five requests in flight. Skewproof's [producers](../crates/stora
 
 **The fix.** Such a report is now an unknown outcome, so the entry is sent again. The harness keeps one request in flight, and fails on a report without an offset.
 
-**The test.** The last in [`kafka_wire.rs`](../crates/storage/log/tests/kafka_wire.rs) has the first request refused. With five requests in flight, it loses an acknowledged entry without the fix, and passes with it. With one, it passes either way.
+**The test.** The last in [`kafka_wire.rs`](../crates/storage/log/tests/kafka_wire.rs) has the first request refused. With five requests in flight, it loses an acknowledged entry without the fix, and passes with it. With one, it passes either way, so a unit test pins the rule. A reviewer who had not changed the harness found it at least as strict as before.
 
 **The cost.** If such a report does come, a write that has no numbers is told that its outcome is unknown.

@@ -5,12 +5,15 @@
 | expression | what was wrong | the cause | now |
 |---|---|---|---|
 | `d IN (0.1::real, 0.2::real)`, for a decimal or an integer | It matched rows that PostgreSQL does not | The sought value was rounded to a `REAL` too | Refused by name |
-| `nullif(c, x)`, for a `CHAR` and a text | It kept its padding | PostgreSQL's result is a text | As in PostgreSQL |
+| `nullif(c, x)`, for a `CHAR` and a text | It kept its padding | PostgreSQL's result is a text | Refused by name |
 | `nullif('q', c)` | It was padded | PostgreSQL's result is a `CHAR` without a length, which we lack | Refused by name |
 | `CASE WHEN ... THEN x ELSE c END` | It lost its padding | The same, since `ELSE` decides the type | Refused by name |
 
 A bare `$1` in a `UNION` is also described as a text. A driver that believes that gives an error, and a cast cures it.
 
-**The test.** In [`test_rare_answers.py`](../tests/test_rare_answers.py).
+The first form of this fix gave that `nullif` PostgreSQL's meaning in new views only. Another tester saw that nodes compile a view again to check it, some under the old rules and some under the new.
+Such a view, or an old one that is now refused, would have had them discard the cluster's decisions. So the new rules now only refuse, and that check always uses the old ones.
+
+**The tests.** In [`test_rare_answers.py`](../tests/test_rare_answers.py), and for old views in [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
 
 **The cost.** The refused forms need a cast. A view that was defined with one of these by an earlier build keeps its old meaning, until it is created again.

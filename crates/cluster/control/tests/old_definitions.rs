@@ -54,6 +54,22 @@ fn a_double_as_the_range_of_a_numeric() {
     assert_only_replayed(&[numbers], &sql, 5);
 }
 
+#[test]
+fn mixtures_of_types_that_postgresql_treats_otherwise() {
+    let stream = "CREATE STREAM mixed (c CHAR(4), t TEXT, d DECIMAL(10, 2))";
+    for expr in [
+        "nullif(c, t)",
+        "nullif('q', c)",
+        "CASE WHEN d > 0 THEN t ELSE c END",
+        "d IN (0.1::real, 0.2::real)",
+    ] {
+        let sql = format!(
+            "CREATE MATERIALIZED VIEW w AS SELECT {expr} AS x, count(*) FROM mixed GROUP BY 1"
+        );
+        assert_only_replayed(&[stream], &sql, 5);
+    }
+}
+
 /// The state after these statements, each logged as gateways do now, or as they once did.
 fn after(statements: &[&str], are_marked: bool) -> ControlState {
     let mut state = ControlState::default();

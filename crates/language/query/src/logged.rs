@@ -6,6 +6,9 @@
 //!
 //! Gateways now mark the definitions that they log (`Premise::Valid`), and those are applied under the
 //! full rules. That fixes these rules too: a further change needs a mark of its own.
+//!
+//! A view is compiled again to check it, always under the oldest rules. So the later ones may refuse a
+//! view, but must never have it compile to something else.
 
 use std::cell::Cell;
 

@@ -138,15 +138,14 @@ fn choice(operator: Operator, name: &str, args: Vec<Term>) -> Built {
 
 fn null_if(args: Vec<Term>) -> Built {
     let [value, other] = <[Term; 2]>::try_from(args).map_err(|args| missing("nullif", &args))?;
-    let value = match (value.ty(), other.ty()) {
-        _ if crate::is_logged() => value,
-        (Some(Type::Char(_)), Some(Type::Text)) => value.to(Type::Text)?.into(),
-        // In PostgreSQL it would be a CHAR without a length.
-        (None, Some(Type::Char(_))) => {
-            return Err(SqlError::unsupported("nullif of a constant and a CHAR"));
-        }
-        _ => value,
-    };
+    // PostgreSQL's result would be a text for the first, and a CHAR without a length for the second.
+    let is_padded_otherwise = matches!(
+        (value.ty(), other.ty()),
+        (Some(Type::Char(_)), Some(Type::Text)) | (None, Some(Type::Char(_)))
+    );
+    if is_padded_otherwise && !crate::is_logged() {
+        return Err(SqlError::unsupported("nullif of a CHAR and a text"));
+    }
     let mut value = value.beside(other.ty())?.settle()?;
     let is_real = |ty| ty == Type::Real;
     // The result has the type that `=` takes on its left; only integers compare with each other as they are.

@@ -75,6 +75,10 @@ impl View {
     /// Whether this is what its own SQL compiles to. Ask it of one that was decoded: the engine
     /// indexes by a view's numbers without checking them.
     pub fn is_genuine(&self) -> bool {
+        crate::as_logged(|| self.compiles_to_itself())
+    }
+
+    fn compiles_to_itself(&self) -> bool {
         let mut catalog = match self.table() {
             Some(_) => Catalog::before(self.id.saturating_sub(1), []),
             None => Catalog::before(self.id, self.streams()),
@@ -102,10 +106,10 @@ impl View {
         self.bound()?.written_at(now)
     }
 
-    /// Binds its text again.
+    /// Binds its text again, even if a new view could no longer have it.
     pub(crate) fn bound(&self) -> Result<Bound, SqlError> {
         let catalog = Catalog::before(self.id, self.streams());
-        Bound::new(&catalog, &self.definition()?.query)
+        crate::as_logged(|| Bound::new(&catalog, &self.definition()?.query))
     }
 
     /// Its statement, with the query that was compiled.

@@ -98,10 +98,7 @@ impl Producers {
         })?;
         let report = queued?;
         let delivery = report.map(|report| match report {
-            // A success without an offset is only the client's inference from a later entry's.
-            Ok(Ok(delivery)) => u64::try_from(delivery.offset)
-                .map(Some)
-                .map_err(|_| unavailable("no broker has confirmed the entry")),
+            Ok(Ok(delivery)) => confirmed(delivery.offset).map(Some),
             Ok(Err((error, _))) => Err(unavailable(error)),
             Err(_) => Err(unavailable("the producer was replaced")),
         });
@@ -144,5 +141,21 @@ impl Producers {
             sample: None,
             failing_since: None,
         })))
+    }
+}
+
+/// A success without an offset is only the client's inference from a later entry's.
+fn confirmed(offset: i64) -> Result<u64, LogError> {
+    u64::try_from(offset).map_err(|_| unavailable("no broker has confirmed the entry"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_without_an_offset_has_an_unknown_outcome() {
+        assert!(matches!(confirmed(0), Ok(0)));
+        assert!(matches!(confirmed(-1001), Err(LogError::Unavailable(_))));
     }
 }
