@@ -131,6 +131,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Three rare forms of input were misread, and one still is](bug-rare-input.md)
 - [More of Debezium's values were misread](bug-misread-values.md)
 - [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
+- [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
 - [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
@@ -147,6 +148,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [The whole cluster stalls for a second or more, several times a minute](bug-periodic-stalls.md)
 - [A view that had fallen behind a table did not catch up, and was suspended](bug-slow-catching-up.md)
 - [Many dashboards that poll wait for seconds](bug-slow-polls.md)
+- [A filter or a top-N on a decimal mean could miss a group](bug-rounded-means.md)
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
@@ -227,7 +229,6 @@ These are fixed:
 - [Some of Debezium's events are misread](bug-misread-changes.md)
 - [Rare forms of upserts were misread](bug-misread-upserts.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
-- [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
 - [A read of a shared view could get another copy's error](bug-neighbours-error.md)
@@ -260,7 +261,6 @@ These are fixed:
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)
 - [Rewriting a view's subquery changed its rows](bug-rewritten-subqueries.md)
 - [Two keys of a ROLLUP that had the same value were taken for one](bug-rollup-keys.md)
-- [A filter or a top-N on a decimal mean could miss a group](bug-rounded-means.md)
 - [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
 - [A session could run what PostgreSQL would have refused](bug-session-leftovers.md)
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)

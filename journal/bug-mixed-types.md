@@ -16,4 +16,6 @@ Such a view, or an old one that is now refused, would have had them discard the 
 
 **The tests.** In [`test_rare_answers.py`](../tests/test_rare_answers.py), and for old views in [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
 
-**The cost.** The refused forms need a cast. A view that was defined with one of these by an earlier build keeps its old meaning, until it is created again.
+**The cost.** The refused forms need a cast. A materialized view that an earlier build defined with one of these keeps its old meaning, but a view above it cannot be replaced. A plain one can no longer be read.
+
+**What remains.** `nullif(c, $1)` keeps its padding if the parameter is declared as a text. [`test_known_issues_answers.py`](../tests/test_known_issues_answers.py) shows it, and is expected to fail.

@@ -9,3 +9,4 @@
 **The test.** The last in [`test_rare_answers.py`](../tests/test_rare_answers.py).
 
 **The cost.** Groups whose means agree with the threshold to 13 digits are looked at too, and so is every group whose mean has over 38 digits.
+A tester timed a top 3 of 150,000 spread groups with one mean at 3.3 to 4.8 s, against 0.13 s before. [`test_known_issues_answers.py`](../tests/test_known_issues_answers.py) shows that, and is expected to fail.
