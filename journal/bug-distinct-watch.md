@@ -35,8 +35,6 @@ Each now counts as the values that it goes through, and at least one ([`merger_t
 **What is left.**
 
 - Values that may lie in several cells are held twice by the gateway, at about 160 bytes each, for each different subscription. Only an exchange among workers would avoid that.
-  The limit of 20 million is for each subscription, and is checked once a round's answers have come. The expected failure is in [`test_known_issues_distinct.py`](../tests/test_known_issues_distinct.py).
+  Their sum [has a limit](bug-held-memory.md), which is checked once a round's answers have come. The expected failure is in [`test_known_issues_distinct.py`](../tests/test_known_issues_distinct.py).
 - Each different subscription keeps its own shares. One lane has room in each cell for 64 MiB of them, or for at least two subscriptions to every group if that is more. Beyond it a group is gathered again as before.
 - A new subscription, and one whose cells are replaced, reads those cells' values once.
-
-Counting all of a gateway's memory by user [was tried, and undone](bug-unfinished-uploads.md).

@@ -21,9 +21,4 @@ and is parsed again when it is used. Refusing it instead would have hit drivers 
 
 A statement that found no room is parsed at each use, for as long as it is prepared. That has not been timed. Every prepared statement now keeps its text.
 
-## What is still open
-
-The trees of requests that are running are not counted, nor are texts and half-received messages. A request can run for as long as its client likes, by beginning with a `COPY` that it never ends.
-No fix has been tried. `--max-connections` for a user bounds what that user can take. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py), and is expected to fail.
-
-Counting all of a gateway's memory by user [was tried, and undone](bug-unfinished-uploads.md).
+Requests that are running, and texts, were [bounded later](bug-held-memory.md).

@@ -24,7 +24,5 @@ At first one producer's unfinished copies could hold all of it, and everybody's 
 ## The cost
 
 A fifth statement of the largest size on one gateway fails with `53200`, and saves nothing. So does one user's fourth.
-A `COPY` has no time limit. So a user's unfinished ones can still have its own statements of over 4 MiB refused on that gateway, and two users' together everybody's, until their connections are ended.
-That is still open, and [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py) shows it.
-
-Counting all of a gateway's memory by user [was tried, and undone](bug-unfinished-uploads.md).
+A `COPY` has no time limit. So a user's unfinished ones can still have its own statements of over 4 MiB refused on that gateway.
+Two users' together had everybody's refused, until [a later fix](bug-held-memory.md).

@@ -1,23 +1,26 @@
-# One producer can have every other's requests refused, or held up
+# One producer could have every other's requests refused, or held up
 
-**This is still open.**
+## How it showed
 
-**How it shows.** A tester of the clients left 32 uploads of 16 MiB one byte short. Every other request to that gateway got 429, however small, for 30 s, and the uploads could be renewed.
+A tester of clients left 32 uploads of 16 MiB one byte short. Every other request to that gateway got 429, however small, for 30 s, and the uploads could be renewed.
 Bodies of 56 kB that listed `1e1999` in a `JSONB` value, from 32 clients, raised another producer's median from 0.01 s to 1 s.
 
-**The cause.** All [bodies](../crates/front/http/src/body.rs) share 512 MiB, with no share for a user. And one of up to 64 KiB is decoded on the threads that serve HTTP, though such a number swells to 2,000 digits.
+## The cause
 
-**What was tried.** We counted by user all that a gateway holds: bodies, messages, syntax trees, unsaved records and subscriptions. A request without room waited, and the largest holder in a full pool was evicted.
-That cured this bug, [large requests](bug-parsed-statements.md) and [two users' copies](bug-unbounded-writes.md), and bounded [distinct subscriptions](bug-distinct-watch.md). But another tester then found seven ways in which it harmed ordinary use, so **we undid it**:
+All bodies shared 512 MiB, with no share for a user. And a body of up to 64 KiB was decoded on the threads that serve HTTP, though such a number swells to 2,000 digits.
 
-- A user's subscriptions filled the ledger of its small statements, so that `SELECT 1` was refused.
-- Large Bind messages each held one claim while they waited for a second, and all stood still.
-- A small request to a stream with a `NUMERIC` waited a second behind other streams' uploads.
-- 400 dashboards took 7 to 10 s to open, and froze as long when their view was replaced.
-- The wait for room was no queue, so a larger `INSERT` never got its turn.
-- An evicted connection did not say that its earlier statements had been saved.
-- A comment before a long literal had it counted as a gigabyte.
+## The fix
 
-A second form passes those seven cases, but nobody has attacked it yet.
+[Bodies](../crates/front/http/src/body.rs) are counted in [the same kind of pool](bug-held-memory.md) as other memory that users share. A body can be evicted only while it is arriving.
 
-**The tests.** Both in [`test_known_issues_uploads.py`](../tests/test_known_issues_uploads.py) are expected to fail.
+For a stream with a `JSONB`, unscaled `NUMERIC` or array column, any body over 1 KiB is [decoded on another thread](../crates/front/http/src/ingest.rs). Only eight bodies of one stream wait for those threads, so another stream's is never far back.
+Small bodies have threads and turns of their own. At first they shared those of large ones, and a tester of this fix found that plain bulk loads then delayed a body of 2 kB by a second.
+
+## The test
+
+[`test_http_neighbours.py`](../tests/test_http_neighbours.py).
+
+## The cost
+
+Bodies can take 640 MiB, and small ones as much again, where all took 512 MiB. Small bodies of such streams pass between threads, and each request takes a lock a few times. Neither has been timed.
+Costly bodies still delay others of the same stream and size. Without logins all producers are one user, so enough unfinished uploads can still have others of their size refused.

@@ -22,7 +22,7 @@ and a cluster was killed when a node passed 2.5 GB. Beside each statement, anoth
 3. [Writes filled a gateway's memory](bug-unbounded-writes.md).
 4. [An owner could supply another's inner view](bug-planted-inner-view.md).
 5. [A password in an S3 endpoint was logged](bug-password-in-endpoint.md).
-6. [Prepared statements add up over connections](bug-parsed-statements.md). Requests that are running still do.
+6. [Prepared statements add up over connections](bug-parsed-statements.md). Requests that are running were [bounded later](bug-held-memory.md).
 7. [Two of the fixes made others wait](bug-waits-behind-others.md).
 
 ## What held

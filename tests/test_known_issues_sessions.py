@@ -1,27 +1,11 @@
-"""What one user's statements can still cost others. See bug-parsed-statements.md, bug-unbounded-writes.md and bug-costly-compilation.md in journal/."""
+"""What one user's statements can still cost others. See bug-costly-compilation.md in journal/."""
 
-import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from psycopg import pq
-
 from harness import Cluster, patiently
-from secured import Credentials, SecuredCluster
-from stalls import known_issue, memory_mib
+from stalls import known_issue
 from test_costly_sql import listed
-
-
-@known_issue("nothing limits the sum of the syntax trees of requests that are running")
-def test_the_running_requests_of_many_connections_share_a_limit(tmp_path):
-    sql = b"COPY s FROM STDIN; SELECT 1 IN (%s1)" % (b"1," * 900_000)
-    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
-        cluster.sql("CREATE STREAM s (k INT)")
-        for _ in range(8):
-            connection = stack.enter_context(contextlib.closing(cluster.connect()))
-            if connection.pgconn.exec_(sql).status != pq.ExecStatus.COPY_IN:
-                break
-            assert memory_mib(cluster, "gateway-0") < 2000
 
 
 @known_issue("a node makes no version while it compiles a definition")
@@ -34,23 +18,6 @@ def test_a_costly_definition_delays_no_version(tmp_path):
             patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
             assert time.monotonic() - began < 2
         defining.result()
-
-
-@known_issue("each user has a share of the memory for writes, but two shares are more than all of it")
-def test_two_producers_unfinished_copies_leave_room_for_a_third_user(tmp_path):
-    megabyte = b"x" * (1 << 20) + b"\n"
-    credentials = Credentials(tmp_path / "credentials")
-    for user in "ann", "bob":
-        credentials.add_user(user, "--produce", "s")
-    with SecuredCluster(tmp_path / "cluster", credentials, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
-        cluster.sql("CREATE STREAM s (t TEXT)")
-        for user in "ann", "ann", "bob", "bob":
-            connection = stack.enter_context(contextlib.closing(cluster.connect(user=user))).pgconn
-            connection.nonblocking = 0
-            connection.exec_(b"COPY s FROM STDIN")
-            for _ in range(250):
-                connection.put_copy_data(megabyte)
-        cluster.sql("INSERT INTO s SELECT repeat('x', 1000000) FROM generate_series(1, 60)")
 
 
 @known_issue("a view's resync discards the versions that transactions hold")

@@ -31,6 +31,7 @@ mod lanes;
 mod memory;
 mod pins;
 mod polls;
+mod pools;
 mod producers;
 mod remote;
 mod snapshot;
@@ -68,6 +69,7 @@ pub use crate::memory::ReadMemory;
 use crate::pins::{Pin, Pins};
 use crate::polls::Polls;
 pub use crate::polls::{Asker, KEEP_ABOVE, KeptRead, Marker};
+pub use crate::pools::{MAX_TREE_BYTES, Pools};
 use crate::remote::Remote;
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
@@ -94,8 +96,7 @@ struct Shared {
     polls: Polls,
     slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
-    write_memory: Arc<memory::Pool>,
-    write_shares: memory::Shares,
+    pools: Pools,
     /// Held from the trial of a definition by a user who is no administrator until it is in the log.
     owners_turn: tokio::sync::Mutex<()>,
     connections: Connections,
@@ -177,8 +178,7 @@ impl Client {
             polls,
             slow_readers: Arc::default(),
             memory: Arc::default(),
-            write_memory: Arc::new(memory::Pool::new(writer::WRITE_LIMIT_BYTES)),
-            write_shares: memory::Shares::default(),
+            pools: Pools::new(),
             owners_turn: tokio::sync::Mutex::default(),
             connections: Connections::default(),
             appender,
@@ -488,9 +488,16 @@ impl Client {
         }
     }
 
-    /// Changes how much memory the rows that one-off reads fetch may take together.
+    /// Changes how much memory the rows that one-off reads fetch may take together, and
+    /// how much what is held for subscriptions may.
     pub fn limit_read_memory(&self, bytes: usize) {
         self.0.memory.set_limit(bytes);
+        self.0.pools.limit_subscriptions(bytes);
+    }
+
+    /// The memory that its users share.
+    pub fn pools(&self) -> &Pools {
+        &self.0.pools
     }
 
     /// The rows of `selection`, as [`Client::read`] gives them.
@@ -522,9 +529,13 @@ impl Client {
         }
     }
 
-    /// The rows of `selection` now, and then their changes.
-    pub async fn subscribe(&self, selection: Selection) -> Result<Subscription, SqlError> {
-        self.subscribe_to(Some(selection)).await
+    /// The rows of `selection` now, and then their changes. What that takes counts as `user`'s memory.
+    pub async fn subscribe(
+        &self,
+        selection: Selection,
+        user: &str,
+    ) -> Result<Subscription, SqlError> {
+        self.subscribe_to(Some((selection, user))).await
     }
 
     /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
@@ -555,10 +566,15 @@ impl Client {
         self.0.slow_readers.take_load()
     }
 
-    async fn subscribe_to(&self, selection: Option<Selection>) -> Result<Subscription, SqlError> {
+    async fn subscribe_to(
+        &self,
+        asked: Option<(Selection, &str)>,
+    ) -> Result<Subscription, SqlError> {
+        let (selection, user) = asked.unzip();
         let not_before = self.fresh_state().await?.head();
-        let (subscriber, subscription) =
+        let (mut subscriber, subscription) =
             Subscriber::counted(selection, not_before, &self.0.slow_readers);
+        subscriber.account = user.map(|user| self.0.pools.subscriptions.account(user));
         self.place(subscriber);
         Ok(subscription)
     }

@@ -1,14 +1,13 @@
 //! Counts the memory that one-off reads take for what they fetch from workers, against one limit for
-//! the whole gateway. Statements that write have a pool of their own.
+//! the whole gateway. `pools.rs` has the other kinds of memory.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, PoisonError};
 
 use skewproof_query::SqlError;
 use skewproof_serve::Memory;
 
-const DEFAULT_LIMIT_BYTES: usize = 4 << 30;
+pub(crate) const DEFAULT_LIMIT_BYTES: usize = 4 << 30;
 /// Each read may take this much without counting, so a small one runs while a large one has the rest.
 const FREE_BYTES: usize = 4 << 20;
 
@@ -33,19 +32,6 @@ impl Pool {
 
     pub fn set_limit(&self, bytes: usize) {
         self.limit_bytes.store(bytes, Relaxed);
-    }
-}
-
-/// A pool for each user who is using one.
-#[derive(Default)]
-pub(crate) struct Shares(Mutex<BTreeMap<String, Arc<Pool>>>);
-
-impl Shares {
-    pub fn of(&self, user: &str, limit_bytes: usize) -> Arc<Pool> {
-        let mut pools = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        pools.retain(|_, pool| Arc::strong_count(pool) > 1);
-        let new = || Arc::new(Pool::new(limit_bytes));
-        pools.entry(user.into()).or_insert_with(new).clone()
     }
 }
 

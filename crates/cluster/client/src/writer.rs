@@ -7,17 +7,13 @@ use arrow::array::RecordBatch;
 use skewproof_control::timing;
 use skewproof_input::{MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Receipt, Records, Refusal};
 use skewproof_query::{MAX_WRITTEN_BYTES, SqlError, too_much_written};
-use skewproof_serve::Memory;
+use skewproof_serve::Claim;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, OUTCOME_UNKNOWN, ReadMemory, Submission};
+use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
 /// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
 const SLICE_BYTES: usize = 2 << 20;
-/// What all of a gateway's statements may hold before they are saved.
-pub(crate) const WRITE_LIMIT_BYTES: usize = 1 << 30;
-/// What one user's may hold of that. A COPY need never end, so this leaves room for the largest statement.
-const SHARE_BYTES: usize = WRITE_LIMIT_BYTES - MAX_TOGETHER_BYTES;
 
 const _: () = assert!(MAX_WRITTEN_BYTES == MAX_TOGETHER_BYTES);
 
@@ -28,9 +24,8 @@ pub struct Writer {
     submission: Submission,
     records: Vec<Records>,
     bytes: usize,
-    /// The same bytes, counted in its user's share and in the gateway's pool.
-    share: ReadMemory,
-    memory: ReadMemory,
+    /// The same bytes, counted against the gateway's limit.
+    memory: Claim,
 }
 
 impl Client {
@@ -42,8 +37,7 @@ impl Client {
             submission: submission.clone(),
             records: Vec::new(),
             bytes: 0,
-            share: ReadMemory::new(self.0.write_shares.of(user, SHARE_BYTES)),
-            memory: ReadMemory::new(self.0.write_memory.clone()),
+            memory: self.0.pools.writes.account(user).claim(),
         }
     }
 }
@@ -78,16 +72,14 @@ impl Writer {
     }
 
     /// Counts its records against the gateway's memory, with `more_bytes` that will become records.
-    pub fn hold(&self, more_bytes: usize) -> Result<(), SqlError> {
-        let bytes = self.bytes + more_bytes;
-        (self.share.set(bytes).and_then(|()| self.memory.set(bytes))).map_err(|error| {
-            let message = format!(
-                "nothing was saved: out of memory: the statements that a gateway has yet to save may hold {} MiB together, and one user's {} MiB",
-                WRITE_LIMIT_BYTES >> 20,
-                SHARE_BYTES >> 20
-            );
-            SqlError { message, ..error }
-        })
+    pub fn hold(&mut self, more_bytes: usize) -> Result<(), SqlError> {
+        self.memory.set(self.bytes + more_bytes).map_err(unsaved)
+    }
+
+    /// Returns if another user needs its memory. It can then save nothing, and must be dropped.
+    pub fn evicted(&self) -> impl Future<Output = SqlError> + use<> {
+        let account = self.memory.account().clone();
+        async move { unsaved(account.evicted().await) }
     }
 
     /// Saves all the records or none, and returns once a read would see them.
@@ -95,9 +87,10 @@ impl Writer {
         if self.records.is_empty() {
             return Ok(());
         }
+        self.memory.account().protect().map_err(unsaved)?;
         self.submission.begin();
         let receipt = self.append().await;
-        drop((self.records, self.share, self.memory));
+        drop((self.records, self.memory));
         let receipt = receipt.map_err(|refusal| match refusal {
             Refusal::Overloaded(why) => SqlError::new("53000", format!("nothing was saved: {why}")),
             Refusal::Unknown(why) => {
@@ -124,4 +117,9 @@ impl Writer {
             }
         }
     }
+}
+
+fn unsaved(error: SqlError) -> SqlError {
+    let message = format!("nothing was saved: {}", error.message);
+    SqlError { message, ..error }
 }

@@ -32,7 +32,7 @@
 //! that `'skip'` gives. Cells hold the same state under both, and each request says which is in
 //! force.
 //!
-//! Nothing here does I/O, spawns a task or reads a clock.
+//! Nothing here does I/O or spawns a task, and no answer depends on a clock.
 
 mod cell;
 mod gateway;

@@ -1,4 +1,4 @@
-//! Reads request bodies within a budget of memory that they share.
+//! Reads request bodies within a budget of memory that they share, and that no user can keep from others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +7,8 @@ use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::StreamExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use skewproof_query::SqlError;
+use skewproof_serve::{Claim, FairPool};
 
 use crate::Rejection;
 
@@ -15,7 +16,9 @@ use crate::Rejection;
 pub const MAX_BODY_BYTES: usize = 16 << 20;
 /// The total size of the bodies in memory. A body counts from its first byte until its request is
 /// answered.
-const MAX_HELD_BYTES: usize = 512 << 20;
+const MAX_HELD_BYTES: usize = 640 << 20;
+/// The part of that which one user must leave to others.
+const LEFT_TO_OTHERS_BYTES: usize = 128 << 20;
 /// The most memory that is reserved for a body just because its `Content-Length` says so.
 const MAX_RESERVED_BYTES: usize = 1 << 20;
 /// A slow sender may hold its share of the budget for this long.
@@ -23,32 +26,42 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Bodies {
-    room: Arc<Semaphore>,
+    room: Arc<FairPool>,
 }
 
 /// A body, which counts against the budget until it is dropped.
 pub struct Held {
     pub bytes: Bytes,
-    _room: OwnedSemaphorePermit,
+    _room: Claim,
 }
 
 impl Bodies {
     pub fn new() -> Self {
         Self {
-            room: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
+            room: FairPool::new("bodies of requests", MAX_HELD_BYTES, LEFT_TO_OTHERS_BYTES),
         }
     }
 
     /// A refused body is still read to its end and thrown away, because most clients look at the
     /// answer only once they have sent everything, and would see a broken connection instead.
-    pub async fn read(&self, expects_continue: bool, body: Body) -> Result<Held, Rejection> {
+    pub async fn read(
+        &self,
+        user: &str,
+        expects_continue: bool,
+        body: Body,
+    ) -> Result<Held, Rejection> {
         let declared = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         if declared > MAX_BODY_BYTES && expects_continue {
             return Err(too_large());
         }
         let read = async {
             let mut chunks = body.into_data_stream();
-            let held = self.collect(&mut chunks, declared).await;
+            let account = self.room.account(user);
+            let held = tokio::select! {
+                biased;
+                held = Self::collect(account.claim(), &mut chunks, declared) => held,
+                error = account.evicted() => Err(no_room(error)),
+            };
             while held.is_err() && matches!(chunks.next().await, Some(Ok(_))) {}
             held
         };
@@ -63,14 +76,13 @@ impl Bodies {
     }
 
     async fn collect(
-        &self,
+        mut room: Claim,
         chunks: &mut axum::body::BodyDataStream,
         declared: usize,
     ) -> Result<Held, Rejection> {
         if declared > MAX_BODY_BYTES {
             return Err(too_large());
         }
-        let mut room = self.reserve(0)?;
         let mut bytes = Vec::with_capacity(declared.min(MAX_RESERVED_BYTES));
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk
@@ -78,24 +90,20 @@ impl Bodies {
             if bytes.len() + chunk.len() > MAX_BODY_BYTES {
                 return Err(too_large());
             }
-            room.merge(self.reserve(chunk.len())?);
+            room.set(bytes.len() + chunk.len()).map_err(no_room)?;
             bytes.extend_from_slice(&chunk);
         }
+        room.account().protect().map_err(no_room)?;
         Ok(Held {
             bytes: bytes.into(),
             _room: room,
         })
     }
+}
 
-    fn reserve(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Rejection> {
-        let room = self.room.clone().try_acquire_many_owned(bytes as u32);
-        room.map_err(|_| {
-            Rejection::new(
-                StatusCode::TOO_MANY_REQUESTS,
-                "the gateway holds too many requests",
-            )
-        })
-    }
+fn no_room(error: SqlError) -> Rejection {
+    let error = format!("the gateway holds too many requests: {}", error.message);
+    Rejection::new(StatusCode::TOO_MANY_REQUESTS, error)
 }
 
 fn too_large() -> Rejection {

@@ -25,6 +25,7 @@ use skewproof_query::{Row, Type, Value};
 use skewproof_serve::{Cursor, Subscription};
 
 use crate::Rejection;
+use crate::guard::Caller;
 
 /// A comment is sent after this much silence, so that proxies keep the connection.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
@@ -38,12 +39,14 @@ pub struct Request {
 
 pub async fn subscribe(
     State(client): State<Client>,
+    Caller(user): Caller,
     request: Result<Query<Request>, QueryRejection>,
 ) -> Result<impl IntoResponse, Rejection> {
     let Query(request) = request.map_err(|_| Rejection::invalid("expected ?sql=SELECT..."))?;
     // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
     // It then calls `Client::subscribe`.
-    let (columns, subscription) = skewproof_postgres::subscribe(&client, &request.sql).await?;
+    let (columns, subscription) =
+        skewproof_postgres::subscribe(&client, &request.sql, &user).await?;
     let mut names = BTreeSet::new();
     if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
         let error = "expected a name of its own, as a key in JSON: give it one with AS";

@@ -4,11 +4,12 @@
 //! A route that is not named here needs a reader for GET, and an administrator for any other
 //! method. Ingest bypasses the router, so it calls [`identify`] and [`refuse`] itself.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{FromRequestParts, MatchedPath, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::Next;
@@ -22,13 +23,26 @@ use crate::body::MAX_BODY_BYTES;
 /// How long a refused request may go on sending.
 const DISCARD_LIMIT: Duration = Duration::from_secs(5);
 
+/// The name of the user who sent a request. It is empty where security is off.
+#[derive(Clone, Default)]
+pub struct Caller(pub Arc<str>);
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(head: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(head.extensions.remove().unwrap_or_default())
+    }
+}
+
 /// Lets a request through, or answers 401 or 403.
 pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> Response {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let user = match authorise(&users, &head) {
         Ok(user) => user,
         Err(rejection) => return refuse(rejection, &head.headers, body).await,
     };
+    head.extensions.insert(Caller(user.name.clone()));
     let response = tokio::select! {
         biased;
         () = users.clone().revoked(user.clone()) => return stranger().into_response(),

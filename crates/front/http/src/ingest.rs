@@ -23,7 +23,7 @@ use skewproof_input::{
     DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
 };
 use skewproof_net::lock;
-use skewproof_query::{Catalog, Stream};
+use skewproof_query::{Catalog, Stream, Type};
 use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 
@@ -47,9 +47,20 @@ pub struct Ingest {
     default_user: Arc<str>,
     bodies: Bodies,
     /// By the id of their stream.
-    decoders: Mutex<BTreeMap<u64, Arc<Decoder>>>,
-    /// Limits the large bodies that are being decoded to [`MAX_DECODERS`].
-    decoding_slots: Arc<Semaphore>,
+    decoders: Mutex<BTreeMap<u64, Arc<StreamDecoder>>>,
+    /// Limits the bodies that are being decoded on other threads to [`MAX_DECODERS`] small ones, and
+    /// as many large ones.
+    decoding_slots: [Arc<Semaphore>; 2],
+}
+
+/// How one stream's bodies are decoded.
+struct StreamDecoder {
+    decoder: Decoder,
+    /// Whether a few bytes, such as `1e1999`, can stand for a value of thousands.
+    can_swell: bool,
+    /// Only so many of its bodies wait for a decoding slot, so another stream's is never far back.
+    /// Small ones and large ones take separate turns.
+    turns: [Semaphore; 2],
 }
 
 /// The information in a request's URL and headers. Errors in it are reported only after the body
@@ -110,7 +121,7 @@ impl Ingest {
             default_user: DEFAULT_USER.into(),
             bodies: Bodies::new(),
             decoders: Mutex::default(),
-            decoding_slots: Arc::new(Semaphore::new(MAX_DECODERS)),
+            decoding_slots: [MAX_DECODERS; 2].map(Semaphore::new).map(Arc::new),
         }
     }
 
@@ -145,7 +156,8 @@ impl Ingest {
     }
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
-        let body = self.bodies.read(head.expects_continue, body).await;
+        let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
+        let body = self.bodies.read(user, head.expects_continue, body).await;
         if let (Some(users), Some(user)) = (&self.users, &head.user)
             && !users.include(user)
         {
@@ -251,14 +263,19 @@ impl Ingest {
         Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))
     }
 
-    fn decoder(&self, stream: &Arc<Stream>) -> Arc<Decoder> {
+    fn decoder(&self, stream: &Arc<Stream>) -> Arc<StreamDecoder> {
         let mut decoders = lock(&self.decoders);
         if let Some(decoder) = decoders.get(&stream.id) {
             return decoder.clone();
         }
         let catalog = self.client.catalog();
         decoders.retain(|id, _| catalog.streams().any(|stream| stream.id == *id));
-        let decoder = Arc::new(Decoder::new(stream.clone()));
+        let can_swell = |ty| matches!(ty, Type::Jsonb | Type::Numeric | Type::Array(_));
+        let decoder = Arc::new(StreamDecoder {
+            decoder: Decoder::new(stream.clone()),
+            can_swell: stream.columns.iter().any(|column| can_swell(column.ty)),
+            turns: [MAX_DECODERS; 2].map(Semaphore::new),
+        });
         decoders.insert(stream.id, decoder.clone());
         decoder
     }
@@ -284,20 +301,25 @@ impl Ingest {
         stream: &Arc<Stream>,
         body: &Bytes,
     ) -> Result<RecordBatch, Rejection> {
-        let inline_bytes = if format == Format::Arrow {
-            1 << 20
-        } else {
-            64 << 10
+        let stream = self.decoder(stream);
+        let small_bytes = match format {
+            Format::Arrow => 1 << 20,
+            _ => 64 << 10,
         };
-        let decoder = self.decoder(stream);
+        let inline_bytes = match stream.can_swell {
+            true => 1 << 10,
+            false => small_bytes,
+        };
         if body.len() <= inline_bytes {
-            return decoder.decode(format, body);
+            return stream.decoder.decode(format, body);
         }
-        let slot = self.decoding_slots.clone().acquire_owned().await;
-        let body = body.clone();
+        let queue = usize::from(body.len() > small_bytes);
+        let _turn = stream.turns[queue].acquire().await;
+        let slot = self.decoding_slots[queue].clone().acquire_owned().await;
+        let (its, body) = (stream.clone(), body.clone());
         let decoded = tokio::task::spawn_blocking(move || {
             let _slot = slot;
-            decoder.decode(format, &body)
+            its.decoder.decode(format, &body)
         });
         decoded
             .await

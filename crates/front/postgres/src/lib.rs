@@ -23,6 +23,7 @@ mod settings;
 mod startup_options;
 mod subscribe;
 mod system;
+mod tree_size;
 mod wire;
 mod write;
 

@@ -12,7 +12,7 @@ use crate::error::timed_out;
 use crate::read::Reading;
 use crate::session::text_table;
 use crate::settings::Settings;
-use crate::{ResultSet, explain};
+use crate::{ResultSet, explain, tree_size};
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 
@@ -35,8 +35,10 @@ impl Queries {
         &self,
         sql: &str,
         most_rows: usize,
+        user: &str,
     ) -> Result<(Vec<Column>, Vec<Row>), SqlError> {
-        let table = tokio::time::timeout(TIME_LIMIT, self.table(sql, most_rows)).await;
+        let table = tree_size::within_limit(&self.client, sql, user, self.table(sql, most_rows));
+        let table = tokio::time::timeout(TIME_LIMIT, table).await;
         let ResultSet {
             columns, mut rows, ..
         } = table.map_err(|_| timed_out())??;

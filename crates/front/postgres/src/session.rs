@@ -139,7 +139,8 @@ impl Session {
             Command::Select(query) => Outcome::Rows(self.select(query).await?),
             Command::Copy(query, format) => Outcome::Copy(self.select(query).await?, format),
             Command::Subscribe(query) => {
-                let (columns, subscription) = subscribe::to_query(&self.client, &query).await?;
+                let (columns, subscription) =
+                    subscribe::to_query(&self.client, &query, &self.user).await?;
                 Outcome::Changes(columns, subscription)
             }
             Command::Explain(subject) => text_rows(

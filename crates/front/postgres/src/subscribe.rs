@@ -5,22 +5,32 @@ use skewproof_query::{Column, Selection, SqlError, Statement, ast};
 use skewproof_serve::Subscription;
 
 use crate::command::parse_query;
-use crate::system;
+use crate::{system, tree_size};
 
 /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
 pub async fn subscribe(
     client: &Client,
     sql: &str,
+    user: &str,
+) -> Result<(Vec<Column>, Subscription), SqlError> {
+    tree_size::within_limit(client, sql, user, to_text(client, sql, user)).await
+}
+
+async fn to_text(
+    client: &Client,
+    sql: &str,
+    user: &str,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
     match skewproof_query::parse(sql)?.as_slice() {
-        [Statement::Subscribe(query)] => to_query(client, query).await,
-        _ => to_query(client, &*parse_query(sql)?).await,
+        [Statement::Subscribe(query)] => to_query(client, query, user).await,
+        _ => to_query(client, &*parse_query(sql)?, user).await,
     }
 }
 
 pub(crate) async fn to_query(
     client: &Client,
     query: &ast::Query,
+    user: &str,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
     if is_all_of_producers(query) {
         return Ok((
@@ -36,7 +46,7 @@ pub(crate) async fn to_query(
         error
     })?;
     let columns = selection.columns.clone();
-    let subscription = client.subscribe(selection).await?;
+    let subscription = client.subscribe(selection, user).await?;
     Ok((
         columns,
         client.tie_to(subscription, catalog.plain_views_in(query)),

@@ -68,7 +68,12 @@ pub(crate) async fn run(
             let (batches, tag, new_keys) = engine.apart(convert).await?;
             writer.add(batches)?;
             if !new_keys.is_empty() {
-                let keys = (reading.select(&*write.keys_query()?, settings, engine)).await?;
+                let query = write.keys_query()?;
+                let keys = tokio::select! {
+                    biased;
+                    error = writer.evicted() => return Err(error),
+                    keys = reading.select(&query, settings, engine) => keys?,
+                };
                 let check = async move {
                     let keys = keys;
                     write.check_keys(&new_keys, &keys.rows)

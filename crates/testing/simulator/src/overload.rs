@@ -251,7 +251,7 @@ async fn watch_top(
 ) -> Result<(), SqlError> {
     let query = format!("SELECT k, n FROM counts ORDER BY n DESC, k LIMIT {rows}");
     let selection = bind_unchecked(&*client.fresh_catalog().await?, &query)?;
-    let mut subscription = client.subscribe(selection).await?;
+    let mut subscription = client.subscribe(selection, "reader").await?;
     loop {
         reached.set(subscription.next().await?.version);
     }

@@ -257,6 +257,7 @@ async fn follow(client: &Client, kept: Arc<Kept>) {
     let (mut subscriber, mut subscription) =
         Subscriber::new(Some(kept.selection.clone()), results.catalog(client).1);
     subscriber.is_for_polls = true;
+    subscriber.account = Some(client.pools().subscriptions.account(&kept.user));
     client.place(subscriber);
     let is_used = || lock(&kept.used_at).elapsed() < timing::KEPT_FOR;
     while is_used() {

@@ -8,10 +8,16 @@ use crate::gateway::changes::{Changes, net};
 use crate::gateway::warming::BATCH;
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
-use crate::{Key, Map};
+use crate::{Key, Map, values_bytes};
 
 /// The merge of a group's parts is kept if they list at least this many values.
 const MIN_VALUES_KEPT_MERGED: usize = 32;
+/// About the memory for a group's entry in a hash table, with the allocations for its row or parts.
+const GROUP_BYTES: usize = 192;
+/// The same for the two entries of a listed value: in its part, and in the merge.
+const LISTED_BYTES: usize = 128;
+/// With assertions on, a count of memory up to this is checked.
+const CHECKED_BYTES: usize = 8 << 10;
 
 /// Where a held group lies.
 #[derive(Debug)]
@@ -38,6 +44,30 @@ pub(crate) struct HeldGroup {
     is_stale: bool,
     /// The merge of its parts, if they list many values. Those are changed whenever a part's are.
     merged: Option<Box<Group>>,
+    /// About the memory of the values that its parts list.
+    listed_bytes: usize,
+}
+
+impl HeldGroup {
+    /// About its memory, with that of its key.
+    fn bytes(&self, key: &[Value]) -> usize {
+        GROUP_BYTES + values_bytes(key) + row_bytes(&self.row) + self.listed_bytes
+    }
+}
+
+fn row_bytes(row: &Option<Found>) -> usize {
+    (row.as_ref()).map_or(0, |row| {
+        values_bytes(&row.values) + size_of_val(&row.rank[..])
+    })
+}
+
+fn value_bytes(value: &Value) -> usize {
+    LISTED_BYTES + values_bytes(std::slice::from_ref(value))
+}
+
+fn listed_bytes(part: &Group) -> usize {
+    let values = part.distinct.iter().flat_map(|values| values.keys());
+    values.map(value_bytes).sum()
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +79,8 @@ pub(crate) struct Held {
     failure: Option<SqlError>,
     /// At least the number of distinct values that all the parts list.
     listed_values: usize,
+    /// The sum of the groups' [memory](HeldGroup::bytes).
+    bytes: usize,
     /// How the rows have changed since they were last published, if a subscription needs to know.
     pub changes: Option<Changes>,
 }
@@ -56,6 +88,44 @@ pub(crate) struct Held {
 impl Held {
     pub fn contains(&self, key: &Key) -> bool {
         self.groups.contains_key(key)
+    }
+
+    /// About the memory that its groups take.
+    pub fn bytes(&self) -> usize {
+        debug_assert!(self.bytes > CHECKED_BYTES || self.bytes == self.measure());
+        self.bytes
+    }
+
+    fn measure(&self) -> usize {
+        let measure = |(key, group): (&Key, &HeldGroup)| {
+            let parts = group.location.parts().iter();
+            let listed: usize = parts.map(|(_, part)| listed_bytes(part)).sum();
+            group.bytes(key) - group.listed_bytes + listed
+        };
+        self.groups.iter().map(measure).sum()
+    }
+
+    /// Forgets the groups that `is_kept` rejects. None of those may have a row in the result.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&Key, &HeldGroup) -> bool) {
+        self.groups.retain(|key, group| {
+            let is_kept = is_kept(key, group);
+            if !is_kept {
+                self.bytes -= group.bytes(key);
+            }
+            is_kept
+        });
+    }
+
+    /// Forgets the parts of a spanning group that came from cells which have been replaced.
+    pub fn forget_parts(&mut self, key: Key, replaced: &[bool]) {
+        let group = self.touch(key);
+        let GroupLocation::Parts(parts) = &mut group.location else {
+            return;
+        };
+        let gone = parts.extract_if(.., |(cell, _)| replaced[*cell]);
+        let freed: usize = gone.map(|(_, part)| listed_bytes(&part)).sum();
+        group.listed_bytes -= freed;
+        self.bytes -= freed;
     }
 
     /// Forgets every group, but not how the rows have changed.
@@ -75,33 +145,44 @@ impl Held {
             row: self.accept(outcome),
             is_stale: false,
             merged: None,
+            listed_bytes: 0,
         };
         let old = match group.row {
-            Some(_) => self.groups.insert(key, group),
+            Some(_) => {
+                self.bytes += group.bytes(&key);
+                self.groups.insert(key.clone(), group)
+            }
             None => self.groups.remove(&key),
         };
+        self.bytes -= old.as_ref().map_or(0, |old| old.bytes(&key));
         self.count(old.and_then(|old| old.row), -1);
     }
 
     pub fn forget(&mut self, key: &Key) {
         let old = self.groups.remove(key);
+        self.bytes -= old.as_ref().map_or(0, |old| old.bytes(key));
         self.count(old.and_then(|old| old.row), -1);
     }
 
     /// Starts to hold a spanning group, or notes that its parts are about to change.
-    pub fn touch(&mut self, key: Key) -> &mut GroupLocation {
-        let new = || HeldGroup {
-            location: GroupLocation::Parts(Vec::with_capacity(1)),
-            row: None,
-            is_stale: false,
-            merged: None,
+    pub fn touch(&mut self, key: Key) -> &mut HeldGroup {
+        let new = || {
+            let group = HeldGroup {
+                location: GroupLocation::Parts(Vec::with_capacity(1)),
+                row: None,
+                is_stale: false,
+                merged: None,
+                listed_bytes: 0,
+            };
+            self.bytes += group.bytes(&key);
+            group
         };
         let group = self.groups.entry(key.clone()).or_insert_with(new);
         group.merged = None;
         if !std::mem::replace(&mut group.is_stale, true) {
             self.stale.push(key);
         }
-        &mut group.location
+        group
     }
 
     /// Swaps `part` for the one that this cell sent before, if any. An empty part only removes that
@@ -113,6 +194,14 @@ impl Held {
         if let GroupLocation::Parts(parts) = &mut group.location {
             self.listed_values += part.listed_values();
             let place = parts.binary_search_by_key(&cell, |(cell, _)| *cell);
+            let freed = place.map_or(0, |index| listed_bytes(&parts[index].1));
+            let added = if part.is_empty() {
+                0
+            } else {
+                listed_bytes(part)
+            };
+            group.listed_bytes = group.listed_bytes + added - freed;
+            self.bytes = self.bytes + added - freed;
             if let Some(merged) = &mut group.merged {
                 if let Ok(index) = place {
                     merged.remove_values(&parts[index].1);
@@ -143,7 +232,10 @@ impl Held {
             && let Ok(index) = parts.binary_search_by_key(&cell, |(cell, _)| *cell)
         {
             self.listed_values += changes.listed_values();
-            apply_changes(&mut parts[index].1, group.merged.as_deref_mut(), changes);
+            let (added, freed) =
+                apply_changes(&mut parts[index].1, group.merged.as_deref_mut(), changes);
+            group.listed_bytes = group.listed_bytes + added - freed;
+            self.bytes = self.bytes + added - freed;
             if !std::mem::replace(&mut group.is_stale, true) {
                 self.stale.push(key.clone());
             }
@@ -184,6 +276,7 @@ impl Held {
                 row,
                 is_stale,
                 merged,
+                ..
             }) = groups.get_mut(key)
             else {
                 continue;
@@ -204,10 +297,11 @@ impl Held {
             };
             *is_stale = false;
             let old = std::mem::replace(row, self.accept(outcome));
+            self.bytes = self.bytes + row_bytes(row) - row_bytes(&old);
             self.count(old, -1);
             // Nothing follows a streamed group, so nothing else would ever drop it.
             if parts.is_empty() && search.parts == Parts::Streamed && view.shape != Shape::Total {
-                groups.remove(key);
+                self.bytes -= groups.remove(key).map_or(0, |group| group.bytes(key));
             }
         }
         self.groups = groups;
@@ -256,7 +350,13 @@ impl Held {
 }
 
 /// Applies a cell's changes to its part, and to the merge of all the group's parts if that is kept.
-fn apply_changes(part: &mut Group, mut merged: Option<&mut Group>, changes: Group) {
+/// Returns the memory of the values that have come, and of those that have gone.
+fn apply_changes(
+    part: &mut Group,
+    mut merged: Option<&mut Group>,
+    changes: Group,
+) -> (usize, usize) {
+    let (mut added, mut freed) = (0, 0);
     (part.partial, part.counted) = (changes.partial, changes.counted);
     for (index, (values, changed)) in part.distinct.iter_mut().zip(changes.distinct).enumerate() {
         let mut all = merged.as_mut().and_then(|it| it.distinct.get_mut(index));
@@ -265,6 +365,11 @@ fn apply_changes(part: &mut Group, mut merged: Option<&mut Group>, changes: Grou
                 0 => values.remove(&value),
                 _ => values.insert(value.clone(), count),
             };
+            match (before, count) {
+                (None, 1..) => added += value_bytes(&value),
+                (Some(_), 0) => freed += value_bytes(&value),
+                _ => {}
+            }
             match (&mut all, before.unwrap_or(0)) {
                 (Some(all), before) if count > before => add_value(all, &value, count - before),
                 (Some(all), before) if count < before => remove_value(all, &value, before - count),
@@ -272,6 +377,7 @@ fn apply_changes(part: &mut Group, mut merged: Option<&mut Group>, changes: Grou
             }
         }
     }
+    (added, freed)
 }
 
 /// A bag's count as a subscriber gets it.

@@ -7,6 +7,7 @@
 //! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
 //! | `lane` | which subscriptions are too costly to share their rounds with the rest |
 //! | `subscription`, `updates`, `changes`, `missed`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
+//! | `fair_pool` | the memory of one kind that all users share, such as that of subscriptions |
 //! | `compile`, `slices` | from a selection to the search that cells run |
 //! | `tracker` | one selection: decides whether its answer is known, and what to ask next |
 //! | `held`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
@@ -18,6 +19,7 @@ mod cells;
 mod changes;
 mod compile;
 mod errors;
+mod fair_pool;
 mod held;
 mod lane;
 mod limit;
@@ -36,6 +38,7 @@ pub use aggregate::aggregate;
 pub use backlogs::Backlogs;
 pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
 pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
+pub use fair_pool::{Account, Claim, FairPool};
 pub use lane::{Lane, Leaver, Presence};
 pub use select::{is_light, is_scan, select};
 pub use standing::Standing;

@@ -11,6 +11,7 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{Selection, SqlError};
 
 use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::fair_pool::{Account, Claim};
 use crate::gateway::lane::Cost;
 use crate::gateway::limit::has_limit_or_offset;
 use crate::gateway::links::Links;
@@ -24,6 +25,9 @@ const LINGER_VERSIONS: u64 = 100;
 
 /// A selection whose reports mention more groups than this is processed after the others.
 const MAX_PROMPT_NEWS: usize = 256;
+
+/// Memory is counted in these, so that most versions change no claim.
+const COUNTED_UNIT_BYTES: usize = 4 << 10;
 
 #[derive(Debug)]
 pub(super) struct SharedSelection {
@@ -40,6 +44,8 @@ pub(super) struct SharedSelection {
     /// Reports that wait for its next step, if it can be put off.
     deferred: Vec<(CellIndex, WatchReport)>,
     pub cost: Cost,
+    /// Counts what its tracker holds.
+    memory: Option<Claim>,
     /// Whether its successor has settled. Only the two of them have a copy of this.
     successor: Option<Arc<AtomicBool>>,
     /// The same, if it is a successor itself.
@@ -47,15 +53,15 @@ pub(super) struct SharedSelection {
 }
 
 impl SharedSelection {
-    pub fn new(id: WatchId, selection: Selection) -> Self {
+    pub fn new(id: WatchId, selection: Selection, account: Option<&Account>) -> Self {
         let mut tracker = Tracker::new(id, selection);
         if tracker.selection.view.rows_can_leave() {
             tracker.keep_spares();
         }
-        Self::of_tracker(tracker)
+        Self::of_tracker(tracker, account)
     }
 
-    fn of_tracker(tracker: Tracker) -> Self {
+    fn of_tracker(tracker: Tracker, account: Option<&Account>) -> Self {
         Self {
             tracker,
             subscribers: Subscribers::default(),
@@ -66,6 +72,7 @@ impl SharedSelection {
             has_news: false,
             deferred: Vec::new(),
             cost: Cost::default(),
+            memory: account.map(Account::claim),
             successor: None,
             predecessor: None,
         }
@@ -84,7 +91,10 @@ impl SharedSelection {
         Self {
             predecessor: self.successor.clone(),
             cost: self.cost.of_successor(),
-            ..Self::of_tracker(self.tracker.successor(id))
+            ..Self::of_tracker(
+                self.tracker.successor(id),
+                self.memory.as_ref().map(Claim::account),
+            )
         }
     }
 
@@ -96,6 +106,11 @@ impl SharedSelection {
     /// Whether its subscribers should move to its successor now.
     pub fn is_succeeded(&self) -> bool {
         is_shared(&self.successor) && self.successor.iter().any(|it| it.load(Relaxed))
+    }
+
+    /// Whether it has yet to be opened for its readers' first answer.
+    pub fn is_new(&self) -> bool {
+        !self.is_open && self.published_version == 0 && self.subscribers.are_new()
     }
 
     /// Opens it if need be, unless it is unused. One that has come from a lane that was further
@@ -163,13 +178,25 @@ impl SharedSelection {
         news.sum::<usize>() > MAX_PROMPT_NEWS
     }
 
+    /// Fails if its user may not hold so much, or has had to make room for another.
+    fn count_memory(&mut self) -> Result<(), SqlError> {
+        let bytes = self
+            .tracker
+            .held
+            .bytes()
+            .next_multiple_of(COUNTED_UNIT_BYTES);
+        self.memory.as_mut().map_or(Ok(()), |it| it.set(bytes))
+    }
+
     /// Publishes `version` if the tracker settles.
     pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         self.tracker.check_scope(links)?;
+        self.receive_deferred();
+        self.count_memory()?;
         let mut changes = Changes::new();
         if self.has_news {
-            self.receive_deferred();
             let progress = self.tracker.step(version, links)?;
+            self.count_memory()?;
             self.cost.review(version, &self.tracker);
             if progress != Progress::Settled {
                 return Ok(progress);

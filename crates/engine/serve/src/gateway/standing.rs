@@ -30,6 +30,13 @@ use crate::{Cells, Map, Subscriber, Subscription, Unavailable};
 const MIN_SCAN_TIME: Duration = Duration::from_millis(50);
 const MAX_SCAN_TIME: Duration = Duration::from_millis(500);
 
+/// A group's distinct values come all at once, and only then count against their user's memory. In a
+/// view without GROUP BY every selection brings them all, so one advance opens new selections only
+/// until they could bring this many. The others wait their turn.
+const OPENING_VALUES: usize = 1 << 20;
+/// How many are opened while the cells' sizes are not known yet.
+const GUESSED_OPENINGS: usize = 8;
+
 /// The subscriptions in one lane.
 pub struct Standing {
     view: Arc<View>,
@@ -72,10 +79,9 @@ impl Standing {
             self.ids.insert(selection.clone(), id);
             id
         });
-        let shared = self.selections.entry(id);
-        (shared.or_insert_with(|| SharedSelection::new(id, selection)))
-            .subscribers
-            .join(subscriber)
+        let new = || SharedSelection::new(id, selection, subscriber.account.as_ref());
+        let shared = self.selections.entry(id).or_insert_with(new);
+        shared.subscribers.join(subscriber)
     }
 
     /// Removes the subscribers that must move, judged by what they asked for. Each can then be
@@ -188,8 +194,8 @@ impl Standing {
     }
 
     /// Brings the subscriptions to the cells' version. It fails if a later version has been tried
-    /// already. A subscription may skip the version only if it has just been adopted, or if
-    /// this call [holds a later
+    /// already. A subscription may skip the version only if it has just been adopted, if it is
+    /// new and must wait its turn, or if this call [holds a later
     /// one](Cells::hold_later). If the call fails because some responses are
     /// [missing](crate::Response::missing), the next one opens the searches again only in those
     /// cells. If it fails otherwise or is cancelled, the next one opens every search again.
@@ -362,8 +368,14 @@ impl Standing {
     }
 
     fn open_and_close(&mut self, links: &mut Links) {
-        let mut unused = Vec::new();
+        let (mut unused, mut coming, listed) = (Vec::new(), 0, links.most_listed_values());
         for (&id, shared) in &mut self.selections {
+            if self.view.group_keys == 0 && shared.is_new() {
+                if coming >= OPENING_VALUES {
+                    continue;
+                }
+                coming += listed.unwrap_or(OPENING_VALUES / GUESSED_OPENINGS);
+            }
             shared.prepare(self.tried, links);
             unused.extend(shared.is_unused(self.tried).then_some(id));
         }

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 
 use crate::gateway::backlogs::{Backlog, Backlogs};
 use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::fair_pool::Account;
 use crate::gateway::missed::Missed;
 use crate::gateway::updates::{SharedUpdate, Step, Update};
 
@@ -238,6 +239,8 @@ pub struct Subscriber {
     earlier_rows: Option<Arc<Changes>>,
     /// Whether it keeps a read that is polled, and so must not share rounds with clients' subscriptions.
     pub is_for_polls: bool,
+    /// Is charged for what the gateway holds for its selection, if it is the first to ask for that.
+    pub account: Option<Account>,
 }
 
 impl Subscriber {
@@ -276,6 +279,7 @@ impl Subscriber {
             has_snapshot: false,
             earlier_rows: None,
             is_for_polls: false,
+            account: None,
         };
         (
             subscriber,
@@ -356,6 +360,12 @@ impl Subscribers {
 
     pub fn is_empty(&self) -> bool {
         !self.readers.iter().any(Subscriber::is_read)
+    }
+
+    /// Whether it has readers, and none of them has been sent anything, here or where it was moved from.
+    pub fn are_new(&self) -> bool {
+        let is_new = |reader: &Subscriber| !reader.has_snapshot && reader.earlier_rows.is_none();
+        !self.is_empty() && self.readers.iter().all(is_new)
     }
 
     /// Whether publishing this version needs the whole result, for a new reader.

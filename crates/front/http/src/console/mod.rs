@@ -26,6 +26,7 @@ use self::observer::Observer;
 use self::report::ConsoleReport;
 use crate::Rejection;
 use crate::body::Bodies;
+use crate::guard::Caller;
 
 const MAX_ROWS: usize = 1000;
 /// Keeps the page from loading or running anything that this gateway did not serve.
@@ -103,14 +104,15 @@ async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
 
 async fn query(
     State((queries, bodies)): State<(Arc<Queries>, Bodies)>,
+    Caller(user): Caller,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Rejection> {
     let body = bodies
-        .read(headers.contains_key(header::EXPECT), body)
+        .read(&user, headers.contains_key(header::EXPECT), body)
         .await?;
     let sql = str::from_utf8(&body.bytes).map_err(|_| Rejection::invalid("expected UTF-8"))?;
-    let (columns, rows) = queries.run(sql, MAX_ROWS + 1).await?;
+    let (columns, rows) = queries.run(sql, MAX_ROWS + 1, &user).await?;
     let text = |(value, column): (&Value, &skewproof_query::Column)| {
         (!value.is_null()).then(|| value.printed_as(column.ty).to_string())
     };

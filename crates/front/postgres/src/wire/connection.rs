@@ -1,5 +1,6 @@
 //! One session's loop: read a message, carry it out, report what went wrong.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use skewproof_client::{Client, Registration};
 use skewproof_query::{Column, Row, SqlError};
 use skewproof_security::Rights;
+use skewproof_serve::{Account, Claim};
 
 use super::extended::Named;
 use super::frontend::{Formats, Message};
@@ -22,14 +24,18 @@ use super::{Failure, copy, copy_in, report, values};
 use crate::activity::Oversight;
 use crate::command::Command;
 use crate::engine::Engine;
+use crate::error::timed_out;
 use crate::session::{Outcome, Session};
 use crate::settings::Settings;
+use crate::tree_size;
 
 /// A read that has run this long is given up if its client goes. A shorter one is answered even to
 /// a client that has closed its own half of the connection.
 const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection that is being closed has to take the reason.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+/// A subscription keeps its compiled selection, which is this many times smaller than its tree.
+const TREE_PER_SELECTION: usize = 8;
 const APPLICATION_NAME: &str = "application_name";
 
 pub(super) struct Connection {
@@ -37,6 +43,14 @@ pub(super) struct Connection {
     pub socket: Socket,
     pub session: Session,
     pub named: Named,
+    /// Is charged for the statements and portals in `named`, and by `socket` for its messages.
+    pub texts: Account,
+    /// Is charged for `tree`.
+    trees: Account,
+    /// Is charged for `tree` instead once that is only a subscription's selection.
+    selections: Account,
+    /// Counts the syntax trees of the message that is being carried out.
+    tree: Option<Claim>,
     /// As the client was last told it. A pool passes it on to the sessions that it lends.
     application_name: Option<String>,
     /// Whether a statement has written since the client was last told that the session is ready.
@@ -78,22 +92,38 @@ pub(super) async fn run(
     }
     let rights = user.map_or_else(Rights::all, |user| user.rights.clone());
     let registration = Arc::new(registration);
+    let (texts, trees, selections) = (
+        client.pools().texts.account(&name),
+        client.pools().trees.account(&name),
+        client.pools().subscriptions.account(&name),
+    );
+    socket.account = Some(texts.clone());
     let mut connection = Connection {
         registration: registration.clone(),
         socket,
         session: Session::new(client, engine, settings, name, rights),
         named: Named::default(),
+        texts: texts.clone(),
+        trees: trees.clone(),
+        selections: selections.clone(),
+        tree: None,
         application_name: None,
         has_written: false,
     };
-    let reason = tokio::select! {
+    let mut reason = tokio::select! {
         biased;
         () = registration.terminated() => {
             let reason = SqlError::new("57P01", "terminating connection due to administrator command");
             Some(connection.session.submission.interrupted(reason))
         }
+        reason = texts.evicted() => Some(connection.session.submission.interrupted(reason)),
+        reason = trees.evicted() => Some(connection.session.submission.interrupted(reason)),
+        reason = selections.evicted() => Some(connection.session.submission.interrupted(reason)),
         reason = connection.converse() => reason?,
     };
+    if let Some(reason) = &mut reason {
+        connection.warn_of_earlier_writes(reason);
+    }
     // The session's version and memory are freed now, even if the client never reads the reason.
     let socket = connection.into_socket();
     drop(registration);
@@ -137,6 +167,7 @@ impl Connection {
                 },
                 Err(error) => Err(error.into()),
             };
+            self.tree = None;
             self.end_statement(result.is_ok());
             match result {
                 Ok(()) => self.socket.flush_if_full().await?,
@@ -183,15 +214,47 @@ impl Connection {
     }
 
     async fn carry_out(&mut self, message: Message) -> Result<(), Failure> {
+        self.make_room_for(&message).await?;
         match message {
             Message::Query(sql) => self.query(&sql).await?,
-            Message::Parse { name, sql, oids } => self.parse(name, &sql, oids)?,
+            Message::Parse { name, sql, oids } => self.parse(name, &sql, oids).await?,
             Message::Bind(bind) => self.bind(bind).await?,
             Message::Describe(target) => self.describe(target).await?,
             Message::Execute { portal, row_limit } => self.execute(&portal, row_limit).await?,
             Message::Close(target) => self.close(target),
             Message::Flush => self.socket.flush().await?,
             Message::Sync | Message::Terminate | Message::StrayCopy => {}
+        }
+        Ok(())
+    }
+
+    /// Waits until the gateway has room for the trees that `message` needs.
+    async fn make_room_for(&mut self, message: &Message) -> Result<(), SqlError> {
+        let bytes = match message {
+            Message::Query(sql) | Message::Parse { sql, .. } => tree_size::of(sql),
+            other => self.named.tree_bytes(other),
+        };
+        let waiting = self.trees.wait_for(bytes);
+        self.tree = Some(match self.session.settings.statement_timeout() {
+            Some(limit) => {
+                (tokio::time::timeout(limit, waiting).await).map_err(|_| timed_out())??
+            }
+            None => waiting.await?,
+        });
+        Ok(())
+    }
+
+    /// Gives back the room for a tree that has been put away, and returns how much that was.
+    pub fn release_tree_bytes(&mut self) -> usize {
+        self.tree.take().map_or(0, |tree| tree.bytes())
+    }
+
+    /// Notes that the last command of a message has run. Its client may take any time over `outcome`.
+    pub fn release_tree(&mut self, outcome: Option<&Outcome>) -> Result<(), SqlError> {
+        let bytes = self.release_tree_bytes();
+        if let Some(Outcome::Changes(..)) = outcome {
+            let selection = self.tree.insert(self.selections.claim());
+            selection.set(bytes / TREE_PER_SELECTION)?;
         }
         Ok(())
     }
@@ -220,8 +283,13 @@ impl Connection {
     async fn query(&mut self, sql: &str) -> Result<(), Failure> {
         report::statement_began(&self.registration, report::listed_text(sql));
         self.named.deallocate(Some(""));
-        for command in Command::parse(sql)? {
+        let mut commands = VecDeque::from(Command::parse(sql)?);
+        while let Some(command) = commands.pop_front() {
             let outcome = self.run(command.with(&[])?).await?;
+            if commands.is_empty() {
+                commands.shrink_to_fit();
+                self.release_tree(Some(&outcome))?;
+            }
             if let Outcome::Rows(table) | Outcome::Fetched(table) = &outcome {
                 self.socket
                     .send(values::describe(&table.columns, &Formats::default()));

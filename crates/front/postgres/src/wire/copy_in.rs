@@ -16,7 +16,11 @@ use crate::write::CopyIn;
 
 /// Returns how many rows were copied, once reads see them.
 pub(super) async fn receive(socket: &mut Socket, mut copy: CopyIn) -> Result<usize, Failure> {
-    let rows = read_rows(socket, &mut copy).await?;
+    let rows = tokio::select! {
+        biased;
+        error = copy.writer.evicted() => return Err(error.into()),
+        rows = read_rows(socket, &mut copy) => rows?,
+    };
     copy.writer.save().await?;
     Ok(rows)
 }

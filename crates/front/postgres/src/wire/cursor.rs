@@ -23,7 +23,8 @@ impl Connection {
                 else {
                     return Err(SqlError::internal("a query gave no rows"));
                 };
-                self.named.open_cursor(name, table)?;
+                let memory = self.texts.wait_for(name.len()).await?;
+                self.named.open_cursor(name, table, memory)?;
                 "DECLARE CURSOR"
             }
             CursorCommand::Fetch { name, count } => {

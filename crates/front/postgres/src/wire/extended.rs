@@ -11,18 +11,21 @@ use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, ParseComplete, PortalSuspended,
 };
 use pgwire::messages::response::CommandComplete;
+use skewproof_client::MAX_TREE_BYTES;
 use skewproof_query::{Column, SqlError, ast};
+use skewproof_serve::Claim;
 
 use super::connection::{Connection, send_rows};
 use super::expected::ExpectedColumns;
-use super::frontend::{Bind, Formats, Target};
+use super::frontend::{Bind, Formats, Message, Target};
 use super::trees::{Bound, Parsed, parse_one};
 use super::values::{self, oid};
 use super::{Failure, report, type_lookup};
-use crate::ResultSet;
 use crate::command::{Command, CursorCommand};
 use crate::error::protocol_violation;
+use crate::parameter::Parameter;
 use crate::session::{Outcome, Session};
+use crate::{ResultSet, tree_size};
 
 const STATEMENT_LIMIT: usize = 10_000;
 const PORTAL_LIMIT: usize = 100;
@@ -30,6 +33,8 @@ const PORTAL_LIMIT: usize = 100;
 /// can take two hundred times as much as its text. The last one admitted may pass the limit, since
 /// some drivers name every statement, however long.
 const KEPT_SQL_BYTES: usize = 2 << 20;
+/// About the memory of a statement or a portal, besides its text.
+const ENTRY_BYTES: usize = 256;
 
 /// A connection's statements and portals. The unnamed ones have the empty name.
 #[derive(Default)]
@@ -43,7 +48,12 @@ struct Prepared {
     listed_text: Arc<str>,
     /// The length of the statement, of its name and of its parameters' types.
     sql_bytes: usize,
+    /// The memory that it takes while it runs, without its parameters.
+    tree_bytes: usize,
+    memory: Arc<Claim>,
     oids: Vec<u32>,
+    /// How many times each parameter is used.
+    uses: Vec<usize>,
     /// The positions of the parameters that are used more than once.
     repeated: Vec<usize>,
     expected: ExpectedColumns,
@@ -52,6 +62,11 @@ struct Prepared {
 struct Portal {
     /// The length of the statement, of the portal's name and of its parameters.
     sql_bytes: usize,
+    /// The memory that its command takes while it runs.
+    tree_bytes: usize,
+    memory: Claim,
+    /// Counts the text that it shares with its statement, until it runs.
+    statement_memory: Option<Arc<Claim>>,
     formats: Formats,
     expected: ExpectedColumns,
     progress: Progress,
@@ -81,7 +96,33 @@ impl Named {
         }
     }
 
-    pub fn open_cursor(&mut self, name: String, table: ResultSet) -> Result<(), SqlError> {
+    /// The memory for the syntax tree of the statement or portal that `message` names.
+    pub fn tree_bytes(&self, message: &Message) -> usize {
+        let bytes = match message {
+            Message::Bind(bind) => {
+                (self.statements.get(&bind.statement)).map(|it| it.bound_tree_bytes(bind))
+            }
+            Message::Describe(Target::Statement(name)) => {
+                self.statements.get(name).map(|it| it.tree_bytes)
+            }
+            Message::Describe(Target::Portal(portal)) | Message::Execute { portal, .. } => {
+                let is_waiting = |it: &&Portal| matches!(it.progress, Progress::Waiting(_));
+                self.portals
+                    .get(portal)
+                    .filter(is_waiting)
+                    .map(|it| it.tree_bytes)
+            }
+            _ => None,
+        };
+        bytes.unwrap_or(0)
+    }
+
+    pub fn open_cursor(
+        &mut self,
+        name: String,
+        table: ResultSet,
+        memory: Claim,
+    ) -> Result<(), SqlError> {
         if name.is_empty() || self.portals.contains_key(&name) {
             return Err(SqlError::new(
                 "42P03",
@@ -90,6 +131,9 @@ impl Named {
         }
         let portal = Portal {
             sql_bytes: name.len(),
+            tree_bytes: 0,
+            memory,
+            statement_memory: None,
             formats: Formats::default(),
             expected: ExpectedColumns::default(),
             progress: Progress::Rows {
@@ -151,6 +195,19 @@ fn no_cursor(name: &str) -> SqlError {
 }
 
 impl Prepared {
+    /// The length of the parameters of `bind`, counting each use.
+    fn copied_bytes(&self, bind: &Bind) -> usize {
+        let lengths = (bind.arguments.iter()).map(|value| value.as_ref().map_or(0, |it| it.len()));
+        lengths
+            .zip(&self.uses)
+            .map(|(length, uses)| length * uses)
+            .sum()
+    }
+
+    fn bound_tree_bytes(&self, bind: &Bind) -> usize {
+        (self.tree_bytes + self.copied_bytes(bind) * tree_size::TEXT_COPIES).min(MAX_TREE_BYTES)
+    }
+
     /// Gives a type to every parameter that the client left without one.
     async fn settle_types(&mut self, session: &Session) -> Result<(), SqlError> {
         if !self.oids.contains(&oid::UNSPECIFIED) {
@@ -198,7 +255,16 @@ fn admit<T>(
 }
 
 impl Connection {
-    pub fn parse(&mut self, name: String, sql: &str, oids: Vec<u32>) -> Result<(), SqlError> {
+    /// Room for what is kept of the latest message. A large message hands over its own, even if that is
+    /// too little, because connections that held some and waited for more could all wait for each other.
+    async fn room_to_keep(&mut self, bytes: usize) -> Result<Claim, SqlError> {
+        match self.socket.take_claim() {
+            Some(mut claim) => claim.set_if_room(bytes).map(|()| claim),
+            None => self.texts.wait_for(bytes).await,
+        }
+    }
+
+    pub async fn parse(&mut self, name: String, sql: &str, oids: Vec<u32>) -> Result<(), SqlError> {
         // If this fails, the next Bind must not find the statement before it.
         if name.is_empty() {
             self.named.deallocate(Some(""));
@@ -211,12 +277,18 @@ impl Connection {
         let is_update =
             matches!(&command, Command::Write(it) if matches!(**it, ast::Statement::Update(_)));
         let repeated = (0..uses.len()).filter(|&at| uses[at] > 1 && !is_update);
+        let (parsed, listed_text) = (Parsed::new(sql, command), report::listed_text(sql));
+        let sql_bytes = sql.len() + name.len() + size_of_val(&oids[..]);
+        let kept_bytes = ENTRY_BYTES + sql_bytes + listed_text.len() + size_of_val(&uses[..]);
         let prepared = Prepared {
-            parsed: Parsed::new(sql, command),
-            listed_text: report::listed_text(sql),
-            sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
+            parsed,
+            listed_text,
+            sql_bytes,
+            tree_bytes: self.release_tree_bytes(),
             oids,
             repeated: repeated.collect(),
+            uses,
+            memory: Arc::new(self.room_to_keep(kept_bytes).await?),
             expected: ExpectedColumns::default(),
         };
         admit(
@@ -256,14 +328,21 @@ impl Connection {
             let bytes = bind.arguments[at].as_deref();
             values::read_parameter(prepared.oids[at], bytes, binary, is_repeated)
         });
-        let bound = (prepared.parsed).bind(parameters.collect::<Result<_, _>>()?)?;
+        let bound = (prepared.parsed).bind(
+            parameters.collect::<Result<_, _>>()?,
+            prepared.copied_bytes(&bind),
+        )?;
         let arguments = bind.arguments.iter().flatten();
+        let own_bytes = bind.portal.len() + arguments.map(|value| value.len()).sum::<usize>();
+        let kept_bytes = ENTRY_BYTES + own_bytes + given * size_of::<Parameter>();
+        let expected = prepared.expected.clone();
         let portal = Portal {
-            sql_bytes: prepared.sql_bytes
-                + bind.portal.len()
-                + arguments.map(|value| value.len()).sum::<usize>(),
+            sql_bytes: prepared.sql_bytes + own_bytes,
+            statement_memory: Some(prepared.memory.clone()),
+            tree_bytes: self.release_tree_bytes(),
+            memory: self.room_to_keep(kept_bytes).await?,
             formats: bind.result_formats,
-            expected: prepared.expected.clone(),
+            expected,
             progress: Progress::Waiting(bound),
         };
         admit(
@@ -347,14 +426,17 @@ impl Connection {
 
     /// Runs a portal's command if it has not run. Rows stay in the portal; anything else is returned.
     async fn start(&mut self, name: &str) -> Result<Option<Outcome>, SqlError> {
-        let progress = &mut self.named.portal(name)?.progress;
-        let command = match std::mem::replace(progress, Progress::Finished) {
+        let portal = self.named.portal(name)?;
+        let command = match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Waiting(bound) => bound.into_command()?,
             started => {
-                *progress = started;
+                portal.progress = started;
                 return Ok(None);
             }
         };
+        // Its text and parameters are in the command now, which counts as a running statement.
+        portal.statement_memory = None;
+        portal.memory.set_if_room(ENTRY_BYTES + name.len())?;
         let (table, verb) = match self.run(command).await? {
             Outcome::Rows(table) => (table, "SELECT"),
             Outcome::Fetched(table) => (table, "FETCH"),
@@ -369,7 +451,9 @@ impl Connection {
     }
 
     pub async fn execute(&mut self, name: &str, row_limit: Option<usize>) -> Result<(), Failure> {
-        if let Some(outcome) = self.start(name).await? {
+        let outcome = self.start(name).await?;
+        self.release_tree(outcome.as_ref())?;
+        if let Some(outcome) = outcome {
             return self.deliver(outcome).await;
         }
         self.session.check_not_failed()?;

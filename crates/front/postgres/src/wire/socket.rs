@@ -2,7 +2,7 @@
 //!
 //! Only whole messages enter the output buffer, and a flush forgets only what it has written. So
 //! a statement may be cancelled at any await and the client still sees well-formed messages.
-//! Likewise, only whole messages leave the input buffer.
+//! Likewise nothing leaves the input buffer until a whole message is there.
 
 use std::io;
 
@@ -11,6 +11,7 @@ use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use skewproof_query::SqlError;
 use skewproof_security::Acceptor;
+use skewproof_serve::{Account, Claim};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::expected::CHANGED_RESULT;
@@ -29,6 +30,10 @@ pub(super) struct Socket {
     transport: Box<dyn Transport>,
     input: BytesMut,
     output: BytesMut,
+    /// Is charged for large messages, once the client has logged in.
+    pub account: Option<Account>,
+    /// Counts the latest message, until the next is asked for.
+    claim: Option<Claim>,
 }
 
 impl Socket {
@@ -37,12 +42,14 @@ impl Socket {
             transport: Box::new(transport),
             input: BytesMut::new(),
             output: BytesMut::new(),
+            account: None,
+            claim: None,
         }
     }
 
     /// The body of a packet that has no tag, as a connection's first ones do not.
     pub async fn greeting(&mut self) -> io::Result<Bytes> {
-        Ok(self.frame(0, GREETING_LIMIT_BYTES).await?.split_off(4))
+        self.body(0, GREETING_LIMIT_BYTES).await
     }
 
     /// The next message's tag and body.
@@ -56,23 +63,51 @@ impl Socket {
     }
 
     async fn tagged(&mut self, limit: usize) -> io::Result<(u8, Bytes)> {
-        let mut frame = self.frame(1, limit).await?;
-        Ok((frame.get_u8(), frame.split_off(4)))
+        self.claim.take_if(|_| self.input.len() < FULL_BYTES);
+        self.fill(1).await?;
+        Ok((self.input[0], self.body(1, limit).await?))
     }
 
-    /// A whole message, with its tag and its length.
-    async fn frame(&mut self, tag_bytes: usize, limit: usize) -> io::Result<Bytes> {
-        let header = tag_bytes + 4;
-        self.fill(header).await?;
+    /// The body of the packet whose length comes after `tag_bytes`.
+    async fn body(&mut self, tag_bytes: usize, limit: usize) -> io::Result<Bytes> {
+        let head = tag_bytes + 4;
+        self.fill(head).await?;
         let length = ((&self.input[tag_bytes..]).get_u32() as usize).wrapping_sub(4);
-        if length > limit {
-            let reason = format!("a message may have at most {limit} bytes");
-            self.report("FATAL", &SqlError::new("54000", reason));
+        if let Err(reason) = self.admit(length, limit).await {
+            self.report("FATAL", &reason);
             self.flush().await?;
             return Err(io::ErrorKind::InvalidData.into());
         }
-        self.fill(header + length).await?;
-        Ok(self.input.split_to(header + length).freeze())
+        self.fill(head + length).await?;
+        self.input.advance(head);
+        let body = self.input.split_to(length).freeze();
+        if length > FULL_BYTES {
+            // Otherwise the connection would keep so large a buffer for good.
+            self.input = BytesMut::from(&self.input[..]);
+        }
+        Ok(body)
+    }
+
+    /// Waits until the gateway has room for a body of this length.
+    async fn admit(&mut self, length: usize, limit: usize) -> Result<(), SqlError> {
+        if length > limit {
+            let reason = format!("a message may have at most {limit} bytes");
+            return Err(SqlError::new("54000", reason));
+        }
+        self.claim.take_if(|claim| claim.bytes() != length);
+        if let (Some(account), None) = (&self.account, &self.claim)
+            && length > FULL_BYTES
+        {
+            self.claim = Some(account.wait_for(length).await?);
+            self.input
+                .reserve((length + FULL_BYTES).saturating_sub(self.input.len()));
+        }
+        Ok(())
+    }
+
+    /// Hands over what counts the latest message, if that was a large one.
+    pub fn take_claim(&mut self) -> Option<Claim> {
+        self.claim.take()
     }
 
     async fn fill(&mut self, length: usize) -> io::Result<()> {

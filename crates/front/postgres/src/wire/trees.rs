@@ -16,6 +16,8 @@ use crate::parameter::Parameter;
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// The tree of the shortest statement takes as much as that of so much more text.
 const BASE_BYTES: usize = 32;
+/// A parameter takes only its own length in a tree, so it counts as this many times less text.
+const TREE_PER_TEXT: usize = 100;
 
 static STATEMENTS: AtomicUsize = AtomicUsize::new(0);
 /// Most portals are run at once, so they do not compete with statements that drivers keep for good.
@@ -64,9 +66,11 @@ impl Parsed {
         }
     }
 
-    pub fn bind(&self, parameters: Vec<Parameter>) -> Result<Bound, SqlError> {
+    /// `copied_bytes` is the length of the parameters, counting each use.
+    pub fn bind(&self, parameters: Vec<Parameter>, copied_bytes: usize) -> Result<Bound, SqlError> {
         let command = self.command()?.into_owned().with(&parameters)?;
-        Ok(Bound(match Room::take(&PORTALS, self.sql.len()) {
+        let text_bytes = self.sql.len() + copied_bytes / TREE_PER_TEXT;
+        Ok(Bound(match Room::take(&PORTALS, text_bytes) {
             Some(room) => Form::Tree {
                 command,
                 _room: room,

@@ -112,7 +112,7 @@ impl Clients {
     ) -> Result<(), SqlError> {
         let began = self.oracle.begin();
         let mut subscription = match bind(&*client.fresh_catalog().await?, subject)? {
-            Some(selection) => client.subscribe(selection).await?,
+            Some(selection) => client.subscribe(selection, "reader").await?,
             None => client.subscribe_producers().await?,
         };
         let (mut copies, mut last) = (BTreeMap::<Row, i64>::new(), 0);

@@ -30,7 +30,7 @@ struct Link {
     /// Where the cell's scan has got to, if it is unfinished.
     rest: Option<u32>,
     /// How many entries the cell had at its last answer.
-    entries: u32,
+    entries: Option<u32>,
     watches: usize,
     digest: Option<u64>,
     has_plan: bool,
@@ -127,8 +127,23 @@ impl Links {
 
     /// The mean number of entries in a cell, by their last answers.
     pub fn mean_entries(&self) -> usize {
-        let entries = self.links.iter().map(|link| link.entries as usize);
+        let entries = self
+            .links
+            .iter()
+            .map(|link| link.entries.unwrap_or(0) as usize);
         entries.sum::<usize>() / self.links.len()
+    }
+
+    /// About the most distinct values that cells may send for one search, by the cells that have
+    /// answered. `None` if none has.
+    pub fn most_listed_values(&self) -> Option<usize> {
+        if !self.has_distinct {
+            return Some(0);
+        }
+        let known = self.links.iter().filter_map(|link| link.entries);
+        let count = known.clone().count();
+        let sum: usize = known.map(|entries| entries as usize).sum();
+        (sum * self.links.len()).checked_div(count)
     }
 
     /// Whether these are the very cells and plan that the links lead to.

@@ -196,7 +196,7 @@ impl Links {
                     if is_stuck && !self.is_standing {
                         return Err(unavailable("a cell's scan makes no progress"));
                     }
-                    (link.rest, link.entries) = (rest, answer.entries);
+                    (link.rest, link.entries) = (rest, Some(answer.entries));
                     link.is_urgent |= rest.is_some() && !self.is_standing;
                     if rest.is_none() && !self.is_standing {
                         link.commands.clear();

@@ -183,40 +183,38 @@ impl Tracker {
         }
         let (view, search) = (&*self.selection.view, &*self.search);
         let row_threshold = threshold.filter(|_| search.is_limited);
-        self.held
-            .groups
-            .retain(|key, HeldGroup { location, row, .. }| {
-                if (row.as_ref()).is_some_and(|row| is_within(&row.rank, row_threshold)) {
+        self.held.retain(|key, HeldGroup { location, row, .. }| {
+            if (row.as_ref()).is_some_and(|row| is_within(&row.rank, row_threshold)) {
+                return true;
+            }
+            let nominates = |rank: Rank| {
+                is_within(&rank, threshold)
+                    && (self.is_seeding || search.tallied_score(&rank).is_none())
+            };
+            match location {
+                GroupLocation::Whole(cell) => {
+                    links.send(&[*cell], self.id, &WatchCommand::Release(key.clone()));
+                }
+                GroupLocation::Parts(_)
+                    if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
+                {
                     return true;
                 }
-                let nominates = |rank: Rank| {
-                    is_within(&rank, threshold)
-                        && (self.is_seeding || search.tallied_score(&rank).is_none())
-                };
-                match location {
-                    GroupLocation::Whole(cell) => {
-                        links.send(&[*cell], self.id, &WatchCommand::Release(key.clone()));
-                    }
-                    GroupLocation::Parts(_)
-                        if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
-                    {
-                        return true;
-                    }
-                    GroupLocation::Parts(parts)
-                        if parts
-                            .iter()
-                            .any(|(_, part)| nominates(search.rank_part(view, key, part))) =>
-                    {
-                        return true;
-                    }
-                    GroupLocation::Parts(_) => {
-                        self.followed = self.followed.saturating_sub(1);
-                        let cells = cells_meeting(view, links.plan(), key.iter().enumerate());
-                        links.unfollow(cells, self.id, key);
-                    }
+                GroupLocation::Parts(parts)
+                    if parts
+                        .iter()
+                        .any(|(_, part)| nominates(search.rank_part(view, key, part))) =>
+                {
+                    return true;
                 }
-                false
-            });
+                GroupLocation::Parts(_) => {
+                    self.followed = self.followed.saturating_sub(1);
+                    let cells = cells_meeting(view, links.plan(), key.iter().enumerate());
+                    links.unfollow(cells, self.id, key);
+                }
+            }
+            false
+        });
         self.followed_when_evicted = self.followed;
     }
 }

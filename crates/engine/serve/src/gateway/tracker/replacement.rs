@@ -49,9 +49,7 @@ impl Tracker {
             if is_followed {
                 links.follow(cells, self.id, &key);
             }
-            if let GroupLocation::Parts(parts) = self.held.touch(key) {
-                parts.retain(|(cell, _)| !replaced[*cell]);
-            }
+            self.held.forget_parts(key, replaced);
         }
         true
     }

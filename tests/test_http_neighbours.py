@@ -8,7 +8,6 @@ from urllib.parse import urlsplit
 
 from harness import CSV, NDJSON, PATIENCE, Cluster, eventually
 from secured import Credentials, SecuredCluster
-from stalls import known_issue
 
 LARGEST = 16 << 20
 
@@ -22,7 +21,6 @@ def head(kind, length, more=""):
     return f"POST /v1/streams/s/records HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: {kind}\r\nContent-Length: {length}\r\n{more}\r\n".encode()
 
 
-@known_issue("all bodies share one budget")
 def test_unfinished_uploads_leave_room_for_small_bodies_and_for_other_users(tmp_path):
     credentials = Credentials(tmp_path / "credentials")
     token = credentials.add_user("ann", "--produce", "s")
@@ -46,9 +44,13 @@ def test_unfinished_uploads_leave_room_for_small_bodies_and_for_other_users(tmp_
         assert not is_refused("ann", 100)
 
 
-@known_issue("a small body is decoded on a thread that serves HTTP, however much it swells")
-def test_small_bodies_that_swell_hold_up_no_other_request(tmp_path):
-    body = b'{"j":[%s1]}\n{"unknown":1}\n' % (b"1e1999," * 8000)
+def swelling(numbers):
+    return b'{"j":[%s1]}\n{"unknown":1}\n' % (b"1e1999," * numbers)
+
+
+@contextlib.contextmanager
+def overtaking_many(tmp_path, body):
+    """Gives a cluster that has 500 such bodies to decode, and checks that most are left afterwards."""
     with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
         cluster.sql("CREATE STREAM s (j JSONB)")
         clients = [stack.enter_context(connect(cluster)) for _ in range(500)]
@@ -62,6 +64,18 @@ def test_small_bodies_that_swell_hold_up_no_other_request(tmp_path):
         finally:
             cluster.kill("gateway-0", signal.SIGCONT)
         assert answers.poll(PATIENCE * 1000)
+        yield cluster
+        assert len(answers.poll(0)) < len(clients) / 2
+
+
+def test_small_bodies_that_swell_hold_up_no_other_request(tmp_path):
+    with overtaking_many(tmp_path, swelling(8000)) as cluster:
         for _ in range(60):
             assert cluster.request("GET", "/healthz")[0] == 200
-        assert len(answers.poll(0)) < len(clients) / 2
+
+
+def test_large_bodies_hold_up_no_small_one(tmp_path):
+    with overtaking_many(tmp_path, swelling(9500)) as cluster:
+        for _ in range(3):
+            body = b'{"j":1}\n' * 250 + b'{"unknown":1}\n'
+            assert cluster.request("POST", "/v1/streams/s/records", body, {"Content-Type": NDJSON})[0] == 400
