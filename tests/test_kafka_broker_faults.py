@@ -7,7 +7,7 @@ import pytest
 
 from broker_disks import NODES, Brokers
 from faults.partial import SECONDS_TO_GO_ON
-from harness import Cluster, eventually, ndjson
+from harness import PATIENCE, Cluster, eventually, ndjson
 from test_change_capture import create
 from test_kafka_changes import OneCopy
 from test_kafka_deleted_records import start_offsets
@@ -34,13 +34,13 @@ def brokers(tmp_path_factory):
 
 
 @contextlib.contextmanager
-def going_on_afterwards(directory, relays):
+def going_on_afterwards(directory, relays, seconds=SECONDS_TO_GO_ON):
     """A cluster is running within this context, and must take a write soon after it."""
     with relays, Cluster(directory, "--input-partitions", 1, "--kafka-prefix", directory.name, workers=1, kafka=relays) as cluster:
         cluster.sql("CREATE STREAM s (n INT)")
         cluster.produce("s", "p", 0, ndjson([{"n": 0}]))
         yield
-        eventually(lambda: cluster.post("s", "p", 1, ndjson([{"n": 1}]))[0] == 200, seconds=SECONDS_TO_GO_ON)
+        eventually(lambda: cluster.post("s", "p", 1, ndjson([{"n": 1}]))[0] == 200, seconds=seconds)
 
 
 def input_leader(kafka, directory):
@@ -65,8 +65,8 @@ def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path,
         assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
 
 
-@pytest.mark.alone
-def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
+@pytest.mark.parametrize("seconds", [pytest.param(SECONDS_TO_GO_ON, marks=pytest.mark.alone, id="soon"), pytest.param(PATIENCE, id="beside other tests")])
+def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers, seconds):
     relays = HangUps(brokers)
-    with going_on_afterwards(tmp_path, relays):
+    with going_on_afterwards(tmp_path, relays, seconds):
         relays.muted = list(relays.ports)[input_leader(brokers, tmp_path) - 1]

@@ -168,3 +168,39 @@ def test_a_view_that_a_burst_has_left_behind_its_table_is_built_again_and_not_su
         expected = rewrite_a_table_many_times(cluster)
         eventually(lambda: state(cluster, "sums") != "lagging")
         cluster.await_rows("SELECT DISTINCT x FROM sums", expected)
+
+
+def test_a_view_below_outlives_a_refused_resume_although_it_could_be_built_again(cluster):
+    """See journal/bug-readers-of-suspended-views.md."""
+    cluster.sql(
+        """CREATE STREAM beats (k INT, at TIMESTAMPTZ) WITH (retention = '1 second');
+        CREATE MATERIALIZED VIEW alive AS SELECT k FROM beats WHERE at > now() - INTERVAL '1 second' GROUP BY k;
+        CREATE MATERIALIZED VIEW below AS SELECT count(*) FROM alive"""
+    )
+    tomorrow = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=1)
+    cluster.produce("beats", "p", 0, ndjson([{"k": 1, "at": tomorrow.isoformat()}]))
+    cluster.await_rows("SELECT * FROM below", [(1,)])
+    suspend(cluster, "alive")
+    cluster.sql("CREATE STREAM later (k INT) WITH (retention = '1 second')")
+    cluster.produce("later", "p", 0, ndjson([{"k": 1}]))
+    await_trimming(cluster, "later")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="trimmed"):
+        cluster.sql("ALTER MATERIALIZED VIEW alive RESUME")
+    assert state(cluster, "below") == "lagging"
+
+
+def test_a_view_below_a_suspended_one_leaves_a_draining_worker(cluster):
+    """See journal/bug-readers-of-suspended-views.md."""
+    cluster.sql(
+        """CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s;
+        CREATE MATERIALIZED VIEW above AS SELECT k, count(*) AS n FROM s GROUP BY k;
+        CREATE MATERIALIZED VIEW below AS SELECT n, count(*) FROM above JOIN s USING (k) GROUP BY n;
+        INSERT INTO s SELECT generate_series(1, 10000)"""
+    )
+    suspend(cluster, "above")
+    worker = eventually(lambda: cluster.sql("SELECT worker FROM skewproof.workers WHERE view = 'below' AND cells > 0"))[0][0]
+    cluster.sql(f"SELECT skewproof.drain('{worker}')")
+    cluster.produce("s", "p", 0, ndjson([{"k": 1}]))
+    cluster.await_rows(f"SELECT state FROM skewproof.nodes WHERE node = '{worker}'", [("drained",)])
+    cluster.sql("ALTER MATERIALIZED VIEW above RESUME")
+    cluster.await_rows("SELECT * FROM below ORDER BY n", [(1, 9999), (2, 2)])

@@ -87,3 +87,21 @@ def test_a_view_that_must_stay_does_not_cost_its_owner_the_others(tmp_path):
         cluster.await_rows("SELECT * FROM below", [(400_000,)])
         cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'alone'", [("suspended",)])
         assert cluster.sql("SELECT view FROM skewproof.views WHERE state = 'suspended'") == [("alone",)]
+
+
+def test_rows_that_only_a_shared_view_holds_cost_an_owner_no_view(tmp_path):
+    """See journal/bug-quota-of-shared-views.md."""
+    credentials = Credentials(tmp_path / "credentials")
+    credentials.add_user("ann", "--create-views", "--max-view-memory-mib", "4")
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (team INT, k BIGINT)")
+        with cluster.connect(user="ann") as ann:
+            ann.execute(f"CREATE MATERIALIZED VIEW tiny AS {COUNT}")
+            for team in range(8):
+                ann.execute(f"CREATE MATERIALIZED VIEW of_{team} AS SELECT k, count(*) FROM s WHERE team = {team} GROUP BY k")
+        views = lambda: set(cluster.sql("SELECT state, shared_view IS NOT NULL FROM skewproof.views"))
+        eventually(lambda: ("live", True) in views())
+        cluster.sql("INSERT INTO s VALUES (0, 7)")
+        cluster.produce("s", "p", 0, arrow(pa.table({"team": [99] * 400_000, "k": range(400_000)})), ARROW)
+        eventually(lambda: views() == {("live", False)})
+        cluster.await_rows("SELECT * FROM tiny, of_0", [(400_001, 7, 1)])

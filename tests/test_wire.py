@@ -51,8 +51,7 @@ class Wire:
             if tag == b"E":
                 seen += [field[1:] for field in body.split(b"\0") if field.startswith(b"C")]
             elif tag in b"CD":
-                # We end the rows of a SHOW with SELECT's tag.
-                seen.append(body.replace(b"SHOW", b"SELECT 1"))
+                seen.append(body)
 
     def ask(self, request):
         self.socket.sendall(request)

@@ -337,8 +337,8 @@ impl Client {
         let answer = loop {
             // Trying it here first keeps mistakes out of the log.
             let state = self.fresh_state().await?;
-            let (catalog, tried) =
-                skewproof_query::within_effort(|| try_definition(&state.catalog, sql))?;
+            let trial = || skewproof_query::as_proposed(|| try_definition(&state.catalog, sql));
+            let (catalog, tried) = skewproof_query::within_effort(trial)?;
             if let Some(author) = &author {
                 (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
                 check_owned_name(&tried)?;

@@ -104,7 +104,7 @@ pub fn conclude(
             }
             Some(Outcome::Impossible(why)) if whole.is_none() => {
                 let why = why.clone();
-                return vec![match is_read_by_only_record(state, deployment) {
+                return vec![match has_reader_to_spare(state, deployment) {
                     true => Change::Lag(view, LagChange::Suspend(why)),
                     false => Change::LoseView { view, why },
                 }];
@@ -162,9 +162,10 @@ pub fn reader_to_replace<'a>(
         })
 }
 
-/// Whether a view that could not be built again reads `source`, which is being resumed. If that failed
-/// instead, its readers would lose their cells and checkpoints, although a later attempt may succeed.
-fn is_read_by_only_record(state: &ControlState, source: &Deployment) -> bool {
+/// Whether a view that has been built, or could not be built again, reads `source`, which is being
+/// resumed. If that failed instead, its readers would fail too, and lose their cells and checkpoints,
+/// although a later attempt may succeed.
+fn has_reader_to_spare(state: &ControlState, source: &Deployment) -> bool {
     let is_only_record = |it: &&Deployment| {
         state
             .checkpoints
@@ -173,7 +174,8 @@ fn is_read_by_only_record(state: &ControlState, source: &Deployment) -> bool {
             && it.view.logged_streams().next().is_some()
             && !state.can_replay(&it.view)
     };
-    let readers = state.layout.dependents().filter(is_only_record);
+    let is_built = |it: &&Deployment| source.emptied_at > 0 && it.serving().is_some();
+    let readers = (state.layout.dependents()).filter(|it| is_built(it) || is_only_record(it));
     let mut read = readers.flat_map(|it| state.layout.all_sources(it));
     let is_resumed = source.serving().is_none() && !state.lagging.contains_key(&source.view.id);
     is_resumed && !source.is_never_suspended() && read.any(|it| it.view.id == source.view.id)

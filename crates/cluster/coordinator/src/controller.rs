@@ -238,10 +238,18 @@ impl ViewController {
         } else if !review.suspects.is_empty() || grid.from > review.state.head() {
             None
         } else if grid.is_interrupted() {
-            builds::resync(review.state, self.view, grid)
+            builds::resync(review.state, self.view, grid).or_else(|| self.make_room(review, grid))
         } else {
             (self.replace_guess(review, grid)).or_else(|| self.improve(review, grid))
         }
+    }
+
+    /// Evens out a grid below a suspended view, which may be waiting for just that. So may a drain.
+    fn make_room(&self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
+        let layout = &review.state.layout;
+        layout.suspended_source(&layout.views[&self.view])?;
+        (review.stability.since_change >= timing::STABLE_BEFORE_PLANNING)
+            .then(|| builds::even_out(&mut review.loads, self.view, grid))?
     }
 
     /// A backfill under the view's first fitted plan, once there is one to replace `grid`'s guess.

@@ -31,8 +31,9 @@ struct Reported<'a> {
     /// The longest that a version has been waiting, and on which worker.
     waited: (Duration, &'a str),
     state_bytes: u64,
+    /// What counts against its `memory_limit` and its owner's quota.
     limited_bytes: u64,
-    /// The part of `limited_bytes` that is on machines which are short of memory.
+    /// What it holds on machines which are short of memory.
     scarce_bytes: u64,
     cpu_seconds: f64,
     setback: Option<(Setback, &'a str)>,
@@ -50,8 +51,9 @@ struct Reported<'a> {
 }
 
 impl Reported<'_> {
-    fn add_limited(&mut self, bytes: u64, is_scarce: bool) {
-        self.limited_bytes = self.limited_bytes.saturating_add(bytes);
+    /// Adds what one node holds, of which `own_bytes` are sure not to be counted twice.
+    fn add_limited(&mut self, bytes: u64, own_bytes: u64, is_scarce: bool) {
+        self.limited_bytes = self.limited_bytes.saturating_add(own_bytes);
         if is_scarce {
             self.scarce_bytes = self.scarce_bytes.saturating_add(bytes);
         }
@@ -84,7 +86,7 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
         for (view, bytes) in &report.view_bytes {
             if let Some((_, sum)) = all.get_mut(view).filter(|it| is_current(it.0)) {
                 sum.state_bytes = sum.state_bytes.saturating_add(*bytes);
-                sum.add_limited(*bytes, report.is_short_of_memory);
+                sum.add_limited(*bytes, *bytes, report.is_short_of_memory);
             }
         }
         let is_member = (report.member).is_some_and(|id| state.layout.workers.contains_key(&id));
@@ -104,7 +106,14 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
                 lower(&mut sum.awaited, work.version.saturating_add(1));
             }
             sum.waited = sum.waited.max((work.waited, name));
-            sum.add_limited(work.limited_bytes, report.is_short_of_memory);
+            let own_bytes = match (deployment.serving(), deployment.lifecycle.build()) {
+                // Under an earlier layout, these may be cells that have since been replaced.
+                _ if report.views_epoch < state.layout.epoch => 0,
+                // Each row may be in an old cell on one worker, and in a new one on another.
+                (Some(_), Some(_)) => work.limited_bytes / 2,
+                _ => work.limited_bytes,
+            };
+            sum.add_limited(work.limited_bytes, own_bytes, report.is_short_of_memory);
             sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
         }
     }
@@ -336,36 +345,42 @@ fn is_limited(state: &ControlState, view: &Deployment) -> bool {
 }
 
 /// Suspends one view of each user whose views hold more than its quota, given the size of each
-/// deployment. A shared view's size is divided among its views, and it is never the one to go.
+/// deployment. A shared view's size is divided among its views. If that is most of what a user holds,
+/// the shared view goes. Its views are then built apart, and charged only for the rows that they select.
 fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
     let provider = |view| state.provider(view).map(|it| it.view.id);
     let mut readers = BTreeMap::<_, u64>::new();
     for view in state.catalog.views() {
         *readers.entry(provider(view.id)).or_default() += 1;
     }
-    let mut users = BTreeMap::<_, (u64, Vec<_>)>::new();
+    let mut users = BTreeMap::<_, BTreeMap<ViewId, u64>>::new();
     for view in state.catalog.views() {
         if let (Some(owner), Some(deployment)) = (state.owners.of(view.id), state.provider(view.id))
             && let Some(bytes) = sizes.get(&deployment.view.id)
         {
-            let (total, own) = users.entry((&owner.name, owner.max_bytes)).or_default();
+            let charges = users.entry((&owner.name, owner.max_bytes)).or_default();
             // Suspending the others could not make up for a view that must stay.
-            if !is_limited(state, deployment) {
-                continue;
-            }
-            *total = total.saturating_add(bytes / readers[&provider(view.id)]);
-            if deployment.view.id == view.id {
-                own.push((view.id, *bytes));
+            if is_limited(state, deployment) {
+                *charges.entry(deployment.view.id).or_default() +=
+                    bytes / readers[&provider(view.id)];
             }
         }
     }
-    let over = (users.into_iter()).filter(|((_, limit), (total, _))| total > limit);
-    let changes = over.filter_map(|((user, limit), (total, mut own))| {
-        own.sort_unstable();
+    let sum =
+        |charges: &[(ViewId, u64)]| charges.iter().map(|it| it.1).fold(0, u64::saturating_add);
+    let changes = users.into_iter().filter_map(|((user, limit), charges)| {
+        let is_own = |(id, _): &(ViewId, u64)| state.layout.views[id].view.lifted.is_empty();
+        let (own, shared): (Vec<_>, Vec<_>) = charges.into_iter().partition(is_own);
+        let total = Some(sum(&own).saturating_add(sum(&shared))).filter(|total| *total > limit)?;
+        let larger = if sum(&shared) > sum(&own) {
+            shared
+        } else {
+            own
+        };
         let why =
             format!("the views of user \"{user}\" held {total} bytes, and its limit is {limit}");
         Some(Change::Lag(
-            first_to_suspend(&own, 1)?,
+            first_to_suspend(&larger, 1)?,
             LagChange::Suspend(why),
         ))
     });

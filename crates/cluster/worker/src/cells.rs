@@ -593,7 +593,7 @@ impl Cells {
             if hosted.until == Version::MAX {
                 let total = (newest.entry((hosted.view, hosted.from == Version::MAX))).or_default();
                 let pinned: usize = hosted.pins.iter().map(|(_, bytes)| bytes).sum();
-                *total += bytes.saturating_sub(pinned) as u64;
+                *total += bytes.saturating_sub(pinned + hosted.netting_bytes()) as u64;
                 work.limited_bytes = work.limited_bytes.max(*total);
             }
         }

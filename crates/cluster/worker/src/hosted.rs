@@ -477,8 +477,13 @@ impl Hosted {
             self.pins = cell.pins().collect();
             self.sampling.take_from(cell);
         }
-        let netting = self.resync.as_ref().map_or(0, |resync| resync.bytes());
-        (self.size.0 + netting + self.task_cost.bytes(), self.size.1)
+        let passing = self.netting_bytes() + self.task_cost.bytes();
+        (self.size.0 + passing, self.size.1)
+    }
+
+    /// What a resync holds for a while. Like a migration's second copy, it counts against no limit.
+    pub fn netting_bytes(&self) -> usize {
+        self.resync.as_ref().map_or(0, |resync| resync.bytes())
     }
 
     /// The bytes that the cell held when it was last measured, without those that only pins need.

@@ -208,6 +208,27 @@ fn a_new_hot_job_is_spread_at_once_however_large_the_state_and_only_its_cells_ar
     }
 }
 
+#[test]
+fn a_job_that_is_only_warm_does_not_get_large_cells_rebuilt_at_once() {
+    let moves = |stored_rows| {
+        let mut cluster = start(feeds::corvane(View::Peaks, Skew::Uniform), 64);
+        cluster.rate = 1_000_000;
+        cluster.run_until(5000);
+        fill(&mut cluster, stored_rows);
+        cluster.moves.clear();
+        // It adds three tenths of the mean to each of its cells.
+        let part = 0.3 * cluster.plan.span(&[(JOB, feeds::job(0))]) as f64 / 64.0;
+        let usual = cluster.feed.draw;
+        cluster.feed.draw = Box::new(move |rng, now_ms| match rng.random_bool(part) {
+            true => (3, [rng.random(), feeds::job(0), rng.random()]),
+            false => usual(rng, now_ms),
+        });
+        cluster.run_until(20_000);
+        cluster.moves.len()
+    };
+    assert_eq!([60_000, 2_000_000].map(moves), [1, 0]);
+}
+
 /// The `lifecycle` feed with one hot job throughout, whose warm jobs age ten times as fast.
 fn churning(view: View) -> Feed {
     let mut feed = feeds::corvane(view, Skew::Lifecycle);

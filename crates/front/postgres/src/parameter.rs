@@ -155,7 +155,40 @@ pub(crate) fn inserted_types(
     let places = values.rows.iter().flat_map(|row| row.iter().enumerate());
     Some(
         places
-            .filter_map(|(place, expr)| Some((position(expr)?, column(place)?.ty)))
+            .filter_map(|(place, expr)| Some((whole_position(expr)?, column(place)?.ty)))
             .collect(),
     )
+}
+
+/// The position of the parameter that `expr` is, in any number of parentheses.
+fn whole_position(expr: &Expr) -> Option<usize> {
+    match expr {
+        Expr::Nested(inner) => whole_position(inner),
+        _ => position(expr),
+    }
+}
+
+/// A query of the values of an INSERT that are computed from parameters, if there are any. It gives
+/// those the types that they have there.
+pub(crate) fn computed_values(statement: &ast::Statement) -> Option<ast::Query> {
+    let ast::Statement::Insert(insert) = statement else {
+        return None;
+    };
+    let is_computed = |expr: &Expr| whole_position(expr).is_none() && !uses(expr).is_empty();
+    let source = insert.source.as_deref()?;
+    let ast::SetExpr::Values(values) = &*source.body else {
+        return None;
+    };
+    (values.rows.iter()).find(|row| row.iter().any(is_computed))?;
+    let mut query = source.clone();
+    if let ast::SetExpr::Values(values) = &mut *query.body {
+        // Every value becomes a boolean, so that the rows need not agree in their types.
+        for expr in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+            let old = std::mem::replace(expr, Expr::value(ast::Value::Boolean(true)));
+            if is_computed(&old) {
+                *expr = Expr::IsNull(Box::new(old));
+            }
+        }
+    }
+    Some(query)
 }

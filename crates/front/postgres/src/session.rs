@@ -31,6 +31,8 @@ pub(crate) enum Outcome {
     Rows(ResultSet),
     /// Some of a cursor's rows.
     Fetched(ResultSet),
+    /// A setting, whose tag counts no rows.
+    Shown(ResultSet),
     Copy(ResultSet, CopyFormat),
     CopyIn(Box<CopyIn>),
     Changes(Vec<Column>, Subscription),

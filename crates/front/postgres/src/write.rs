@@ -1,5 +1,6 @@
 //! Runs the statements that write records. Each returns once reads see what it wrote.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_client::{Client, Submission, Writer};
@@ -95,6 +96,16 @@ pub(crate) async fn infer(
     let catalog = reading.client.fresh_catalog().await?;
     match Write::new(&catalog, statement).map(|write| write.query) {
         Ok(Some(query)) => reading.infer(&query, settings).await,
-        _ => Ok(parameter::inserted_types(&catalog, statement).unwrap_or_default()),
+        _ => {
+            let mut types = match parameter::computed_values(statement) {
+                Some(query) => reading.infer(&query, settings).await?,
+                None => Vec::new(),
+            };
+            // As in PostgreSQL, a column gives its type only to a parameter that has none yet.
+            let typed = BTreeSet::from_iter(types.iter().map(|(at, _)| *at));
+            let whole = parameter::inserted_types(&catalog, statement).unwrap_or_default();
+            types.extend(whole.into_iter().filter(|(at, _)| !typed.contains(at)));
+            Ok(types)
+        }
     }
 }

@@ -62,7 +62,7 @@ pub use expr::{
 };
 pub use interval::Interval;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
-pub use logged::{as_logged, is_logged};
+pub use logged::{as_logged, as_proposed, is_logged};
 pub use lower::Lowered;
 pub use numeric::{MAX_PRECISION, Numeric};
 pub use options::{OnError, Priority, Replicas, ViewOptions};

@@ -62,7 +62,8 @@ const MIN_GAIN: f64 = 1.05;
 const MIN_REFIT_GAIN: f64 = 1.2;
 /// A gain of fewer rows a second than this is worth nothing.
 const MIN_GAIN_ROWS_PER_SECOND: f64 = 100.0;
-/// A relief that divides the busiest cell's rows by this much comes before any output skew.
+/// A relief that divides the busiest cell's rows by this much is urgent, and comes before any
+/// output skew.
 const HOT_KEY_GAIN: f64 = 1.5;
 
 /// What a worker reports about one cell.
@@ -323,7 +324,7 @@ impl Planner {
         }));
         let earlier = self.pending.take();
         // Values with many rows come first, so that the weight of a costly one cannot hide them.
-        let mut found = self.relief(&present, &sample, cells);
+        let mut found = self.relief(&present, &sample, cells, false);
         let is_hot = |found: &Move| present.peak >= HOT_KEY_GAIN * found.forecast.peak;
         if !found.as_ref().is_some_and(is_hot) {
             if let Some(proposal) = self.reshape(now_ms, &present, &sample, cells) {
@@ -335,7 +336,8 @@ impl Planner {
                 (self.output_skew).reweigh(&self.graph, &self.plan, &present, &mut sample);
             if fans_out || is_skewed {
                 let weighted = Forecast::new(&self.graph, &self.plan, &sample);
-                match self.relief(&weighted, &sample, cells) {
+                let has_costly_value = weighted.imbalance() >= MIN_GAIN * imbalance;
+                match self.relief(&weighted, &sample, cells, has_costly_value) {
                     None if found.is_some() => sample = unweighted,
                     relief => (found, present) = (relief, weighted),
                 }
@@ -367,15 +369,26 @@ impl Planner {
     }
 
     /// A move that rebuilds only overloaded cells, if the view is large and that gains enough.
-    fn relief(&self, present: &Forecast, sample: &Sample, cells: &[CellLoad]) -> Option<Move> {
+    /// One for a costly value is urgent whatever it gains, since that value's cost goes on growing.
+    fn relief(
+        &self,
+        present: &Forecast,
+        sample: &Sample,
+        cells: &[CellLoad],
+        has_costly_value: bool,
+    ) -> Option<Move> {
         if self.partitioning != Partitioning::SkewAware || !move_cost::is_large(cells) {
             return None;
         }
         let plan = relief::relieve(&self.graph, &self.plan, sample, present)?;
         let forecast = Forecast::new(&self.graph, &plan, sample);
         let is_better = clearly_beats(forecast.peak, present.peak);
+        let price = match has_costly_value || present.peak >= forecast.peak * HOT_KEY_GAIN {
+            true => MoveCost::of_urgent_relief,
+            false => MoveCost::new,
+        };
         (is_better && self.has_room_for_relief(&plan)).then(|| Move {
-            cost: MoveCost::of_relief(cells, &self.plan.disturbed_by(&plan)),
+            cost: price(cells, &self.plan.disturbed_by(&plan)),
             plan,
             forecast,
         })

@@ -6,9 +6,10 @@
 //! while it lasts, and the skew may be gone before it ends. It is made only when the plan in force
 //! has already wasted nearly as much work as the move would take, as in the ski-rental problem.
 //!
-//! A [relief](super::relief) rebuilds only overloaded cells, in the background. Its price stops
-//! growing at [`SMALL_CELL_ROWS`], so that no amount of state keeps a hot key waiting. Rows that are
-//! costly to join can still make it slow.
+//! A [relief](super::relief) rebuilds only overloaded cells, in the background. The price of an
+//! urgent one stops growing at [`SMALL_CELL_ROWS`], so that no amount of state keeps a hot key
+//! waiting. Rows that are costly to join can still make it slow. One that gains little has its real
+//! price, since warm values come and go, and workers without spare time pay for each in staleness.
 
 use super::CellLoad;
 
@@ -72,8 +73,8 @@ fn rebuild_seconds(cell: &CellLoad) -> f64 {
 }
 
 impl MoveCost {
-    /// The price of a relief that rebuilds the `disturbed` ones of `cells`.
-    pub fn of_relief(cells: &[CellLoad], disturbed: &[bool]) -> MoveCost {
+    /// The price of an urgent relief that rebuilds the `disturbed` ones of `cells`.
+    pub fn of_urgent_relief(cells: &[CellLoad], disturbed: &[bool]) -> MoveCost {
         let capped = |cell: &CellLoad| CellLoad {
             stored_rows: cell.stored_rows.min(SMALL_CELL_ROWS),
             ..*cell

@@ -290,7 +290,8 @@ impl Connection {
                 commands.shrink_to_fit();
                 self.release_tree(Some(&outcome))?;
             }
-            if let Outcome::Rows(table) | Outcome::Fetched(table) = &outcome {
+            if let Outcome::Rows(table) | Outcome::Fetched(table) | Outcome::Shown(table) = &outcome
+            {
                 self.socket
                     .send(values::describe(&table.columns, &Formats::default()));
             }
@@ -305,6 +306,12 @@ impl Connection {
             Command::Cursor(command) => return self.run_cursor(command).await,
             Command::Deallocate(ref name) => self.named.deallocate(name.as_deref()),
             Command::DiscardAll => self.named = Named::default(),
+            Command::Show(_) => {
+                return Ok(match self.run_in_session(command).await? {
+                    Outcome::Rows(table) => Outcome::Shown(table),
+                    other => other,
+                });
+            }
             _ => {}
         }
         self.run_in_session(command).await
@@ -346,6 +353,10 @@ impl Connection {
             Outcome::Fetched(table) => {
                 send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
                 format!("FETCH {}", table.rows.len())
+            }
+            Outcome::Shown(table) => {
+                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                "SHOW".into()
             }
             Outcome::Copy(table, format) => {
                 copy::table(socket, &table, &format).await?;

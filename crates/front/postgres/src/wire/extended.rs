@@ -440,6 +440,7 @@ impl Connection {
         let (table, verb) = match self.run(command).await? {
             Outcome::Rows(table) => (table, "SELECT"),
             Outcome::Fetched(table) => (table, "FETCH"),
+            Outcome::Shown(table) => (table, "SHOW"),
             other => return Ok(Some(other)),
         };
         self.named.portal(name)?.progress = Progress::Rows {
@@ -468,6 +469,8 @@ impl Connection {
         send_rows(&mut self.socket, rows, &table.columns, &portal.formats).await?;
         if *sent < table.rows.len() {
             self.socket.send(PortalSuspended::new());
+        } else if *verb == "SHOW" {
+            self.socket.send(CommandComplete::new("SHOW".into()));
         } else {
             self.socket
                 .send(CommandComplete::new(format!("{verb} {}", rows.len())));

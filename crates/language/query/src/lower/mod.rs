@@ -13,6 +13,7 @@ mod first_rows;
 mod from;
 mod grouping_sets;
 mod groups;
+mod inner_order;
 mod joins;
 mod lookups;
 mod names;
@@ -87,6 +88,9 @@ pub(crate) fn lower(
     let plain_views = with::expand(&mut lowering, query)?;
     let expanded = query.clone();
     lowering.query(query)?;
+    if crate::logged::is_proposed() {
+        inner_order::check(&expanded)?;
+    }
     if *query == written {
         return Ok(None);
     }

@@ -1,0 +1,13 @@
+# A view kept other rows than its query, when only a subquery had the order
+
+**How it showed.** A tester of the clients made a view of `SELECT * FROM busiest LIMIT 1`, where the plain view `busiest` ends with `ORDER BY peak DESC`. It held the lowest peak.
+PostgreSQL, and our own read of the same text, gave the highest. So it was with `DISTINCT ON`, and with a `row_number()` that has no order.
+
+**The cause.** A view's subqueries have no order, and ties are decided by the select list. The standard allows that, but PostgreSQL keeps the inner order, and people rely on it.
+
+**The fix.** Such a view [is refused](../crates/language/query/src/lower/inner_order.rs) with `0A000`, and the message asks for an `ORDER BY` of its own. Only the gateway checks this, before
+the definition is logged, so old logs replay as they did.
+
+**The test.** [`test_inner_orders.py`](../tests/test_inner_orders.py).
+
+**The cost.** A few definitions that were accepted are refused. A view that was made earlier keeps its rows as before, so define it again with an order.
