@@ -17,8 +17,9 @@ def fill_to_most_of_a_limit(cluster, query):
     for first in range(0, KEYS, 100_000):
         cluster.produce("s", "p", first, arrow(pa.table({"k": range(first, first + 100_000)})), ARROW)
         cluster.await_rows("SELECT count(*) FROM v", [(first + 100_000,)])
-    rows = "SELECT sum(stored_rows) >= %s FROM skewproof.workers WHERE view = 'v'"
-    eventually(lambda: cluster.sql(rows, [KEYS]) == [(True,)])
+    ((version,),) = cluster.sql("SELECT current_version()")
+    # The size is that of the workers' last reports.
+    cluster.await_rows(f"SELECT version >= {version} FROM skewproof.views WHERE view = 'v'", [(True,)])
     ((size,),) = cluster.sql("SELECT state_bytes FROM skewproof.views WHERE view = 'v'")
     cluster.sql(f"ALTER MATERIALIZED VIEW v SET (memory_limit = '{size * 10 // 7 >> 10} kB')")
 
