@@ -28,5 +28,15 @@ We did not simply leave such a view detached, because it would be built again wi
 
 **The cost.** The log grows while a view awaits workers, until it has been built or is dropped. That holds too if it has meanwhile outgrown all the workers: it is then tried every ten minutes. A reshaping that no longer waits is wasted if the worker returns within the minute. There is a new kind of decision in the control log, which an older build cannot read.
 
-**What remains.** A leader that takes over more than two checkpoints after the loss does not know that a worker is missing. A view that then outgrows the survivors is suspended like any other that is too large.
-The control state would have to hold the cluster's size. [`test_known_issues_missing_workers.py`](../tests/test_known_issues_missing_workers.py) shows it, and is expected to fail.
+## A new leader did not know of the loss
+
+**How it showed.** A tester of that fix changed the leader more than two checkpoints after a worker's death. A view that then outgrew the survivors was suspended like any that is too large, and lost with the next trim.
+
+**The cause.** Only the leader's memory held how many workers there had been. It also forgot that whenever a drained worker was still running.
+
+**The fix.** The control state [counts the evictions](../crates/cluster/control/src/lost_workers.rs) of the last hour that no admission has made up for. That follows from entries which the log already had, and changes nothing else that they do.
+
+**The tests.** The last in [`test_missing_workers.py`](../tests/test_missing_workers.py), and those in `lost_workers.rs` for restarts and snapshots.
+
+**The cost.** A snapshot that is taken while workers are missing is a new kind of entry, which an older build cannot read. A loss from before an older build's snapshot is not known.
+After an hour the cluster counts as smaller for good, and a view that outgrows it is [suspended like any other](bug-lost-by-suspension.md#what-remains).

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pytest
 
 from harness import ARROW, Cluster, arrow, eventually, ndjson, patiently
+from secured import Credentials, SecuredCluster
 from test_checkpoints import QUICK, checkpoints
 
 
@@ -71,6 +72,24 @@ def test_nor_does_that_of_a_stream_that_is_created_after_the_suspension(tmp_path
         cluster.sql("CREATE STREAM chatter (k INT) WITH (retention = '1 second')")
         pass_checkpoints(cluster, 25)
         cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM chatter")
+
+
+def test_nor_is_a_view_lost_that_its_owners_quota_suspended(tmp_path):
+    (tmp_path / "credentials").mkdir()
+    credentials = Credentials(tmp_path / "credentials")
+    credentials.add_user("small", "--create-views", "--max-view-memory-mib", "4")
+    with SecuredCluster(tmp_path / "cluster", credentials, *QUICK, workers=2) as cluster:
+        cluster.sql("CREATE STREAM chatter (k INT) WITH (retention = '1 second'); CREATE STREAM day (k BIGINT) WITH (retention = '1 day')")
+        with cluster.connect(user="small") as small:
+            small.execute("CREATE MATERIALIZED VIEW totals AS SELECT k, count(*) FROM day GROUP BY k")
+        cluster.produce("day", "p", 0, ndjson([{"k": 1}]))
+        eventually(lambda: pass_checkpoints(cluster, 3) or checkpoints(cluster)["totals"][0])
+        cluster.produce("day", "p", 1, arrow(pa.table({"k": range(400_000)})), ARROW)
+        eventually(lambda: state(cluster, "totals") == "suspended")
+        cluster.sql("CREATE STREAM orders (k INT) WITH (retention = '1 second')")
+        cluster.produce("orders", "p", 0, ndjson([{"k": 1}]))
+        pass_checkpoints(cluster, 25)
+        cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM orders")
 
 
 def test_a_resume_that_is_refused_leaves_the_views_below_as_they_were(cluster):

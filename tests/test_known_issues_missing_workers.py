@@ -6,23 +6,7 @@ import time
 from harness import eventually, ndjson
 from stalls import known_issue
 from test_checkpoints import coordinator_output
-from test_missing_workers import await_spread, filled, five  # noqa: F401
-
-
-@known_issue("only the leader that saw a worker go remembers it for long")
-def test_a_new_leader_knows_that_a_worker_is_missing(filled):
-    cluster = filled.cluster
-    cluster.kill("worker-3")
-    await_spread(cluster, "big", 3, filled.rows)
-    filled.await_checkpoints(4, "big")
-    filled.await_checkpoints(4)
-    cluster.kill("coordinator-0")
-    cluster.revive("coordinator-0")
-    filled.check()
-    while filled.state() != "suspended":
-        filled.send(100)
-        filled.await_checkpoints(1)
-    assert "lost workers" in cluster.sql("SELECT reason FROM skewproof.views WHERE view = 'big'")[0][0]
+from test_missing_workers import five  # noqa: F401
 
 
 @known_issue("lost second copies are made again whether or not they fit")

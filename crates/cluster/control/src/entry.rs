@@ -12,8 +12,8 @@ use skewproof_hash::Seed;
 use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
-    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Premise,
-    Purpose, SnapshotPiece, Version, ViewId, WorkerId,
+    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, LostWorkers, Node, Owner,
+    Premise, Purpose, SnapshotPiece, Version, ViewId, WorkerId,
 };
 
 /// One entry of the control log. Changing its encoding requires a new [`STORED`](crate::STORED)
@@ -48,6 +48,8 @@ pub enum Entry {
         /// The encoding of the [`Entry::Command`], as it would be logged by itself.
         entry: Vec<u8>,
     },
+    /// A snapshot from a time when workers were missing. The state's own encoding leaves them out.
+    SnapshotWithLosses(Box<ControlState>, LostWorkers),
 }
 
 /// A request that any node may log. Unlike a decision, it needs no leader.

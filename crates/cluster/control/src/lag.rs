@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::lifecycle::Event;
-use crate::{ControlState, Deployment, Layout, Lifecycle, ViewId, is_kept};
+use crate::{ControlState, Decision, Deployment, Layout, Lifecycle, STORED, ViewId, is_kept};
 
 /// Why a view is lagging.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,6 +54,9 @@ const BEFORE_WORKERS: &str = "it will be resumed once lost workers are made up f
 
 /// These come last in the reason of any other view that keeps its input, around a number of seconds.
 const AROUND_KEPT: (&str, &str) = ("; its input is kept for ", " s");
+
+/// The reason of a view that is too many versions behind its sources.
+const OUTRUN: &str = "it cannot keep up with the changes of the views that it reads";
 
 impl Lifecycle {
     /// For how many microseconds the view keeps the input after its last checkpoint, if it is suspended.
@@ -293,7 +296,7 @@ impl ControlState {
         let Some(deployment) = deployment.filter(|it| self.late_source(it).is_none()) else {
             return;
         };
-        let reason = "it cannot keep up with the changes of the views that it reads".into();
+        let reason = OUTRUN.into();
         let was_detached = (self.lagging.get(&view)).is_some_and(|it| it.detached_at.is_some());
         if was_detached && self.layout.may_suspend(deployment) {
             return self.change_lag(view, LagChange::Suspend(reason));
@@ -306,6 +309,28 @@ impl ControlState {
                 detached_at,
             },
         );
+    }
+
+    /// The suspensions of views that `decision` leaves too far behind their sources. Applying it
+    /// makes those by itself, but keeps no input for them. So the leader logs them with it.
+    pub fn implied_suspensions(&self, decision: &Decision) -> Vec<(ViewId, LagChange)> {
+        let is_at_risk =
+            |id: &ViewId| (self.lagging.get(id)).is_some_and(|lag| lag.detached_at.is_some());
+        let dependents = self.layout.dependents().map(|it| it.view.id);
+        let at_risk = Vec::from_iter(dependents.filter(is_at_risk));
+        if at_risk.is_empty() {
+            return Vec::new();
+        }
+        let copy = STORED.decode(&STORED.encode(decision)).ok();
+        let Some(next) = copy.and_then(|decision| self.after(decision)) else {
+            return Vec::new();
+        };
+        let is_outrun = |id: &ViewId| {
+            let lifecycle = next.layout.views.get(id).map(|it| &it.lifecycle);
+            matches!(lifecycle, Some(Lifecycle::Suspended(why)) if why == OUTRUN)
+        };
+        let outrun = at_risk.into_iter().filter(is_outrun);
+        (outrun.map(|id| (id, LagChange::Suspend(OUTRUN.into())))).collect()
     }
 
     /// Has a view that is suspended, or that could not be built, built again.

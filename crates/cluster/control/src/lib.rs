@@ -32,6 +32,7 @@ mod kept;
 mod lag;
 mod layout;
 mod lifecycle;
+mod lost_workers;
 mod node;
 mod owners;
 mod premises;
@@ -61,6 +62,7 @@ pub use layout::{
     ViewId, WorkerId,
 };
 pub use lifecycle::{Lifecycle, Purpose};
+pub use lost_workers::LostWorkers;
 pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};
 pub use premises::{OUTDATED, Premise};

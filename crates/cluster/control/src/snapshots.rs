@@ -31,7 +31,11 @@ struct Whole {
 /// The entries that save `state`. Each must be in the log before the next is appended.
 pub fn snapshot_entries(state: ControlState) -> Vec<Entry> {
     let offset = state.mark.offset;
-    let snapshot = Entry::Snapshot(Box::new(state));
+    let lost = state.lost_workers.clone();
+    let snapshot = match lost.any(state.clock_micros) {
+        true => Entry::SnapshotWithLosses(Box::new(state), lost),
+        false => Entry::Snapshot(Box::new(state)),
+    };
     let encoded = STORED.encode(&snapshot);
     if encoded.len() <= PIECE_BYTES {
         return vec![snapshot];
@@ -57,9 +61,8 @@ impl SnapshotFinder {
     /// ignored, and so is one whose predecessor has been trimmed.
     pub fn take(&mut self, entry: Entry) -> Option<ControlState> {
         let SnapshotPiece { whole, at, bytes } = match entry {
-            Entry::Snapshot(state) => return Some(*state),
             Entry::SnapshotPiece(piece) => piece,
-            _ => return None,
+            whole => return state_in(whole),
         };
         let joined = self.0.entry(whole).or_default();
         if joined.len() as u64 == at {
@@ -69,10 +72,18 @@ impl SnapshotFinder {
             return None;
         }
         let joined = (self.0.remove(&whole)).filter(|it| crc32fast::hash(it) == whole.checksum)?;
-        match STORED.decode(&joined) {
-            Ok(Entry::Snapshot(state)) => Some(*state),
-            _ => None,
+        state_in(STORED.decode(&joined).ok()?)
+    }
+}
+
+fn state_in(entry: Entry) -> Option<ControlState> {
+    match entry {
+        Entry::Snapshot(state) => Some(*state),
+        Entry::SnapshotWithLosses(mut state, lost) => {
+            state.lost_workers = lost;
+            Some(*state)
         }
+        _ => None,
     }
 }
 

@@ -35,8 +35,8 @@ use crate::retention::Retention;
 use crate::sharing::Sharing;
 use crate::{
     Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
-    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version, ViewId,
-    WorkerId, try_definition,
+    LostWorkers, Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version,
+    ViewId, WorkerId, try_definition,
 };
 
 /// How many recent definitions and drains are remembered, so that a repeat of one can be
@@ -110,6 +110,9 @@ pub struct ControlState {
     /// The latest time that any decision has given.
     pub clock_micros: i64,
     pub(crate) last_id: u64,
+    /// The workers that are missing. They are saved by [`Entry::SnapshotWithLosses`].
+    #[serde(skip)]
+    pub lost_workers: LostWorkers,
 }
 
 impl ControlState {
@@ -219,6 +222,7 @@ impl ControlState {
             Entry::Claim { .. }
             | Entry::Decision(_)
             | Entry::Snapshot(_)
+            | Entry::SnapshotWithLosses(..)
             | Entry::SnapshotPiece(_) => return None,
         }
         self.chain = extend_checksum(self.chain, bytes);
@@ -227,7 +231,7 @@ impl ControlState {
     }
 
     /// The state that results from `decision`, or `None` if that state would be inconsistent.
-    fn after(&self, decision: Decision) -> Option<Self> {
+    pub(crate) fn after(&self, decision: Decision) -> Option<Self> {
         let mut next = self.clone();
         next.clock_micros = self.clock_micros.max(decision.time_micros);
         for change in decision.changes {
@@ -387,6 +391,7 @@ impl ControlState {
         match change {
             Change::Admit(node) => {
                 let (id, joined) = (self.next_id(), self.head());
+                self.lost_workers.note_admission();
                 self.edit_layout().workers.insert(
                     id,
                     Member {
@@ -441,6 +446,7 @@ impl ControlState {
         let Some(member) = self.edit_layout().workers.remove(&worker) else {
             return;
         };
+        self.lost_workers.note_eviction(&member, self.clock_micros);
         self.abandon_checkpoint_that_needs(worker);
         let why = format!("{} was lost", member.node.name);
         for view in Vec::from_iter(self.layout.views.keys().copied()) {

@@ -171,12 +171,14 @@ impl Decider {
         // A leader that hears no router stays quiet, so that a better connected one can take over.
         let show_life =
             now >= self.last.decision + timing::SIGN_OF_LIFE_INTERVAL && self.hears_a_router();
-        (show_life || !changes.is_empty()).then_some(Entry::Decision(Decision {
+        let mut decision = (show_life || !changes.is_empty()).then_some(Decision {
             term,
             follows,
             time_micros,
             changes,
-        }))
+        })?;
+        self.lag.spell_out_suspensions(&self.state, &mut decision);
+        Some(Entry::Decision(decision))
     }
 
     /// How long [`Self::decide`] can wait if nothing else happens.

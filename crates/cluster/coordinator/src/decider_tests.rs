@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Command, ControlState, Entry, Member, Node, Position, Role, STORED, ViewId, timing,
+    Change, Checkpoint, CheckpointChange, Command, ControlState, Decision, Entry, Member, Node,
+    Position, Role, STORED, ViewCheckpoint, ViewId, timing,
 };
 use skewproof_hypercube::{StoredCell, StoredRows};
 use skewproof_join::join_graph;
@@ -65,11 +66,46 @@ fn report(state: &ControlState, stuck: ViewId) -> NodeReport {
 
 /// How many times a cut outruns the dependent before that is suspended, up to `most`.
 fn times_outrun(has_large_statements: bool, most: usize) -> usize {
+    outrun("SELECT sum(n) FROM source", has_large_statements, most).0
+}
+
+/// Logs a checkpoint of `view` in the leader's name.
+fn save(state: &mut ControlState, view: ViewId) {
+    let saved = ViewCheckpoint {
+        plan: Arc::default(),
+        manifests: Vec::new(),
+        bytes: 0,
+    };
+    let cut = state.cuts.back().expect("there is a version");
+    let checkpoint = Checkpoint {
+        version: cut.version,
+        time_micros: cut.time_micros,
+        positions: cut.positions.clone(),
+        partitions: Vec::new(),
+        records: BTreeMap::new(),
+        views: [(view, Arc::new(saved))].into(),
+    };
+    let failures = BTreeMap::new();
+    let complete = CheckpointChange::Complete {
+        checkpoint,
+        failures,
+    };
+    let decision = Decision {
+        term: state.leader.as_ref().expect("there is a leader").1,
+        follows: state.chain,
+        time_micros: 0,
+        changes: vec![Change::Checkpoints(complete)],
+    };
+    append(state, Entry::Decision(decision));
+}
+
+/// The same for a dependent with this query, and the reason that it is left with.
+fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, String) {
     let mut state = ControlState::default();
     let definitions = [
-        "CREATE STREAM s (k INT)",
+        "CREATE STREAM s (k INT) WITH (retention = '1 minute')",
         "CREATE MATERIALIZED VIEW source AS SELECT k, count(*) AS n FROM s GROUP BY k",
-        "CREATE MATERIALIZED VIEW dependent AS SELECT sum(n) FROM source",
+        &format!("CREATE MATERIALIZED VIEW dependent AS {query}"),
     ];
     for (id, sql) in (0..).zip(definitions) {
         let command = Command::Define(sql.into(), None);
@@ -104,10 +140,14 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
         if let Some(entry) = decider.decide(decider.liveness.now.as_micros() as i64, true) {
             append(&mut state, entry);
         }
+        if state.head() >= 100 && state.checkpoints.all().is_empty() {
+            save(&mut state, stuck);
+        }
         detachments.extend(state.lagging.get(&stuck).and_then(|lag| lag.detached_at));
         detachments.dedup();
         if detachments.len() == most || !state.layout.views[&stuck].lifecycle.is_active() {
-            return detachments.len();
+            let (_, reason) = state.view_state(&state.layout.views[&stuck]);
+            return (detachments.len(), reason.unwrap_or_default().into());
         }
     }
     panic!("it is at version {}, after {detachments:?}", state.head());
@@ -117,6 +157,13 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 fn a_dependent_that_is_outrun_twice_is_suspended_unless_large_statements_hold_it_up() {
     assert_eq!(times_outrun(false, 3), 1);
     assert_eq!(times_outrun(true, 3), 3);
+}
+
+#[test]
+fn a_dependent_that_is_suspended_for_being_outrun_keeps_its_input() {
+    let (_, reason) = outrun("SELECT sum(n) FROM source JOIN s USING (k)", false, 3);
+    let end = "the views that it reads; its input is kept for 60 s";
+    assert!(reason.ends_with(end), "{reason}");
 }
 
 /// A cluster of one worker in which `v`, which has this many copies, is live. Also that cluster's leader.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Cut, Deployment, LagChange, Role, Version, ViewId, ViewState,
+    Change, ControlState, Cut, Decision, Deployment, LagChange, Role, Version, ViewId, ViewState,
     first_to_suspend, timing,
 };
 use skewproof_net::{Setback, ViewStatus};
@@ -14,7 +14,7 @@ use crate::Policy;
 use crate::excuses::Excuses;
 use crate::liveness::Liveness;
 use crate::overflows::Remedy;
-use crate::shortage::Shortage;
+use crate::shortage::{Shortage, keeping_input};
 use crate::stuck_sharing::{self, StuckSharing};
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
@@ -313,6 +313,14 @@ impl LagMonitor {
         times.any(|at| now < *at + timing::LAGGING_AFTER)
     }
 
+    /// Adds to `decision` the suspensions that it implies, so that they keep input like any other.
+    pub fn spell_out_suspensions(&self, state: &ControlState, decision: &mut Decision) {
+        for (id, change) in state.implied_suspensions(decision) {
+            let change = (self.shortage).soften(state, &state.layout.views[&id], change);
+            decision.changes.push(Change::Lag(id, change));
+        }
+    }
+
     /// What must be logged with `cut`, so that it suspends no view that a large statement holds up.
     ///
     /// A cut that outruns a dependent counts as detaching it, and suspends one that has been detached
@@ -364,10 +372,9 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
         own.sort_unstable();
         let why =
             format!("the views of user \"{user}\" held {total} bytes, and its limit is {limit}");
-        Some(Change::Lag(
-            first_to_suspend(&own, 1)?,
-            LagChange::Suspend(why),
-        ))
+        let view = first_to_suspend(&own, 1)?;
+        let change = keeping_input(state, &state.layout.views[&view], LagChange::Suspend(why));
+        Some(Change::Lag(view, change))
     });
     changes.collect()
 }

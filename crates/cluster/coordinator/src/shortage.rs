@@ -100,27 +100,37 @@ impl Shortage {
         (self.crowded_at).take_if(|at| now > *at + timing::OLD_CELLS_BLAMED_FOR);
     }
 
-    /// What to log in place of `change`. A view without a checkpoint has nothing to keep, and the
-    /// views of a shared one are built by themselves.
+    /// What to log in place of `change`, which more workers might have made needless.
     pub fn soften(&self, state: &ControlState, view: &Deployment, change: LagChange) -> LagChange {
-        let (id, workers) = (view.view.id, self.workers.unwrap_or(0));
-        if !is_saved(state, id) || is_kept(id) || !view.view.lifted.is_empty() {
+        let workers = self.workers.unwrap_or(0);
+        if !may_keep_input(state, view) {
             return change;
         }
         // An attempt at one view may crowd out another.
         let is_excused = self.crowded_at.is_some()
             || self.unbuilt.values().any(|it| it.due.is_none())
             || workers < self.peak.0
+            || state.lost_workers.any(state.clock_micros)
             || has_shrunk(state, workers);
         let change = match is_excused {
             true => change.until_more_workers_than(workers),
             false => change,
         };
-        match own_retention(view) {
-            Some(time) => change.keeping_input_for(time),
-            None => change,
-        }
+        keeping_input(state, view, change)
     }
+}
+
+/// What to log in place of `change`, so that a suspension keeps the view's input for its own retention.
+pub fn keeping_input(state: &ControlState, view: &Deployment, change: LagChange) -> LagChange {
+    match own_retention(view).filter(|_| may_keep_input(state, view)) {
+        Some(time) => change.keeping_input_for(time),
+        None => change,
+    }
+}
+
+/// A view without a checkpoint has nothing to keep, and the views of a shared one are built by themselves.
+fn may_keep_input(state: &ControlState, view: &Deployment) -> bool {
+    is_saved(state, view.view.id) && !is_kept(view.view.id) && view.view.lifted.is_empty()
 }
 
 fn is_saved(state: &ControlState, view: ViewId) -> bool {
@@ -135,8 +145,7 @@ fn own_retention(view: &Deployment) -> Option<Duration> {
     Some(time.min(timing::SUSPENDED_INPUT_KEPT_FOR))
 }
 
-/// Whether some view was saved from more than this many workers. Checkpoints are what tells a leader
-/// that has only just started how large the cluster was.
+/// Whether some view was saved from more than this many workers, however long ago they went.
 fn has_shrunk(state: &ControlState, workers: usize) -> bool {
     let mut saved = state.checkpoints.all().iter().flat_map(|it| &it.views);
     saved.any(|(id, it)| it.plan.cells() > workers && state.layout.holds_input(*id))
