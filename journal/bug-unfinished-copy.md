@@ -15,4 +15,17 @@ We did not keep a lost view's last checkpoint instead. The producers' numbers an
 **The cost.** If a store is moved while it has damage beyond repair, the operator must accept that loss by deleting the marker's second line. Nodes that reach the store by different paths or endpoints
 leave it to the leader to declare a loss. An older build takes the new marker for a damaged one, and replaces it.
 
-**What remains.** A marker from an older build names no place until its next checkpoint. A backup that is restored into the store's own folder or bucket is not known for a copy, so finish that before starting any node.
+## A backup that was half restored to the store's own place
+
+**How it showed.** It was found by reading. If a node started while a backup was being restored to the store's own folder or bucket, the archives and checkpoints that had not arrived yet were given up.
+
+**The cause.** A restored marker names the right place. And if the restore went over a store that was still there, its later marker vouched for objects that had been deleted since the backup.
+
+**The fix.** A marker has a [stamp](../crates/storage/checkpoint/src/stamp.rs) that no copy keeps true: when its file was created, or when the bucket took it. With any other it counts as written elsewhere.
+A node believes no marker from after the newest version that it knows. A leader that starts on such a marker deletes it, before the log can catch up with it.
+
+**The test.** The last in [`test_moved_store.py`](../tests/test_moved_store.py), for a folder, a bucket, and a restore over later checkpoints.
+
+**The cost.** A bucket's marker takes two more requests after each checkpoint. An older build takes a stamped marker for a copy. If a restored store has damage beyond repair, or only the log is set back, the operator may have to [accept the loss](../docs/checkpoints.md#when-the-store-fails).
+
+**The limits.** A marker from an older build has no stamp until its next checkpoint. A bucket's stamp is true for 20 s, which a write may take. And objects that are deleted beside a marker that stays, and is no later than the log, cannot be told from lost ones.

@@ -11,13 +11,25 @@ The source is not taken over, because a living reader may have delivered straigh
 
 A store that is only slow fails no read, and one that is down for everybody fails the janitor too, so [such a recovery keeps its progress](resumable-recovery.md). So does one that has no other node to use.
 
-**The test.** [`test_store_access.py`](../tests/test_store_access.py), for a worker and for a router. The hung read has no test.
+**The test.** [`test_store_access.py`](../tests/test_store_access.py), for a worker and for a router.
 
 **The cost.** Heartbeats have two more fields, so the format of messages changed. A build that is given up loses what it had loaded.
-A node that reads nothing cannot show that it has been mended, so it stays out, and the error stays, for a minute or until it is restarted. That time doubles with each relapse, up to 16 minutes.
+The node stays out, and the error stays, for at least a minute or until it is restarted. That time doubles with each relapse, up to 16 minutes.
+
+## A node whose requests hung was found out late, and let back unmended
+
+**How it showed.** A tester found that a node whose requests are never answered was found out only after 62 s. Such a router stopped the views for that long again each time it was let back.
+
+**The cause.** A read that hangs looks like a large one from a slow store. And a node that had been shut out read nothing, so its time ran out whether or not it had been mended.
+
+**The fix.** Once a read has taken 3 s, or is failing, the node [asks for the marker](../crates/cluster/transfer/src/checkpoint/blobs.rs) every second until it has read any object at all. After 5 s of that it reports failures, even when its work has gone. It stays out for as long as it does.
+
+**The tests.** The last in [`test_store_access.py`](../tests/test_store_access.py), and the one in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
+
+**The cost.** One small request a second from each node that waits for the store. A node that alone gets no answer for 8 s is shut out. No format has changed.
 
 ## What remains
 
-- A node is found out only by a read, which takes 5 to 10 s. A router that still lacks the store when its time is up stops its partitions for that long again.
-- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble.
-- A tester found that a node whose requests are never answered is found out only after 62 s, and that such a router stops the views for that long again each time it is let back. A read of the marker should be the condition for that. [`test_known_issues_store_access.py`](../tests/test_known_issues_store_access.py) shows the first wait, and is expected to fail.
+- A node is found out only by a read, which takes 5 to 10 s. A router that can read the marker but not the checkpoints stops its partitions for that long again when its time is up.
+- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble. [`test_known_issues_store_access.py`](../tests/test_known_issues_store_access.py) shows it, and is expected to fail.
+  To shut nodes out with nobody vouching for the store would cost every recovery its progress in an outage of the store. Other nodes would have to vouch for it in their heartbeats, which was not tried.

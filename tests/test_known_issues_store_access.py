@@ -1,25 +1,20 @@
-"""One node's requests to the checkpoint store hang. See journal/bug-worker-without-store.md."""
-
-import socket
-import subprocess
+"""The leader and a worker both lack the checkpoint store. See journal/bug-worker-without-store.md."""
 
 from harness import Cluster, eventually
 from stalls import known_issue
 from test_checkpoints import QUICK, Counts
+from test_store_access import restart_without_store
 
 
-@known_issue("a read that hangs counts as failing only after a minute")
-def test_a_recovery_soon_goes_on_beside_a_router_whose_requests_hang(tmp_path):
-    with Cluster(tmp_path, *QUICK, "--no-restart", "--routers", 2, workers=2) as cluster, socket.create_server(("127.0.0.1", 0)) as silent:
+@known_issue("only the leader can vouch for the store")
+def test_a_recovery_goes_on_beside_a_leader_and_a_worker_that_cannot_read_the_store(tmp_path):
+    with Cluster(tmp_path, *QUICK, "--no-restart", workers=2) as cluster:
         Counts(cluster).await_trimming()
-        settings = tmp_path / "s3"
-        settings.write_text(f"endpoint = http://127.0.0.1:{silent.getsockname()[1]}\nallow_http = true\naccess_key_id = a\nsecret_access_key = b\n")
-        command = cluster.node("router-0")["command"]
-        command[command.index("--checkpoints") + 1] = "s3://bucket/prefix"
-        for name in "router-0", "router-1":
-            cluster.kill(name)
-        cluster.by_hand.append(subprocess.Popen([*command, "--checkpoints-settings", settings]))
-        cluster.await_rows("SELECT state FROM skewproof.nodes WHERE node = 'router-0'", [("up",)])
-        cluster.revive("router-1")
-        errors = "SELECT count(*) > 0 FROM skewproof.checkpoints WHERE error LIKE 'router-0 cannot read%'"
-        eventually(lambda: cluster.sql(errors) == [(True,)], seconds=15)
+        for name in "coordinator-0", "worker-0":
+            restart_without_store(cluster, name)
+        cluster.await_rows("SELECT count(*) FROM skewproof.nodes WHERE role = 'worker' AND state = 'up'", [(2,)])
+        cluster.kill("worker-1")
+        cluster.revive("worker-1")
+        states = lambda: cluster.sql("SELECT DISTINCT state FROM skewproof.views")
+        eventually(lambda: states() == [("lagging",)], seconds=10)
+        eventually(lambda: states() == [("live",)], seconds=20)

@@ -1,15 +1,17 @@
 """A checkpoint store that is copied elsewhere, or emptied. See journal/bug-unfinished-copy.md, bug-unmounted-archives.md and bug-lost-origin.md."""
 
 import contextlib
+import os
 import re
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from harness import Cluster, eventually, ndjson
-from test_checkpoints import QUICK, Counts, checkpoints, coordinator_output, objects
+from test_checkpoints import QUICK, Counts, checkpoints, coordinator_output, objects, s3  # noqa: F401
 
 
 @pytest.mark.parametrize("remedy", ["finish the copy", "go back"])
@@ -145,3 +147,51 @@ def test_input_is_trimmed_again_after_a_store_with_archives_is_emptied(tmp_path)
         assert cluster.sql("SELECT * FROM kept") == [(2,)]
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
             cluster.sql("CREATE MATERIALIZED VIEW short AS SELECT max(k) FROM for_ever")
+
+
+@pytest.mark.parametrize("restore", ["into an emptied folder", "into an emptied bucket", "over later checkpoints"])
+def test_nothing_is_given_up_while_a_backup_is_half_restored_to_the_stores_own_place(tmp_path, request, restore):
+    home, backup, word = tmp_path / "cluster", tmp_path / "backup", "an archived record"
+    folder, flags = tmp_path / "store", ["--checkpoints", tmp_path / "store"]
+    if "bucket" in restore:
+        server = request.getfixturevalue("s3")
+        folder, flags = server.folder, [*server.flags, "--checkpoints-durable"]
+    with Cluster(home, *QUICK, *flags, workers=2) as cluster:
+        cluster.sql("CREATE STREAM cold (x TEXT)")
+        cluster.produce("cold", "p", 0, ndjson([{"x": word}]))
+        counts = Counts(cluster)
+        counts.await_trimming()
+        cluster.crash()
+        [own] = folder.iterdir()
+        shutil.copytree(own, backup)
+        if restore == "over later checkpoints":
+            shutil.copytree(home, tmp_path / "log")
+            cluster.start()
+            cluster.sql("DROP STREAM still CASCADE FORCE")
+            for sent in range(1, 30):
+                before = checkpoints(cluster)[None][0]
+                cluster.produce("cold", "p", sent, ndjson([{"x": "later"}]))
+                eventually(lambda: checkpoints(cluster)[None][0] > before)
+            cluster.crash()
+            shutil.rmtree(home)
+            shutil.copytree(tmp_path / "log", home)
+        else:
+            for path in list(own.iterdir()):
+                path.unlink()
+            shutil.copy(backup / "cluster", own)
+            if "bucket" in restore:
+                # This server shows the file's time, and the restore is to be a minute later than the backup.
+                os.utime(own / "cluster", (time.time() + 60,) * 2)
+        said_before = len(coordinator_output(cluster))
+        with ThreadPoolExecutor() as pool:
+            starting = pool.submit(cluster.start)
+            verdict = eventually(lambda: re.search("is this |beyond repair", coordinator_output(cluster)[said_before:]))
+            for path in backup.glob("*-*.*.*"):
+                shutil.copy(path, tmp_path / "part")
+                (tmp_path / "part").rename(own / path.name)
+            starting.result()
+        assert verdict[0] == "is this "
+        counts.check()
+        counts.await_checkpoints()
+        cluster.sql("CREATE MATERIALIZED VIEW late AS SELECT x FROM cold")
+        assert cluster.sql("SELECT * FROM late") == [(word,)]

@@ -242,6 +242,8 @@ pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A node that has waited this long for one blob uses the log instead, if the log still can serve.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that has waited this long for one blob tests whether the store answers it at all.
+pub const STORE_DOUBTED_AFTER: Duration = Duration::from_secs(3);
 /// A read of one blob that has neither ended nor failed for this long counts as failing.
 pub const STORE_HUNG_AFTER: Duration = Duration::from_secs(60);
 /// A node that could not read a sound store is passed over for this long. It doubles each time.

@@ -67,6 +67,8 @@ pub struct Janitor {
     /// The blobs that the current cycle of scrubbing has not yet read.
     to_scrub: VecDeque<Blob>,
     next_scrub: Instant,
+    /// Whether it has seen a marker that goes with this log. A later one is then a successor's.
+    has_seen_marker: bool,
 }
 
 /// Each blob that is needed, with the checkpoints that need it. Those of archives have none.
@@ -88,6 +90,7 @@ impl Janitor {
             archives: BTreeMap::new(),
             to_scrub: VecDeque::new(),
             next_scrub: Instant::now(),
+            has_seen_marker: false,
         }
     }
 
@@ -113,6 +116,10 @@ impl Janitor {
         found: &mut Findings,
     ) -> Result<(), Unavailable> {
         let store = self.blobs.store();
+        // A restore that has set the log back may not have reached the store's objects yet.
+        if !self.has_seen_marker {
+            self.has_seen_marker = store.unmark_if_after(state.head()).await?;
+        }
         let listing = store.list().await?;
         let marked = renew_marker(&store, state, &listing).await;
         let mut faults = self.read_manifests(&store, state).await;

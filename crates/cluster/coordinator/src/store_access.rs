@@ -5,7 +5,8 @@
 //! nodes get its work, if there are any. A store that is slow fails no read, and one that is down for
 //! everybody fails the janitor too, so neither costs a build its progress.
 //!
-//! A node that is given nothing to read cannot show that it has been mended, so the judgement expires.
+//! Such a node goes on reporting failures until it can read the store's marker, and stays out while it
+//! does. That does not show that it can read the rest, so it also stays out for a time that doubles.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -51,7 +52,11 @@ impl StoreAccess {
         failing.shown_until = now + timing::STORE_TIMEOUT;
         let is_amid =
             |at: &Duration| (MARGIN..timing::STORE_TIMEOUT - MARGIN).contains(&(now - *at));
-        if now < failing.shut_out_until || !self.sound_at.iter().any(is_amid) {
+        if now < failing.shut_out_until {
+            failing.shut_out_until = failing.shut_out_until.max(failing.shown_until);
+            return;
+        }
+        if !self.sound_at.iter().any(is_amid) {
             return;
         }
         let period = timing::UNREADING_NODE_AVOIDED_FOR;
@@ -82,5 +87,29 @@ impl StoreAccess {
         let (node, Failing { error, .. }) = (self.failing.iter())
             .find(|(node, it)| now < it.shown_until.max(it.shut_out_until) && is_alive(node))?;
         Some(format!("{} cannot read the store: {error}", node.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_control::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_node_stays_out_for_as_long_as_it_reports_failures() {
+        let node = Node {
+            name: "router".into(),
+            incarnation: 1,
+            role: Role::Router,
+            address: "host:1".into(),
+        };
+        let (mut access, at) = (StoreAccess::default(), Duration::from_secs);
+        access.note_pass(at(0), at(0), true);
+        for second in 2..200 {
+            access.note_failure(&node, "it does not answer", at(second));
+            assert!(access.is_shut_out(&node, at(second + 1)), "{second}");
+        }
+        assert!(!access.is_shut_out(&node, at(205)));
     }
 }

@@ -86,7 +86,7 @@ pub async fn run(
         background,
         endpoint,
         log,
-        blobs,
+        blobs: blobs.clone(),
         control,
         intake: Intake::default(),
         framer: Framer::default(),
@@ -102,6 +102,7 @@ pub async fn run(
         result = follower.run() => result,
         result = router.run(inbox) => result,
         never = rechecking => match never {},
+        never = blobs.keep_watch() => match never {},
     }
 }
 

@@ -24,7 +24,7 @@ use crate::cells::Cells;
 
 pub struct Background {
     endpoint: Endpoint,
-    blobs: Blobs,
+    pub blobs: Blobs,
     pub pace: Pace,
     destinations: Destinations,
     jobs: Jobs<Job, Finished>,

@@ -90,11 +90,14 @@ pub async fn run(
     };
     let mut ticks = interval(timing::HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let blobs = worker.background.blobs.clone();
+    let mut watching = std::pin::pin!(blobs.keep_watch());
     loop {
         let has_work = Kind::ALL.into_iter().any(|kind| worker.is_ready(kind));
         let mut ticked = false;
         tokio::select! {
             biased;
+            never = &mut watching => match never {},
             () = worker.background.run() => {}
             _ = ticks.tick() => ticked = true,
             () = tokio::task::yield_now(), if has_work => {}

@@ -18,7 +18,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::spread::Spread;
-use crate::{Objects, Store, Unavailable};
+use crate::{Objects, Store, Unavailable, marker, stamp};
 
 /// A file that a writer was still filling this long ago was left by one that died.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -182,15 +182,27 @@ impl Backend {
 #[async_trait]
 impl Objects for Backend {
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Unavailable> {
+        let is_marker = marker::is_key(key);
         let (objects, file, key) = (self.objects.clone(), self.file(key), key.into());
         self.run(async move {
+            let mut is_written = false;
             if let Some(file) = file.clone() {
-                let size = bytes.len() as u64;
-                tokio::task::spawn_blocking(move || check_room(&file, size)).await??;
+                let bytes = bytes.clone();
+                let begin = move || {
+                    check_room(&file, bytes.len() as u64)?;
+                    io::Result::Ok(is_marker && stamp::write_file(&file, &bytes)?)
+                };
+                is_written = tokio::task::spawn_blocking(begin).await??;
             }
-            objects.put(&key, bytes.into()).await?;
+            if !is_written {
+                objects.put(&key, bytes.clone().into()).await?;
+            }
             if let Some(file) = file {
                 tokio::task::spawn_blocking(move || make_durable(&file)).await??;
+            } else if is_marker
+                && let Err(error) = stamp::stamp_object(&*objects, &key, &bytes).await
+            {
+                tracing::debug!("{key} has no stamp for now: {error}");
             }
             Ok(())
         })
@@ -198,9 +210,17 @@ impl Objects for Backend {
     }
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable> {
-        let (objects, key) = (self.objects.clone(), key.into());
+        let is_marker = marker::is_key(key);
+        let (objects, file, key) = (self.objects.clone(), self.file(key), key.into());
         self.run(async move {
+            if let Some(file) = file.filter(|_| is_marker) {
+                return tokio::task::spawn_blocking(move || stamp::read_file(&file)).await?;
+            }
             match objects.get(&key).await {
+                Ok(found) if is_marker => {
+                    let seconds = found.meta.last_modified.timestamp();
+                    Ok(Some(stamp::read_object(found.bytes().await?, seconds)))
+                }
                 Ok(found) => Ok(Some(found.bytes().await?)),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 Err(error) => Err(error.into()),

@@ -27,6 +27,7 @@ mod objects;
 mod reservation;
 mod s3;
 mod spread;
+mod stamp;
 mod store;
 
 pub use backend::{Location, open};

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use crate::marker::{self, MARKER};
-use crate::{Objects, Unavailable};
+use crate::{Objects, Unavailable, stamp};
 
 /// Two or more servers, in an order that must never change.
 pub struct Spread(pub Vec<Arc<dyn Objects>>);
@@ -53,7 +53,11 @@ impl Objects for Spread {
         let copies = self.copies(key);
         let found = try_join_all(copies.iter().map(|(server, key)| server.get(key))).await?;
         // The store is only as recent as its oldest marker, and one that is not intact is oldest.
-        let version = |bytes: &Option<Bytes>| bytes.as_deref().and_then(marker::version);
+        // One that has been restored comes next.
+        let version = |bytes: &Option<Bytes>| {
+            let bytes = bytes.as_deref()?;
+            Some((!stamp::is_restored(bytes), marker::version(bytes)?))
+        };
         Ok(found.into_iter().min_by_key(version).flatten())
     }
 
@@ -72,7 +76,13 @@ impl Objects for Spread {
     async fn delete(&self, keys: Vec<String>) -> Result<(), Unavailable> {
         let mut by_place = vec![Vec::new(); self.0.len()];
         for key in keys {
-            by_place[self.place(&key)].push(key);
+            if !marker::is_key(&key) {
+                by_place[self.place(&key)].push(key);
+                continue;
+            }
+            for (place, keys) in by_place.iter_mut().enumerate() {
+                keys.push(self.marker_at(place, &key));
+            }
         }
         let shares = (self.0.iter().zip(by_place)).filter(|(_, keys)| !keys.is_empty());
         (try_join_all(shares.map(|(server, keys)| server.delete(keys))).await).map(drop)

@@ -25,7 +25,7 @@ use crate::{Listing, Objects, Reservation, Unavailable};
 
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
-const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
 /// The same for a request about all of a cluster's objects.
 const BULK_TIMEOUT: Duration = Duration::from_secs(300);
 const WRITES_AT_ONCE: usize = 4;
@@ -64,6 +64,9 @@ pub struct Store {
     /// Where encoding and decoding run, if not on the caller's thread.
     threads: Option<Handle>,
     repairs: Arc<AtomicU64>,
+    objects_read: Arc<AtomicU64>,
+    /// The newest version that its user knows of.
+    head: u64,
 }
 
 impl Store {
@@ -76,6 +79,8 @@ impl Store {
             shard_bytes: DEFAULT_SHARD_BYTES,
             threads: None,
             repairs: Arc::default(),
+            objects_read: Arc::default(),
+            head: u64::MAX,
         }
     }
 
@@ -107,6 +112,19 @@ impl Store {
             folder: format!("{cluster:08x}").into(),
             ..self.clone()
         }
+    }
+
+    /// Takes nothing for lost on the word of a marker from after `head`. The log may have been set
+    /// back to a backup, whose objects have yet to be restored.
+    #[must_use]
+    pub fn as_of(mut self, head: u64) -> Self {
+        self.head = head;
+        self
+    }
+
+    /// How many objects this store and its clones have found and read.
+    pub fn objects_read(&self) -> u64 {
+        self.objects_read.load(Ordering::Relaxed)
     }
 
     /// How many damaged or missing objects this store and its clones have written again.
@@ -166,6 +184,17 @@ impl Store {
     pub async fn mark(&self, version: u64) -> Result<(), Unavailable> {
         let text = marker::text(version, self.place.as_deref());
         self.write_verified(MARKER, text.into()).await
+    }
+
+    /// Deletes the marker if it is from after `head`. Returns whether the store has an earlier one.
+    pub async fn unmark_if_after(&self, head: u64) -> Result<bool, Unavailable> {
+        let marked = self.marked().await?;
+        if !marked.is_some_and(|version| marker::is_after(version, head)) {
+            return Ok(marked.is_some());
+        }
+        tracing::warn!("the store's marker is newer than the log, so it is deleted");
+        within(BULK_TIMEOUT, self.objects.delete(vec![self.key(MARKER)])).await?;
+        Ok(false)
     }
 
     /// The version in the store's marker, if it has one of its own.
@@ -272,12 +301,15 @@ impl Store {
     async fn check_marker(&self, blob: Blob, fault: &str) -> Result<(), Unavailable> {
         let marker = self.key(MARKER);
         match self.marked().await? {
+            Some(version) if marker::is_after(version, self.head) => Err(Unavailable(format!(
+                "{fault}, and {marker} dates from the later version {version}: is this an unfinished copy of the store?"
+            ))),
             Some(version) if version >= blob.version => Ok(()),
             Some(version) => Err(Unavailable(format!(
                 "{fault}, and {marker} dates from version {version}: is this an old copy of the store?"
             ))),
             None if self.is_copy().await? => Err(Unavailable(format!(
-                "{fault}, and {marker} was written elsewhere: is this an unfinished copy of the store?"
+                "{fault}, and {marker} was copied here: is this an unfinished copy of the store?"
             ))),
             None => Err(Unavailable(format!(
                 "{fault}, and so is {marker}: is this the store that the cluster wrote to?"
@@ -327,7 +359,9 @@ impl Store {
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, Unavailable> {
-        within(OBJECT_TIMEOUT, self.objects.get(&self.key(name))).await
+        let found = within(OBJECT_TIMEOUT, self.objects.get(&self.key(name))).await?;
+        (self.objects_read).fetch_add(found.is_some().into(), Ordering::Relaxed);
+        Ok(found)
     }
 
     async fn compute<T: Send + 'static>(

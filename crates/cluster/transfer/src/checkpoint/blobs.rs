@@ -1,13 +1,18 @@
 //! Writes and reads checkpoint blobs for a node, retrying through outages of the store.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Serialize, de::DeserializeOwned};
 use skewproof_checkpoint::{Error, Store};
 use skewproof_control::{Blob, GridId, Version, timing};
 use skewproof_net::{Endpoint, Outcome, SourceReport};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 /// A page's alias and its number in the cell.
@@ -24,12 +29,18 @@ pub type Manifest = BTreeMap<PageName, Blob>;
 pub struct Blobs {
     store: Store,
     endpoint: Endpoint,
+    /// Tells [`Self::keep_watch`] of a read that is slow or failing.
+    doubt: Arc<Notify>,
 }
 
 impl Blobs {
     /// Gives the node behind `endpoint` access to `store`.
     pub fn new(store: Store, endpoint: Endpoint) -> Self {
-        Self { store, endpoint }
+        Self {
+            store,
+            endpoint,
+            doubt: Arc::default(),
+        }
     }
 
     /// The part of the store that belongs to this node's cluster. A node learns of checkpoints only
@@ -65,16 +76,19 @@ impl Blobs {
         &self,
         blob: Blob,
     ) -> Result<T, String> {
-        let (store, mut pause) = (self.store(), timing::FIRST_STORE_RETRY_PAUSE);
+        let mut pause = timing::FIRST_STORE_RETRY_PAUSE;
         let overdue_at = Instant::now() + timing::STORE_TIMEOUT;
         loop {
+            let head = self.endpoint.report().version;
+            let store = self.store().as_of(head);
             let read = self.report_if_hung(store.get(blob)).await;
             self.report_repairs();
             match read {
                 Ok(value) => return Ok(value),
                 Err(Error::Damaged(why)) => return Err(why),
                 Err(error) if Instant::now() >= overdue_at => {
-                    self.report_failure(error.to_string())
+                    self.report_failure(error.to_string());
+                    self.doubt.notify_one();
                 }
                 Err(error) if pause == timing::FIRST_STORE_RETRY_PAUSE => {
                     tracing::warn!("waiting to read a checkpoint: {error}");
@@ -87,13 +101,46 @@ impl Blobs {
     }
 
     async fn report_if_hung<T>(&self, reading: impl Future<Output = T>) -> T {
-        let (mut reading, mut patience) = (std::pin::pin!(reading), timing::STORE_HUNG_AFTER);
+        let mut reading = std::pin::pin!(reading);
+        if let Ok(read) = timeout(timing::STORE_DOUBTED_AFTER, &mut reading).await {
+            return read;
+        }
+        self.doubt.notify_one();
+        let mut patience = timing::STORE_HUNG_AFTER - timing::STORE_DOUBTED_AFTER;
         loop {
             if let Ok(read) = timeout(patience, &mut reading).await {
                 return read;
             }
             self.report_failure("it does not answer".into());
             patience = timing::MAX_STORE_RETRY_PAUSE;
+        }
+    }
+
+    /// After each read that is slow or failing, asks for the store's marker until some object has been
+    /// read, and reports failures if that takes long. It outlasts the read, so a node whose work has
+    /// been taken away gets none back before it can read again.
+    pub async fn keep_watch(&self) -> Infallible {
+        loop {
+            self.doubt.notified().await;
+            // Only the pauses count as waiting, since this node may itself be paused.
+            let (store, mut waited) = (self.store(), Duration::ZERO);
+            let (read_before, mut probes) = (store.objects_read(), FuturesUnordered::new());
+            let mut error = "it does not answer".to_string();
+            while store.objects_read() == read_before {
+                if waited >= timing::STORE_TIMEOUT {
+                    self.report_failure(error.clone());
+                }
+                // Earlier probes go on, since the store may only be slow.
+                probes.push(store.marked());
+                let answers = async {
+                    while let Some(answer) = probes.next().await {
+                        error = answer.map_or_else(|it| it.0, |_| "it has no marker".into());
+                    }
+                };
+                let pause = timing::MAX_STORE_RETRY_PAUSE;
+                let _ = tokio::join!(timeout(pause, answers), sleep(pause));
+                waited += pause;
+            }
         }
     }
 
