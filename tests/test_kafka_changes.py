@@ -7,7 +7,7 @@ import subprocess
 import uuid
 
 import pytest
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource, NewPartitions, NewTopic
 
 from harness import Cluster, Kafka, eventually, ndjson
@@ -78,8 +78,8 @@ def test_partitions_that_are_added_to_the_log_change_nothing(tmp_path, kafka):
 def test_every_codec_is_read_from_a_topic(tmp_path, kafka):
     topic, codecs = Topic(kafka, partitions=1), ["gzip", "zstd", "snappy", "lz4", "none"]
     for turn, codec in enumerate(codecs):
-        settings = {"compression.type": codec, "linger.ms": 1000, "enable.idempotence": True}
-        topic.write(range(100 * turn, 100 * turn + 100), producer=Producer({**topic.connection, **settings}))
+        settings = {"compression.type": codec, "linger.ms": 1000}
+        topic.write(range(100 * turn, 100 * turn + 100), producer=topic.new_producer(settings))
     with Cluster(tmp_path, workers=2) as cluster:
         topic.read_into(cluster)
         cluster.await_rows(COUNTS, once_each(range(100 * len(codecs))))
@@ -155,7 +155,7 @@ class OneCopy(Topic):
             return self.name in self.admin.list_topics().topics
 
         eventually(exists)
-        self.producer = Producer({**self.connection, "enable.idempotence": True})
+        self.producer = self.new_producer()
 
     def segment(self):
         return self.kafka.directory / f"broker-1/data/{self.name}-0/{0:020}.log"
@@ -174,7 +174,7 @@ class OneCopy(Topic):
         self.kafka.script("kill", 1)
         change()
         self.kafka.script("start")
-        self.producer = Producer({**self.connection, "enable.idempotence": True})
+        self.producer = self.new_producer()
 
 
 @pytest.mark.timeout(900)

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import KafkaException
 
 from broker_disks import EPOCHS, NODES, Brokers
 from harness import Cluster, eventually
@@ -54,7 +54,7 @@ def test_an_outage_brings_back_no_deleted_record_and_a_damaged_start_offset_dele
             for node in NODES:
                 start_offsets(kafka, node).write_text(f"0\n2\n{topic.name} 0 {KEPT_FROM}\nsource-whole 0 4\n")
             kafka.heal()
-            topic.producer = Producer({**topic.connection, "enable.idempotence": True})
+            topic.producer = topic.new_producer()
             topic.write([15])
             cluster.start()
             cluster.await_rows(PROGRESS, [(16, "")])

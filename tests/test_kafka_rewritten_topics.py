@@ -11,7 +11,7 @@ import time
 from contextlib import ExitStack, suppress
 
 import pytest
-from confluent_kafka import Producer, TopicCollection
+from confluent_kafka import TopicCollection
 
 from harness import PATIENCE, Cluster, Kafka, eventually
 from test_kafka_changes import OneCopy
@@ -34,7 +34,7 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
             shutil.rmtree(broker / target, ignore_errors=True)
             shutil.copytree(broker / source, broker / target)
         kafka.script("start")
-        topic.producer = Producer({**topic.connection, "enable.idempotence": True})
+        topic.producer = topic.new_producer()
 
     with Cluster(tmp_path, workers=2) as cluster:
         topic = Topic(kafka, partitions=1)

@@ -35,7 +35,11 @@ class Topic:
                 return refusal.args[0].name() == "TOPIC_ALREADY_EXISTS"
 
         eventually(is_created)
-        self.producer = Producer({**self.connection, "enable.idempotence": True})
+        self.producer = self.new_producer()
+
+    def new_producer(self, settings=None):
+        """With several requests in flight, the client can report one as delivered that the broker has refused."""
+        return Producer({**self.connection, "enable.idempotence": True, "max.in.flight": 1, **(settings or {})})
 
     def write(self, values, partition=0, producer=None, key=lambda value: None):
         """A number is written as a record. Anything else is written as it is."""
@@ -129,7 +133,7 @@ def test_bad_records_say_why_and_hold_nothing_back(own_cluster, kafka):
 def test_only_committed_transactions_count(own_cluster, kafka):
     topic = Topic(kafka, partitions=1)
     topic.read_into(own_cluster)
-    producer = Producer({**topic.connection, "transactional.id": topic.name})
+    producer = topic.new_producer({"transactional.id": topic.name})
     producer.init_transactions(PATIENCE)
     for first in range(0, 40, 10):
         producer.begin_transaction()
@@ -194,5 +198,5 @@ def test_a_topic_made_again_is_read_from_its_start(own_cluster, kafka):
     own_cluster.start()
     own_cluster.await_rows(COUNTS, once_each(range(70)))
     topic.admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
-    topic.write([70], partition=1, producer=Producer(topic.connection))
+    topic.write([70], partition=1, producer=topic.new_producer())
     own_cluster.await_rows(COUNTS, once_each(range(71)))
