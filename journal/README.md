@@ -128,7 +128,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
 - [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
-- [Three rare forms of input were misread, and one still is](bug-rare-input.md)
+- [Three rare forms of input were misread](bug-rare-input.md)
 - [More of Debezium's values were misread](bug-misread-values.md)
 - [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)

@@ -30,5 +30,16 @@ messages, so it is copied as before. Both messages are looked up again before an
 
 **The cost.** After a partition's history has changed, up to two lookups for each later epoch that was copied. There are none otherwise, and no format changes.
 
-**What remains.** Only a fingerprint is proof, since passing over a restored partition's new messages would lose them. So messages that come back are still copied, once, if compaction has also removed
-the first and the last copied message of every later epoch, as [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows. They are copied too if nothing after them was, but then they are in order.
+## Messages that come back to a compacted topic
+
+**How it showed.** Compaction can remove both the first and the last copied message of every later epoch. No fingerprint was then left, so the deleted messages were copied, and a table's row went back to an older value.
+
+**The fix.** A message between those two now stands in for them, if it has their epoch, and nothing else is where they were. A restored partition could have such a message too, but its new messages are written later.
+So neither the stand-in nor the message that has come back may have a later timestamp than all that was copied from that epoch. Since this is weaker proof than a checksum, a row in the rejects says from which offset messages were passed over.
+
+**The tests.** `test_a_deleted_change_that_comes_back_to_a_compacted_topic_does_not_replace_a_later_one` in [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py), and one in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
+
+**The cost.** Up to two more lookups for each later epoch, after a partition's history has changed. A restored and compacted partition whose new messages have old timestamps can be passed over, with that row in the rejects.
+
+Messages that come back are still copied, once, if compaction has removed every copied message after them, or if nothing after them was copied. Each removed message then has a later one of its key, which is copied next.
+If the timestamps are missing or later, the partition is taken for a restored one and is copied, and a row in the rejects says so.

@@ -16,12 +16,12 @@ which is saved in a note with the records. A topic that is made again goes on ab
 | Compare each event with its row | Not enough. A read does not show the deletions that are remembered. |
 
 **Tables from an earlier build.** One that is versioned by its LSN goes on, under the new rule. Its older rows have no note, so an event whose version is not above all of them is compared with its row, and is rejected by name if it would lose.
-That comparison cannot see a deletion from before the upgrade, so an insertion that waited for that very deletion, and is copied after the upgrade, is still lost. Changes that were lost before do not come back either.
+That comparison [now sees remembered deletions too](bug-moved-topic-keys.md). Changes that were lost before do not come back.
 To be sure of such a table, make it again, without a version column. A table that is versioned by another of Debezium's fields keeps its rows, but is no longer fed, and `skewproof.streams` says why.
 
-**The tests.** [`test_captured_versions.py`](../tests/test_captured_versions.py). The insertion that is still lost is in [`test_known_issues_input.py`](../tests/test_known_issues_input.py), and is expected to fail.
+**The tests.** [`test_captured_versions.py`](../tests/test_captured_versions.py).
 
 **The cost.** The LSN no longer keeps a repeated event from being applied, so a row can go back for a moment, as in a table without a version column. No field of an event tells a repeat from a late commit for sure.
 The column can hold a greater number than the event's LSN: a snapshot's rows count up from theirs. A copier reads the table's highest version whenever it starts, and until a partition has passed that, each fetch waits for the one before it and reads its rows.
 The note is a new kind of producer in the input, which an earlier build cannot read, and the format of messages was raised for it.
-If partitions are added to the topic, a key that moves starts from its bare LSN again, which can be below the raised ones. Its changes are then rejected, or lose to a remembered deletion. A key [must stay in one partition](../docs/tables.md#following-a-database).
+If partitions are added to the topic, a key that moves starts from its bare LSN again, which can be below the raised ones. Its changes are then [rejected](bug-moved-topic-keys.md). A key [must stay in one partition](../docs/tables.md#following-a-database).

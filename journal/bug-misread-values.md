@@ -12,10 +12,4 @@
 
 **The cost.** Without a schema, true times between December 1961 and January 1978 are rejected, where it was 1966 to 1973. No format changes.
 
-## What remains
-
-For a large unchanged array of `SMALLINT`, `REAL`, `DOUBLE PRECISION`, `NUMERIC`, `BOOLEAN`, `TIMESTAMPTZ` or `INET`, Debezium has no placeholder, and sends null. The event is the same as that of an update which sets the column to NULL,
-so keeping the old value, or rejecting the event, would be wrong for that one. The old value's size does not decide it either, since PostgreSQL moves even small values out of a wide row. Give the source `REPLICA IDENTITY FULL`.
-[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
-
-Without a schema, a `TIMESTAMP(3)` after the year 9999 is still taken for microseconds: it is the same number as an ordinary time since 1978. Send schemas.
+Unchanged arrays that have no placeholder, and times after the year 9999, have [a page of their own](bug-unclear-events.md).

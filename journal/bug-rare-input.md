@@ -1,4 +1,4 @@
-# Three rare forms of input were misread, and one still is
+# Three rare forms of input were misread
 
 **How they showed.** `COPY ... CSV HEADER CSV` forgot the header, and loaded it as a row. A double of `1e-400` that was sent over HTTP was stored as 0. PostgreSQL refuses both.
 
@@ -6,6 +6,4 @@
 
 **The tests.** The last two in [`test_misread_input.py`](../tests/test_misread_input.py).
 
-**Still open.** A Debezium event without a schema gives a `DECIMAL(10, 2)` in base 64. A plain `NUMERIC` column rejects most such values, but takes one that happens to be all digits for a number, so -26588.24 becomes 1234.
-The same event is what Debezium sends for 1234 when it writes decimals as strings. Nothing in it tells the two apart, and rejecting it would reject sound events. Give the column [the source's scale](../docs/tables.md#following-a-database), or send schemas.
-[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
+The third, a decimal in base 64 that happens to be all digits, was [mended later](bug-unclear-events.md).

@@ -4,8 +4,9 @@ import json
 
 import psycopg
 import pytest
+from confluent_kafka.admin import NewPartitions
 
-from harness import Cluster
+from harness import Cluster, eventually
 from test_change_capture import create
 from test_kafka_topics import Topic
 from test_misread_input import new_table
@@ -117,3 +118,29 @@ def test_the_tombstone_after_a_deletion_deletes_no_other_row(tmp_path, kafka, ve
         topic.write([None, event("c", 3, 2, 13)], key=lambda _: "2")
         cluster.await_rows("SELECT max(id) FROM t", [(3,)])
         assert cluster.sql("SELECT id FROM t ORDER BY id") == [(2,), (3,)]
+
+
+def test_an_insertion_follows_a_deletion_from_before_an_upgrade(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    table = new_table(cluster, columns(kafka, topic))
+    # Like an earlier build's, this deletion is in no note of the copier's.
+    cluster.sql(f"INSERT INTO {table} VALUES (1, 9, 1000)")
+    cluster.sql(f"DELETE FROM {table}")
+    topic.write([event("c", 1, 1, 900), event("c", 2, 1, 1100)])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
+    assert cluster.sql(f"SELECT 1 FROM {table} WHERE id = 1") or cluster.sql(f"SELECT 1 FROM {table}_rejected")
+
+
+def test_a_key_that_moves_to_another_partition_loses_no_change_unnoticed(cluster, kafka):
+    """A snapshot's versions count up from its LSN, beyond the LSNs of the next changes."""
+    topic = Topic(kafka, partitions=2)
+    table = new_table(cluster, columns(kafka, topic))
+    topic.write([*(event("r", key, 0, 1000) for key in range(500)), event("d", 1, 0, 1100), event("d", 2, 0, 1101)])
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(498,)])
+    topic.admin.create_partitions([NewPartitions(topic.name, 3)])[topic.name].result()
+    eventually(lambda: len(topic.producer.list_topics(topic.name).topics[topic.name].partitions) == 3)
+    for partition in (1, 2):
+        topic.write([event("c", partition, 1, 1200 + partition), event("c", -partition, 1, 1300 + partition)], partition)
+    cluster.await_rows(f"SELECT count(*) FROM {table} WHERE id < 0", [(2,)])
+    arrived = f"SELECT id FROM {table} WHERE id IN (1, 2)", f"SELECT kafka_partition FROM {table}_rejected WHERE kafka_offset = 0"
+    eventually(lambda: sorted(row for query in arrived for row in cluster.sql(query)) == [(1,), (2,)])

@@ -65,6 +65,35 @@ def test_a_deleted_change_that_comes_back_does_not_replace_a_later_one(tmp_path,
         assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
 
 
+def compact_away(topic, offsets):
+    """Removes the batches that start at these offsets. The broker must be down."""
+    rest, kept = topic.segment().read_bytes(), b""
+    while rest:
+        length = 12 + int.from_bytes(rest[8:12], "big")
+        if int.from_bytes(rest[:8], "big") not in offsets:
+            kept += rest[:length]
+        rest = rest[length:]
+    topic.segment().write_bytes(kept)
+
+
+def test_a_deleted_change_that_comes_back_to_a_compacted_topic_does_not_replace_a_later_one(tmp_path, brokers):
+    topic = OneCopy(brokers)
+    topic.write(['{"k": 1, "v": 0}'])
+    topic.while_down(lambda: None)
+    for change in ['{"k": 2, "v": 1}', '{"k": 1, "v": 1}', '{"k": 3, "v": 1}']:
+        topic.write([change])
+    topic.delete_before(1)
+    with Cluster(tmp_path, workers=1) as cluster:
+        create(cluster, f"CREATE TABLE t (k INT PRIMARY KEY, v INT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{brokers.bootstrap}')")
+        cluster.await_rows("SELECT sum(v) FROM t", [(3,)])
+        cluster.stop()
+        topic.write(['{"k": 2, "v": 2}', '{"k": 3, "v": 2}'])
+        topic.while_down(lambda: (start_offsets(brokers, 1).unlink(), compact_away(topic, {1, 3})))
+        cluster.start()
+        cluster.await_rows("SELECT v FROM t WHERE k = 3", [(2,)])
+        assert cluster.sql("SELECT v FROM t WHERE k = 1") == [(1,)]
+
+
 @pytest.mark.alone
 def test_the_cluster_goes_on_beside_a_broker_that_hangs_up(tmp_path, brokers):
     relays = HangUps(brokers)

@@ -1,30 +1,48 @@
-"""Input that is misread. See journal/bug-rare-input.md, bug-misread-values.md and bug-lsn-order.md."""
+"""Topics that do not say what their source holds. See journal/bug-unclear-events.md and bug-lsn-order.md."""
+
+import pytest
 
 import test_misread_input as misread
 from stalls import known_issue
 from test_captured_versions import columns, event
 from test_kafka_topics import Topic
 
+# As in misread.CAPTURED. Debezium writes the very same events for another source.
+UNCLEAR = {
+    "truncated between two insertions": ("INT", "", [misread.put(1), {"op": "c", "after": {"id": 2, "v": 2}}], [("2",)]),
+    "milliseconds after the year 9999": ("TIMESTAMP", "", [misread.put(1714557600123000)], [("56302-03-03 16:02:03",)]),
+    "not a number": ("NUMERIC", "", [misread.put(None)], [("NaN",)]),
+    "the first decimal as a string": ("DECIMAL(10, 0)", "", [misread.put("1234")], [("1234",)]),
+    "an unchanged array in a flattened update": ("JSONB", "", [{"id": 1, "v": [0.5]}, {"id": 1, "v": None}], [("[0.5]",)]),
+    "an unchanged array whose key is updated": (
+        "JSONB",
+        "",
+        [{"op": "c", "after": {"id": 2, "v": [0.5]}}, {"op": "d", "before": {"id": 2}}, misread.put(None)],
+        [("[0.5]",)],
+    ),
+}
+FLATTENED = "an unchanged array in a flattened update"
 
-@known_issue("without a schema, digits in base 64 are taken for a decimal number")
-def test_a_decimal_in_base_64_is_not_read_as_its_characters(cluster, kafka, monkeypatch):
-    monkeypatch.setitem(misread.CAPTURED, "digits", ("NUMERIC", "", [misread.put("1234")], [("-26588.24",)]))
-    misread.test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, "digits")
+
+@known_issue("nothing in the topic tells these events from sound ones")
+@pytest.mark.parametrize("case", UNCLEAR)
+def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
+    misread.check_captured(cluster, kafka, *UNCLEAR[case], form="upsert" if case == FLATTENED else "debezium")
 
 
-@known_issue("Debezium sends null for a large array of doubles that an update leaves unchanged")
-def test_an_unchanged_array_is_not_set_to_null(cluster, kafka, monkeypatch):
-    monkeypatch.setitem(misread.CAPTURED, "doubles", ("JSONB", "", [misread.put([0.5]), misread.put(None, "u")], [("[0.5]",)]))
-    misread.test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, "doubles")
+@known_issue("nothing has shown yet that the topic's keys are not JSON")
+def test_a_first_key_keeps_its_quotes(cluster, kafka):
+    keys, rejected = misread.follow_bare_keys(cluster, kafka, [('"a"', "{}")])
+    assert rejected or keys == [('"a"',)]
 
 
-@known_issue("a read does not show the version of a deletion that an earlier build has left")
-def test_an_insertion_follows_a_deletion_from_before_an_upgrade(cluster, kafka):
-    topic = Topic(kafka, partitions=1)
+@known_issue("a topic has no order between its partitions")
+def test_an_older_change_that_is_copied_late_does_not_undo_one_in_another_partition(cluster, kafka):
+    topic = Topic(kafka, partitions=2)
     table = misread.new_table(cluster, columns(kafka, topic))
-    # Like an earlier build's, this deletion is in no note of the copier's.
-    cluster.sql(f"INSERT INTO {table} VALUES (1, 9, 1000)")
-    cluster.sql(f"DELETE FROM {table}")
-    topic.write([event("c", 1, 1, 900), event("c", 2, 1, 1100)])
-    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
-    assert cluster.sql(f"SELECT 1 FROM {table} WHERE id = 1") or cluster.sql(f"SELECT 1 FROM {table}_rejected")
+    # The key moved to partition 1 after the snapshot, and partition 0 is the slower to be copied.
+    topic.write([event("u", 499, 1, 1100)], partition=1)
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(1,)])
+    topic.write([event("r", key, 0, 1000) for key in range(500)])
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(500,)])
+    assert cluster.sql(f"SELECT v FROM {table} WHERE id = 499") == [(1,)] or cluster.sql(f"SELECT 1 FROM {table}_rejected")

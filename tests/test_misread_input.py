@@ -72,20 +72,64 @@ CAPTURED = {
     "large-bytes": ("TEXT", "", [put("AQ=="), put("X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "u")], [("AQ==",)]),
     "large-hstore": ("JSONB", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a": "b"}',)]),
     "large-hstore-as-text": ("TEXT", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a":"b"}',)]),
+    "large-doubles": ("JSONB", "", [put([0.5]), put(None, "u")], [("[0.5]",)]),
+    "two-dimensions": ("JSONB", "", [put([None, None])], [("[[1], [2]]",)]),
+    "digits-in-base-64": ("NUMERIC", "", [put("1234")], [("-26588.24",)]),
+    "decimals-as-strings": ("DECIMAL(10, 0)", "", [put("123"), put("1234", "u")], [("1234",)]),
     "json-null": ("JSONB", "", [put("null")], [("null",)]),
 }
 
 
 @pytest.mark.parametrize("case", CAPTURED)
 def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
-    (kind, options, events, rows), topic = CAPTURED[case], Topic(kafka, partitions=1)
-    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', format = 'debezium'"
+    check_captured(cluster, kafka, *CAPTURED[case])
+
+
+def check_captured(cluster, kafka, kind, options, events, rows, form="debezium"):
+    topic = Topic(kafka, partitions=1)
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', format = '{form}'"
     table = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
     topic.write([*map(json.dumps, events), "the end"])
     cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(events) + 1,)])
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
     is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
     assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
+
+
+def test_a_null_is_rejected_only_where_it_may_stand_for_an_unchanged_array(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB, doc JSONB, n NUMERIC) WITH ({source})")
+
+    def event(op, key, v, before=None, doc=None, n="1234"):
+        return json.dumps({"op": op, "before": before, "after": {"id": key, "v": v, "doc": doc, "n": n}})
+
+    olds = {1: [0.5], 2: None, 3: [], 4: [0.5], 5: [0.5], 6: [0.5]}
+    topic.write([event("c", key, v, doc="[1]", n="1.5") for key, v in olds.items()])
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(6,)])
+    whole, deletion = {"id": 4, "v": [0.5]}, json.dumps({"op": "d", "before": {"id": 6}})
+    updates = [event("u", key, None) for key in (1, 2, 3)]
+    topic.write([*updates, event("u", 4, None, whole), event("r", 5, None), deletion, event("c", 6, None), event("u", 6, None), event("c", 7, None)])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(7,)])
+    rows = cluster.sql(f"SELECT id, v::text, doc::text, n::text FROM {table} ORDER BY 1")
+    assert rows == [(1, "[0.5]", "[1]", "1.5"), *((key, None, None, "1234") for key in range(2, 8))]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%REPLICA IDENTITY FULL'", [(6,)])
+
+
+def follow_bare_keys(cluster, kafka, messages):
+    """The table's keys, and the offsets that are rejected."""
+    topic = Topic(kafka, partitions=1)
+    for key, value in [*messages, ("end", "the end")]:
+        topic.write([value], key=lambda _: key)
+    table = new_table(cluster, f"(k TEXT PRIMARY KEY) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(messages) + 1,)])
+    cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(messages),)])
+    return cluster.sql(f"SELECT k FROM {table}"), cluster.sql(f"SELECT kafka_offset FROM {table}_rejected ORDER BY 1")[:-1]
+
+
+def test_a_key_in_quotes_among_plain_keys_deletes_no_other_row(cluster, kafka):
+    assert follow_bare_keys(cluster, kafka, [("a", "{}"), ('"a"', None)]) == ([("a",)], [(1,)])
+    assert follow_bare_keys(cluster, kafka, [('"a"', "{}"), ("b", "{}"), ('"a"', None)]) == ([("b",)], [])
 
 
 DECIMAL_KEY, ENVELOPE = "id DECIMAL(10,0) PRIMARY KEY, v TEXT", "id INT PRIMARY KEY, schema TEXT, payload JSONB"

@@ -23,13 +23,13 @@ use rdkafka::consumer::Consumer;
 use skewproof_client::Client;
 use skewproof_input::{Producer, Progress, Records};
 use skewproof_net::{CopyProgress, Copying};
-use skewproof_query::{Catalog, Stream, Topic, Value, View};
+use skewproof_query::{Catalog, Row, Stream, Topic, Value, View};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::changes::{Changes, LsnOrder, Preceding};
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
-use crate::deletions::{Deletions, KEYS_IN_A_READ, Versions, highest_of, versions_of};
+use crate::deletions::{Deletions, KEYS_IN_A_READ, Rows, highest_of, rows_of, with_deletions};
 use crate::describe::{Description, describe};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::{Known, Lookups};
@@ -37,6 +37,7 @@ use crate::overlap::{self, Overlap};
 use crate::readers::{Readers, Reading};
 use crate::stretch::{Message, Stretch, most_messages};
 use crate::topics::BROKER_TIMEOUT;
+use crate::unchanged::Unchanged;
 use crate::{Share, Topics};
 
 /// Messages are gathered for this long, or until they may take this many bytes once decoded.
@@ -208,7 +209,7 @@ impl Copier {
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || anyhow::Ok(describe()? == description && is_in_contact());
             let may_save = |partitions: &mut Partitions| {
-                Ok(self.check_deletions(description, partitions)? && is_unchanged()?)
+                Ok(self.compare_with_rows(description, partitions)? && is_unchanged()?)
             };
             self.copy(reading, lookups, partitions, may_save, saved, stop)
         })
@@ -305,27 +306,50 @@ impl Copier {
         })
     }
 
-    /// Rejects each gathered change of a doubtful version that would lose to its own row. Returns false
-    /// if that row may be one which another gateway has just copied from the same messages.
-    fn check_deletions(&self, topic: Description, partitions: &mut Partitions) -> Result<bool> {
-        let messages = partitions.values_mut().flat_map(|it| it.stretch.messages());
-        let Some(deletions) = Deletions::among(messages.collect(), &self.stream)? else {
-            return Ok(true);
-        };
-        let view = &self.table_view()?;
-        let mut versions = Versions::new();
-        self.runtime.block_on(self.until_shown(topic))?;
-        for keys in deletions.keys().chunks(KEYS_IN_A_READ) {
-            let selection = versions_of(keys, &self.stream, view).context("it is not a table")?;
-            for mut row in self.runtime.block_on(self.client.select(&selection))? {
-                versions.extend(row.pop().map(|version| (row, version)));
-            }
+    /// Rejects each gathered change that may have left out an array of its row, or whose doubtful
+    /// version would lose to that row. Returns false if the row may be one which another gateway has just
+    /// copied from the same messages.
+    fn compare_with_rows(&self, topic: Description, partitions: &mut Partitions) -> Result<bool> {
+        let (stream, mut has_rejected) = (&self.stream, false);
+        if let Some(unchanged) = Unchanged::among(gathered(partitions), stream)? {
+            let view = self.table_view()?;
+            let rows = self.look_up(topic, &unchanged.keys(), &unchanged.columns, &view)?;
+            has_rejected |= unchanged.reject_the_unclear(rows, stream);
         }
-        if !deletions.reject_the_losers(versions, &self.stream) {
+        if let Some(deletions) = Deletions::among(gathered(partitions), stream)? {
+            let mut view = self.table_view()?;
+            if stream.lsn_version().is_some() {
+                view = with_deletions(&view);
+            }
+            let version = view.table().and_then(|table| table.version);
+            let rows = self.look_up(topic, &deletions.keys(), version.as_slice(), &view)?;
+            has_rejected |= deletions.reject_the_losers(rows, stream);
+        }
+        if !has_rejected {
             return Ok(true);
         }
         let saved = self.progress(topic)?;
         Ok(!(partitions.values()).any(|it| it.stretch.is_overtaken(&saved)))
+    }
+
+    /// Some columns of these keys' rows, after all that has been saved from our partitions.
+    fn look_up(
+        &self,
+        topic: Description,
+        keys: &[&Row],
+        columns: &[usize],
+        view: &Arc<View>,
+    ) -> Result<Rows> {
+        let mut rows = Rows::new();
+        self.runtime.block_on(self.until_shown(topic))?;
+        for keys in keys.chunks(KEYS_IN_A_READ) {
+            let selection = rows_of(keys, columns, view).context("it is not a table")?;
+            for mut key in self.runtime.block_on(self.client.select(&selection))? {
+                let values = key.split_off(key.len() - columns.len());
+                rows.insert(key, values);
+            }
+        }
+        Ok(rows)
     }
 
     /// Starts to read before the first offset that the cluster lacks, in each of our partitions.
@@ -452,6 +476,10 @@ fn are_continuous(partitions: &mut Partitions, lookups: &mut Lookups) -> Result<
         }
     }
     Ok(true)
+}
+
+fn gathered(partitions: &mut Partitions) -> Vec<&mut Message> {
+    Vec::from_iter(partitions.values_mut().flat_map(|it| it.stretch.messages()))
 }
 
 fn starts(partitions: &Partitions) -> Saved {

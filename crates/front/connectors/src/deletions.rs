@@ -6,7 +6,7 @@
 //! deletion that would lose changes nothing in the table, whatever else has been saved meanwhile.
 //!
 //! Where the version is an LSN, puts are compared too, until [their versions](crate::changes::LsnOrder)
-//! have passed those of the table's rows.
+//! have passed those of the table's rows. They are also compared with the deletions that it remembers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,11 +23,12 @@ use crate::stretch::Message;
 pub const KEYS_IN_A_READ: usize = 1024;
 const TOO_OLD: &str = "the deletion's version is lower than its row's, so the row stays; unless the \
     event is a repeat, give the source table REPLICA IDENTITY FULL";
-const LSN_TOO_LOW: &str = "the change's LSN is not above its row's version, so the row stays; unless \
-    the event is a repeat, have Debezium take a new snapshot into a table without version_column";
+const LSN_TOO_LOW: &str = "the change's LSN is not above the version of its row, or of that row's \
+    deletion, so it is not applied; unless the event is a repeat, have Debezium take a new snapshot \
+    into a table without version_column";
 
-/// The version of each key that has a row.
-pub type Versions = BTreeMap<Row, Value>;
+/// Some columns of each key that has a row.
+pub type Rows = BTreeMap<Row, Row>;
 
 struct Change<'a> {
     message: &'a mut Message,
@@ -67,8 +68,12 @@ impl<'a> Deletions<'a> {
         Vec::from_iter(BTreeSet::from_iter(doubtful.map(|it| &it.key)))
     }
 
-    /// `versions` must show all that came before these messages. Returns whether any was rejected.
-    pub fn reject_the_losers(self, mut versions: Versions, stream: &Stream) -> bool {
+    /// `rows` must have the versions after all that came before these messages. Returns whether any was
+    /// rejected.
+    pub fn reject_the_losers(self, rows: Rows, stream: &Stream) -> bool {
+        let versions = (rows.into_iter()).filter_map(|(key, mut row)| Some((key, row.pop()?)));
+        let mut versions = BTreeMap::from_iter(versions);
+        let shows_deletions = stream.lsn_version().is_some();
         let why = stream.lsn_version().map_or(TOO_OLD, |_| LSN_TOO_LOW);
         let mut has_rejected = false;
         for change in self.0 {
@@ -76,7 +81,7 @@ impl<'a> Deletions<'a> {
             let loses = (versions.get(&change.key)).is_some_and(|it| {
                 *it > change.version || (*it == change.version && !change.is_deletion)
             });
-            match (loses, change.is_deletion) {
+            match (loses, change.is_deletion && !shows_deletions) {
                 (true, _) if change.message.has_doubtful_version => {
                     change.message.reject(why);
                     has_rejected = true;
@@ -106,9 +111,18 @@ pub fn highest_of(at: usize, view: &Arc<View>) -> Selection {
     }
 }
 
-/// Reads the rows of these keys from a table's view. Each comes as its key and then its version.
-pub fn versions_of(keys: &[&Row], stream: &Stream, view: &Arc<View>) -> Option<Selection> {
-    let table = stream.table.as_ref()?;
+/// A table's view without the condition that hides the deletions which it remembers. Cells do not know
+/// of it, so it serves only to look up keys, whose rows the gateway finishes.
+pub fn with_deletions(view: &View) -> Arc<View> {
+    Arc::new(View {
+        having: None,
+        ..view.clone()
+    })
+}
+
+/// Reads the rows of these keys from a table's view. Each comes as its key and then `columns`.
+pub fn rows_of(keys: &[&Row], columns: &[usize], view: &Arc<View>) -> Option<Selection> {
+    let table = view.table()?;
     let column = |at: usize| Expr::Column(at, view.columns[at].ty);
     let test = |operator, args| Expr::Call(operator, args, Type::Boolean);
     let connect = |operator, mut args: Vec<Expr>| match args.len() {
@@ -123,7 +137,7 @@ pub fn versions_of(keys: &[&Row], stream: &Stream, view: &Arc<View>) -> Option<S
         let parts = table.key.iter().zip(*key).map(is_equal);
         connect(Operator::And, parts.collect())
     };
-    let wanted = Vec::from_iter(table.key.iter().copied().chain([table.version?]));
+    let wanted = Vec::from_iter(table.key.iter().chain(columns).copied());
     Some(Selection {
         filter: Some(connect(Operator::Or, keys.iter().map(has_key).collect())),
         outputs: wanted.iter().map(|&at| column(at)).collect(),

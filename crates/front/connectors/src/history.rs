@@ -16,7 +16,8 @@
 //!
 //! Deleted messages can come back, if the brokers crash before they have saved the deletion. Those
 //! that lie before a copied message which the partition still holds are *bygone*: they would be
-//! applied out of order, so their numbers are taken without a record.
+//! applied out of order, so their numbers are taken without a record. If compaction has removed the
+//! fingerprinted messages, another of their span stands in for them, and the rejects say so.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -112,7 +113,7 @@ pub struct History {
     /// The leader's epoch, once it has been needed.
     present_epoch: Option<i32>,
     unsaved: BTreeMap<TopicNote, u64>,
-    /// Why messages before the last one may have been missed.
+    /// Why messages around the last one may have been missed.
     doubt: Option<&'static str>,
 }
 
@@ -155,7 +156,7 @@ impl History {
         std::mem::take(&mut self.unsaved)
     }
 
-    /// Why messages before the one just judged may have been missed, if they may.
+    /// Why messages around the one just judged may have been missed, if they may.
     pub fn take_doubt(&mut self) -> Option<&'static str> {
         self.doubt.take()
     }
@@ -234,13 +235,42 @@ impl History {
         let than_epoch = message.epoch;
         let found = match self.later.filter(|it| it.than_epoch == than_epoch) {
             Some(later) => later.found,
-            None => (self.spans.iter().rev())
-                .take_while(|(span, _)| span.epoch > than_epoch)
-                .find_map(|(span, it)| held_after(*span, it, message.offset, source).transpose())
-                .transpose()?,
+            None => self.find_later(message, source)?,
         };
         self.later = Some(Later { than_epoch, found });
         Ok(found.filter(|later| later.offset > message.offset))
+    }
+
+    fn find_later(
+        &mut self,
+        message: Fingerprint,
+        source: &mut impl Source,
+    ) -> Result<Option<Fingerprint>> {
+        let later = (self.spans.iter().rev()).take_while(|(span, _)| span.epoch > message.epoch);
+        for (span, copied) in later.clone() {
+            if let Some(held) = held_after(*span, copied, message.offset, source)? {
+                return Ok(Some(held));
+            }
+        }
+        for (span, copied) in later {
+            let Some(survivor) = survivor_after(*span, copied, message.offset, source)? else {
+                continue;
+            };
+            // A restored partition could have such a message too, but it would be written later.
+            let is_old = |it: Fingerprint| (1..=copied.latest_millis).contains(&it.millis);
+            if is_old(message) && is_old(survivor) {
+                self.doubt = Some(
+                    "deleted messages have come back from this offset on, and are passed over; \
+                     if the partition was restored instead, they are missed",
+                );
+                return Ok(Some(survivor));
+            }
+            self.doubt = Some(
+                "the partition was restored, and is copied from this offset on; if deleted \
+                 messages have come back instead, they are applied after later ones",
+            );
+        }
+        Ok(None)
     }
 
     /// The first number of a span that has not been copied.
@@ -392,6 +422,26 @@ fn held_after(
     }
     let last = copied.last.map(unpack_last);
     last.map_or(Ok(None), |(at, matches)| held_at(at, &matches))
+}
+
+/// A message that lies between a span's first and last, after `offset`, if compaction may have removed
+/// those two.
+fn survivor_after(
+    span: Span,
+    copied: &Copied,
+    offset: u64,
+    source: &mut impl Source,
+) -> Result<Option<Fingerprint>> {
+    let first = copied.first.filter(|first| first.offset > offset);
+    let Some((first, (last, matches))) = first.zip(copied.last.map(unpack_last)) else {
+        return Ok(None);
+    };
+    let Found::Message(next) = source.at(first.offset)? else {
+        return Ok(None);
+    };
+    let is_within = next.epoch == span.epoch && (first.offset + 1..last).contains(&next.offset);
+    let survives = is_within && holds(source.at(last)?, span.epoch, last, matches) != Some(false);
+    Ok(survives.then_some(next))
 }
 
 /// Whether the partition that has given `message` holds a span of the same epoch. `None` if

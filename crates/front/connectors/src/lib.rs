@@ -22,6 +22,7 @@ mod overlap;
 mod readers;
 mod stretch;
 mod topics;
+mod unchanged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

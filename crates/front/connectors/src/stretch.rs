@@ -43,6 +43,8 @@ pub struct Message {
     original: Option<Vec<u8>>,
     /// Whether it must be compared with its row.
     pub has_doubtful_version: bool,
+    /// The columns whose null may stand for an array that its row holds.
+    pub unclear_nulls: Vec<usize>,
     /// What [`crate::changes::LsnOrder`] gave it.
     lsn_version: Option<u64>,
 }
@@ -63,6 +65,7 @@ impl Message {
             value,
             original: None,
             has_doubtful_version: false,
+            unclear_nulls: Vec::new(),
             lsn_version: None,
         }
     }
@@ -79,6 +82,7 @@ impl Message {
             Ok(change) => Self {
                 has_doubtful_version: change.has_doubtful_version,
                 lsn_version: change.lsn_version,
+                unclear_nulls: change.unclear_nulls,
                 ..Self::new(place, millis, Some(&change.json))
             },
             Err(why) => Self {
@@ -244,6 +248,7 @@ impl Stretch {
             value: Err(notice),
             original: None,
             has_doubtful_version: false,
+            unclear_nulls: Vec::new(),
             lsn_version: None,
         });
         Ok(())

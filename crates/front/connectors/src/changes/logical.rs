@@ -30,6 +30,10 @@ pub enum Logical {
     VariableDecimal,
     /// A string that holds a JSON document.
     Json,
+    /// An array. Debezium makes each element null if it has several dimensions.
+    Array,
+    /// A string with no schema, which reads as one number in digits and as another in base 64.
+    UnclearDecimal,
 }
 
 /// The fields of a row that have logical types, by name.
@@ -43,6 +47,7 @@ pub struct Schemas(Option<(String, LogicalTypes)>);
 #[serde(default)]
 struct Schema {
     field: Option<String>,
+    r#type: serde_json::Value,
     name: Option<String>,
     parameters: BTreeMap<String, String>,
     fields: Vec<Schema>,
@@ -73,6 +78,9 @@ impl Schemas {
 
 impl Schema {
     fn logical(&self) -> Option<Logical> {
+        if self.r#type == "array" {
+            return Some(Logical::Array);
+        }
         let name = self.name.as_deref()?;
         let known = name.starts_with("io.debezium.") || name.starts_with("org.apache.kafka.");
         Some(match name.rsplit('.').next().filter(|_| known)? {
@@ -98,6 +106,7 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
         }
         Type::Timestamp | Type::TimestampTz if is_integer => Some(Logical::Time(1000)),
         Type::Jsonb if json.starts_with('"') => Some(Logical::Json),
+        Type::Jsonb if json.starts_with('[') => Some(Logical::Array),
         Type::Decimal { .. } | Type::Numeric | Type::Double if json.starts_with('{') => {
             Some(Logical::VariableDecimal)
         }
@@ -105,8 +114,21 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
             let text = serde_json::from_str::<String>(json).ok()?;
             digits(&text).map(|_| Logical::Decimal(scale.into()))
         }
+        _ if ty.is_number() && is_base_64(json) && is_quoted_number(json) => {
+            Some(Logical::UnclearDecimal)
+        }
         _ => None,
     }
+}
+
+pub fn is_base_64(json: &str) -> bool {
+    serde_json::from_str::<&str>(json).is_ok_and(|text| digits(text).is_some())
+}
+
+pub fn is_quoted_number(json: &str) -> bool {
+    let is_number =
+        |text: &str| text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok();
+    serde_json::from_str::<&str>(json).is_ok_and(is_number)
 }
 
 /// As milliseconds, these reach the first day after the year 9999. As microseconds, they lie between
@@ -133,7 +155,11 @@ impl Logical {
                 // A record has no way to tell JSON's null from NULL.
                 (document != "null").then(|| document.into())
             }
-            Self::UnclearTime => None,
+            Self::Array => {
+                let nulls = serde_json::from_str::<Vec<()>>(json);
+                (!nulls.is_ok_and(|it| !it.is_empty())).then(|| json.into())
+            }
+            Self::UnclearTime | Self::UnclearDecimal => None,
             Self::Days => quoted(Value::Date(json.parse().ok()?)),
             Self::Time(unit) => {
                 let nanos = i128::from(json.parse::<i64>().ok()?) * i128::from(unit);
@@ -165,6 +191,10 @@ impl fmt::Display for Logical {
             Self::Json => "a string that holds JSON other than null",
             Self::UnclearTime => {
                 "a time, since only a schema would say whether it is in milliseconds"
+            }
+            Self::Array => "an array, since Debezium sends nulls for one of several dimensions",
+            Self::UnclearDecimal => {
+                "a number, since only a schema would say whether it is a decimal in base 64"
             }
             Self::Time(_) => "a whole number of microseconds",
             Self::Decimal(_) | Self::VariableDecimal => "a decimal in base 64",

@@ -13,28 +13,39 @@ use skewproof_input::{Producer, Progress, TopicNote};
 
 /// It leaves room for any number of events to be raised above an LSN.
 const LSN_LIMIT: u64 = 1 << 62;
+/// This many of a partition's events are compared with their rows after copying is resumed, whatever
+/// their versions. No read finds the highest deletion that an earlier build has left, and a producer
+/// can move a key to a new partition minutes after that was added.
+const COMPARED_AT_FIRST: u64 = 8192;
 
 /// The versions of one partition's events.
 #[derive(Default)]
 pub struct LsnOrder {
     previous: u64,
-    /// The highest version among the table's rows when copying was resumed.
-    highest_row: u64,
+    /// The highest version among the table's rows and all partitions' notes when copying was resumed.
+    highest_known: u64,
+    /// How many events have become records since then.
+    events: u64,
 }
 
 impl LsnOrder {
     /// Goes on above what has been `saved` from this partition, and from earlier topics of its name.
     pub fn resume(topic: u128, partition: i32, saved: &[Progress], highest_row: u64) -> Self {
-        let notes = saved.iter().filter(|it| match &it.producer {
-            Producer::TopicNote(id, index, note) => {
-                **note == TopicNote::HighestVersion && (*id != topic || *index == partition)
+        let mut order = Self {
+            highest_known: highest_row,
+            ..Self::default()
+        };
+        for it in saved {
+            if let Producer::TopicNote(id, index, note) = &it.producer
+                && **note == TopicNote::HighestVersion
+            {
+                order.highest_known = order.highest_known.max(it.next_sequence);
+                if *id != topic || *index == partition {
+                    order.previous = order.previous.max(it.next_sequence);
+                }
             }
-            _ => false,
-        });
-        Self {
-            previous: notes.map(|it| it.next_sequence).max().unwrap_or(0),
-            highest_row,
         }
+        order
     }
 
     /// The version for the next event, whose LSN has this JSON. That is null for a tombstone, and
@@ -52,11 +63,12 @@ impl LsnOrder {
     /// Notes that the event has become a record.
     pub(super) fn advance(&mut self, version: u64) {
         self.previous = version;
+        self.events += 1;
     }
 
-    /// Whether a record of this version could lose to a row that this partition's notes do not know
-    /// of: one from an earlier build, or from another partition.
+    /// Whether a record of this version could lose to a row or a deletion that this partition's notes
+    /// do not know of: one from an earlier build, or from another partition.
     pub(super) fn is_doubtful(&self, version: u64) -> bool {
-        version <= self.highest_row
+        version <= self.highest_known || self.events <= COMPARED_AT_FIRST
     }
 }

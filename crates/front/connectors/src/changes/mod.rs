@@ -9,6 +9,7 @@
 //! Keys and values may be wrapped in Kafka Connect's `{"schema": ..., "payload": ...}`. Each message
 //! becomes one flat JSON object of the table's columns, which is then decoded like a stream's record.
 
+mod habits;
 mod logical;
 mod lsn;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use serde_json::value::RawValue;
 use skewproof_query::{ChangeFormat, DELETED, SOURCE_PREFIX, Stream, Table, Type};
 
+use self::habits::Habits;
 use self::logical::{Logical, LogicalTypes, Schemas};
 pub use self::lsn::LsnOrder;
 
@@ -45,6 +47,8 @@ const TRUNCATED: &str = "the source table was truncated, and its earlier rows st
     just those, or make the table again from a new snapshot in a new topic";
 const UNCLEAR_TOMBSTONE: &str = "a decimal in the tombstone's key may be digits or base 64; \
     say format = 'upsert' or format = 'debezium'";
+const UNCLEAR_KEY: &str = "the key may be a JSON string, or a text in quotes, since other keys \
+    are plain text; write all keys as JSON";
 const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, so it cannot delete from this \
     table; with format = 'debezium', one that follows its deletion is ignored";
 const LONE_TOMBSTONE: &str = "a tombstone has no version, and the deletion before it was not read, \
@@ -60,6 +64,7 @@ pub struct Changes {
     value_schemas: Schemas,
     /// For each kind of value that has been met, whether it is a Debezium event.
     kinds: BTreeSet<bool>,
+    habits: Habits,
 }
 
 /// What is kept of one partition's earlier messages.
@@ -76,6 +81,8 @@ pub struct Change {
     pub json: Vec<u8>,
     /// Whether it may wrongly lose to its row: see [`crate::deletions`].
     pub has_doubtful_version: bool,
+    /// The columns whose null may stand for an array that its row holds: see [`crate::unchanged`].
+    pub unclear_nulls: Vec<usize>,
     /// The version that it was given, if the table's version column is an LSN.
     pub lsn_version: Option<u64>,
 }
@@ -85,6 +92,9 @@ struct Record<'a> {
     stream: &'a Stream,
     values: Vec<Option<Cow<'a, str>>>,
     is_flattened_deletion: bool,
+    /// The columns that are null, and may be arrays in the source.
+    null_arrays: Vec<usize>,
+    habits: &'a mut Habits,
 }
 
 impl Changes {
@@ -97,6 +107,7 @@ impl Changes {
             key_schemas: Schemas::default(),
             value_schemas: Schemas::default(),
             kinds: BTreeSet::new(),
+            habits: Habits::default(),
         })
     }
 
@@ -124,7 +135,12 @@ impl Changes {
         let follows_its_deletion = key.is_some() && deleted_key.take().as_deref() == key;
         let lsn_column = self.stream.lsn_version();
         let needs_version = table.version.is_some() && lsn_column.is_none();
-        let mut record = Record::new(&self.stream);
+        if let (Some(key), &[column]) = (key, &table.key[..])
+            && matches!(table.columns[column].ty, Type::Text | Type::Char(_))
+        {
+            self.habits.note_key(key);
+        }
+        let mut record = Record::new(&self.stream, &mut self.habits);
         let is_wrapper = |fields: &Object| match self.format {
             Some(ChangeFormat::Debezium) => Ok(is_envelope(fields)),
             _ => wraps_a_row(fields, table),
@@ -189,6 +205,7 @@ impl Changes {
                 json,
                 has_doubtful_version: order.is_doubtful(version),
                 lsn_version: Some(version),
+                unclear_nulls: record.null_arrays,
             }));
         }
         let is_captured = is_deletion && (is_debezium || record.is_flattened_deletion);
@@ -196,16 +213,19 @@ impl Changes {
             json: record.to_json()?,
             has_doubtful_version: is_captured && table.version.is_some(),
             lsn_version: None,
+            unclear_nulls: record.null_arrays,
         }))
     }
 }
 
 impl<'a> Record<'a> {
-    fn new(stream: &'a Stream) -> Self {
+    fn new(stream: &'a Stream, habits: &'a mut Habits) -> Self {
         Self {
             stream,
             values: vec![None; stream.columns.len()],
             is_flattened_deletion: false,
+            null_arrays: Vec::new(),
+            habits,
         }
     }
 
@@ -235,6 +255,11 @@ impl<'a> Record<'a> {
             Some(row) => self.fill(&row, types, true, |at| at < declared && is_needed(at))?,
             None if is_deletion => {}
             None => return Err("expected a Debezium event with a row in \"after\"".into()),
+        }
+        // Only an update leaves values out, and none if the source sends whole rows.
+        let is_update = event.get("op").is_some_and(|op| op.get() == "\"u\"");
+        if !self.null_arrays.is_empty() && (!is_update || part("before").is_some()) {
+            self.null_arrays.clear();
         }
         let mut columns = self.stream.columns.iter();
         if columns.any(|column| column.name.starts_with(SOURCE_PREFIX)) {
@@ -290,6 +315,9 @@ impl<'a> Record<'a> {
             }
             _ => serde_json::from_str::<String>(text).is_ok(),
         };
+        if is_json && self.habits.has_plain_keys() && bare == key {
+            return Err(UNCLEAR_KEY.into());
+        }
         self.values[column] = Some(match is_json {
             true => text.into(),
             false => serde_json::Value::from(text).to_string().into(),
@@ -327,8 +355,17 @@ impl<'a> Record<'a> {
             let (json, column) = (json.get(), &columns[at]);
             let logical = match types {
                 Some(types) => types.get(name).copied(),
-                None => logical::assumed(column.ty, json).filter(|_| is_debezium),
+                None if is_debezium => self.habits.assume(at, column.ty, json),
+                None => None,
             };
+            let logical = logical.filter(|it| is_debezium || !matches!(it, Logical::Array));
+            if is_debezium && column.ty == Type::Jsonb && json == "null" {
+                let may_be_array = match types {
+                    Some(_) => matches!(logical, Some(Logical::Array)),
+                    None => !self.habits.has_documents(at),
+                };
+                self.null_arrays.extend(may_be_array.then_some(at));
+            }
             let converted = logical.filter(|_| json != "null").map(|logical| {
                 let unreadable =
                     || format!("column \"{name}\": cannot read {json:.80} as {logical}");

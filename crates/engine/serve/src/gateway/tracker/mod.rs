@@ -198,7 +198,9 @@ impl Tracker {
             .filter_map(Expr::as_column)
             .collect();
         let is_whole = cells.len() == 1 || plan.is_decided_by(&grouped);
-        if is_whole && view.shape != Shape::Total {
+        // A cell hides a table's deletions from any row that it finishes itself.
+        let wants_deletions = view.table().is_some() && view.having.is_none();
+        if is_whole && view.shape != Shape::Total && !wants_deletions {
             (cells, Parts::Absent)
         } else {
             (cells, self.compiled.parts)

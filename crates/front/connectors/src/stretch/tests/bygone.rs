@@ -52,6 +52,22 @@ fn either_end_of_a_compacted_span_shows_what_is_bygone() -> Result<()> {
 }
 
 #[test]
+fn the_middle_of_a_compacted_span_shows_what_is_bygone_unless_it_is_newer() -> Result<()> {
+    let whole = Partition::default().with(0, 1..11).with(1, 11..16);
+    let restored = Partition::default().with(0, 21..31).with(1, 31..36);
+    for (history, earlier) in [(&whole, 0..0), (&restored, 21..31)] {
+        let mut compacted = history.with(1, 40..41);
+        (compacted.messages).retain(|it| ![10, 14].contains(&it.offset));
+        let cluster = copy_in_turn(&[&deleted_before(&whole, 10), &compacted])?;
+        let before = cluster.records(0).into_iter();
+        let before = before.filter(|it| !(11..16).contains(it) && *it < 31);
+        assert_eq!(Vec::from_iter(before), Vec::from_iter(earlier));
+        assert_eq!(cluster.records(1), [0]);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_tail_that_comes_back_later_counts_without_what_was_passed_over() -> Result<()> {
     let kept = Partition::default().with(0, 0..10);
     let (whole, tail) = (kept.with(1, 10..15), kept.with(0, 15..30));

@@ -1,0 +1,59 @@
+//! What a topic's earlier messages have shown of how it writes values that can be read in two ways.
+//!
+//! Nothing of it is saved. A copier learns it again from the messages that it reads.
+
+use std::collections::BTreeSet;
+
+use serde::de::IgnoredAny;
+use skewproof_query::Type;
+
+use super::logical::{self, Logical};
+
+/// How one topic is written.
+#[derive(Default)]
+pub struct Habits {
+    /// The columns whose last clear string was a number in digits, and not in base 64.
+    in_digits: BTreeSet<usize>,
+    /// The columns whose last value was a JSON document, and not an array of the source's.
+    documents: BTreeSet<usize>,
+    /// How many keys have been plain text that is not JSON, and how many have been JSON strings.
+    plain_keys: u64,
+    quoted_keys: u64,
+}
+
+impl Habits {
+    pub fn note_key(&mut self, key: &[u8]) {
+        match serde_json::from_slice::<IgnoredAny>(key) {
+            Ok(_) => self.quoted_keys += u64::from(key.trim_ascii_start().starts_with(b"\"")),
+            Err(_) => self.plain_keys += 1,
+        }
+    }
+
+    /// Keys are counted so that a stray one does not get all those of a topic of JSON rejected.
+    pub fn has_plain_keys(&self) -> bool {
+        self.plain_keys >= self.quoted_keys.max(1)
+    }
+
+    /// The logical type of a value in a Debezium event that has no schema, if it has one.
+    pub fn assume(&mut self, column: usize, ty: Type, json: &str) -> Option<Logical> {
+        if ty.is_number() && json.starts_with('"') {
+            match (logical::is_quoted_number(json), logical::is_base_64(json)) {
+                (true, false) => drop(self.in_digits.insert(column)),
+                (false, true) => drop(self.in_digits.remove(&column)),
+                (true, true) if self.in_digits.contains(&column) => return None,
+                _ => {}
+            }
+        }
+        let assumed = logical::assumed(ty, json);
+        match assumed {
+            Some(Logical::Json) => drop(self.documents.insert(column)),
+            Some(Logical::Array) => drop(self.documents.remove(&column)),
+            _ => {}
+        }
+        assumed
+    }
+
+    pub fn has_documents(&self, column: usize) -> bool {
+        self.documents.contains(&column)
+    }
+}
