@@ -12,7 +12,7 @@
 | A `COPY FROM STDIN` that outlasts `statement_timeout` | It was saved | Its rows arrive after the part that was timed |
 | `SHOW app.x` | No such setting | Its parts were joined by a space |
 
-**The fix.** Each now does what PostgreSQL does, except that such a `search_path` or `role` is refused.
+**The fix.** Each now does what PostgreSQL does, except that such a `search_path` or `role` is refused. Other paths were [mended later](bug-search-path.md).
 
 Two other differences stay, since neither gives an untrue answer. A portal reads the version of its first Execute, which may be later than that of its Bind.
 And `SET default_transaction_read_only = off` applies to the rest of its own string, because each statement outside `BEGIN` is its own transaction here.

@@ -13,7 +13,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness import PATIENCE, ROOT, eventually
+from harness import PATIENCE, ROOT, eventually, patiently
 from postgres import Postgres
 
 JOB_MINUTES, FOREIGN_SERVER = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/tools.md").read_text(), re.S)[:2]
@@ -147,6 +147,28 @@ def test_postgres_fdw_imports_and_reads_views(cluster, postgres):
         with db.transaction(force_rollback=True):
             db.execute("SELECT count(*) FROM live.peaks")
         assert db.execute("SELECT count(*) > 100 FROM live.peaks").fetchall() == [(True,)]
+
+
+def test_postgres_fdw_knows_that_texts_are_compared_by_their_bytes(cluster, postgres):
+    """See journal/bug-foreign-collation.md."""
+    gateway = urlsplit(cluster.sql_urls[0])
+    names = "SELECT name, name::char(12) FROM (SELECT (ARRAY['alice', 'Bob'])[1 + n % 2] || n AS name FROM generate_series(1, 2000) n) AS names"
+    cluster.sql("CREATE TABLE owners (name TEXT PRIMARY KEY, padded CHAR(12))")
+    patiently(lambda: cluster.sql(f"INSERT INTO owners {names}"))
+    with postgres.connect() as db:
+        db.execute("CREATE DATABASE english TEMPLATE template0 ENCODING 'UTF8' LOCALE_PROVIDER icu ICU_LOCALE 'en-US'")
+    with postgres.connect("english") as db:
+        db.execute(FOREIGN_SERVER.replace("gateway.example.com", gateway.hostname).replace("6875", str(gateway.port)))
+        db.execute(f"CREATE TABLE mine (name, padded) AS {names}; CREATE TABLE copied AS SELECT * FROM live.owners")
+        db.execute("SET enable_hashjoin = off; SET enable_nestloop = off")
+        for query in [
+            "SELECT count(*) FROM {} WHERE name < 'b'",
+            "SELECT min(name), min(padded) FROM {}",
+            "SELECT name FROM {} ORDER BY padded LIMIT 3",
+            "SELECT count(*) FROM (SELECT name FROM {} JOIN mine USING (name) ORDER BY name LIMIT 1500) AS first WHERE name LIKE 'a%'",
+            "SELECT count(*) FROM {} WHERE name COLLATE \"default\" < 'b'",
+        ]:
+            assert db.execute(query.format("live.owners")).fetchall() == db.execute(query.format("copied")).fetchall(), query
 
 
 @pytest.fixture(params=["session", "transaction"])

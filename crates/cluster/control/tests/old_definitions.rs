@@ -70,6 +70,22 @@ fn mixtures_of_types_that_postgresql_treats_otherwise() {
     }
 }
 
+#[test]
+fn a_plain_view_of_such_a_mixture_can_still_be_read() {
+    use skewproof_query::{Statement, parse, plan::Query};
+    let table = "CREATE TABLE mixed (c CHAR(4), t TEXT, d DECIMAL(10, 2))";
+    let view = "CREATE VIEW w AS SELECT nullif(c, t) AS a, nullif('q', c) AS b FROM mixed
+        WHERE d IN (0.1::real, 0.2::real)";
+    let mut state = after(&[table, view], false);
+    let Some(Statement::Subscribe(read)) = parse("SUBSCRIBE (SELECT * FROM w)").unwrap().pop()
+    else {
+        panic!("it is a subscription");
+    };
+    Query::new(&*state.catalog, &read).expect("it is read");
+    // Such a definition has been refused in logs, so it must be refused again.
+    assert!(log(&mut state, "CREATE VIEW above AS SELECT * FROM w", true).is_err());
+}
+
 /// The state after these statements, each logged as gateways do now, or as they once did.
 fn after(statements: &[&str], are_marked: bool) -> ControlState {
     let mut state = ControlState::default();

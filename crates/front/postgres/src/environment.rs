@@ -100,7 +100,10 @@ impl<'a> Context<'a> {
                 text(self.settings.get("session_authorization")?)
             }
             "current_catalog" | "current_database" => text(DATABASE),
-            "current_schema" => text(PUBLIC),
+            "current_schema" => {
+                let first = self.settings.search_path().schemas().first().copied();
+                (Type::Text, first.map_or(Value::Null, Value::from))
+            }
             "pg_backend_pid" => (Type::Int, Value::Int(self.settings.process_id.into())),
             // Pools call it to reset a session. No lock can have been taken.
             "pg_advisory_unlock_all" => text(""),
@@ -132,6 +135,17 @@ impl<'a> Context<'a> {
         )
     }
 
+    fn current_schemas(&self) -> Vec<HostFunction> {
+        let path = self.settings.search_path();
+        let body = move |args: &[Value]| {
+            let adds_catalog = args[0].is_true() && !path.schemas().contains(&PG_CATALOG);
+            let implicit = adds_catalog.then_some(PG_CATALOG).into_iter();
+            let schemas = implicit.chain(path.schemas().iter().copied());
+            Ok(Value::Array(schemas.map(Value::from).collect()))
+        };
+        overloads(&[&[Type::Boolean]], Type::Array(Element::Text), body)
+    }
+
     fn current_setting(&self) -> Vec<HostFunction> {
         let settings = self.settings.clone();
         let body = move |args: &[Value]| match args {
@@ -150,12 +164,15 @@ impl<'a> Context<'a> {
 
 impl Environment for Context<'_> {
     fn relation(&self, schema: Option<&str>, name: &str) -> Result<Option<Relation>, SqlError> {
-        if schema.is_none_or(|schema| schema == PUBLIC)
-            && let Some(view) = self.catalog()?.relation(schema, name)?
-        {
-            return Ok(Some(view));
+        let Some(schema) = schema else {
+            let path = self.settings.search_path();
+            let mut found = path.searched().map(|it| self.relation(Some(it), name));
+            return found.find_map(Result::transpose).transpose();
+        };
+        if schema == PUBLIC {
+            return self.catalog()?.relation(None, name);
         }
-        let qualified = format!("{}.{name}", schema.unwrap_or(PG_CATALOG));
+        let qualified = format!("{schema}.{name}");
         let columns = match pg_catalog::table(&qualified) {
             Some(table) => self.catalog().map(|_| Some(table.columns()))?,
             None => system::table(&qualified).map(|table| table.columns()),
@@ -174,14 +191,7 @@ impl Environment for Context<'_> {
         match name {
             "current_setting" => Ok(self.current_setting()),
             "set_config" => Ok(self.set_config()),
-            "current_schemas" => Ok(overloads(
-                &[&[Type::Boolean]],
-                Type::Array(Element::Text),
-                |args| {
-                    let path = [PG_CATALOG, PUBLIC].map(Value::from);
-                    Ok(Value::Array(path[usize::from(!args[0].is_true())..].into()))
-                },
-            )),
+            "current_schemas" => Ok(self.current_schemas()),
             _ if activity::signal_of(name).is_some() => Err(SqlError::unsupported(format_args!(
                 "{name} anywhere but as a whole column of the result, with one argument,"
             ))),

@@ -9,6 +9,7 @@ use skewproof_query::ast::{self, DataType, ExactNumberInfo, Expr, TimezoneInfo, 
 use skewproof_query::{Catalog, SqlError, Type};
 
 use crate::names;
+use crate::string_parameters::{StringType, type_strings};
 
 /// The most parameters that a Bind message can carry.
 const LIMIT: usize = u16::MAX as usize;
@@ -22,6 +23,8 @@ pub(crate) struct Parameter {
     pub ty: Option<Type>,
     /// `None` is NULL.
     pub text: Option<String>,
+    /// What the client said of a string that has no `ty`. It counts only in [`type_strings`].
+    pub string: Option<StringType>,
 }
 
 impl Parameter {
@@ -29,13 +32,17 @@ impl Parameter {
         let text = self.text.clone();
         let literal = Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
         let Some(ty) = self.ty else { return literal };
-        Expr::Cast {
-            kind: ast::CastKind::Cast,
-            expr: Box::new(literal),
-            data_type: data_type(ty),
-            array: false,
-            format: None,
-        }
+        cast(literal, ty)
+    }
+}
+
+pub(crate) fn cast(expr: Expr, ty: Type) -> Expr {
+    Expr::Cast {
+        kind: ast::CastKind::Cast,
+        expr: Box::new(expr),
+        data_type: data_type(ty),
+        array: false,
+        format: None,
     }
 }
 
@@ -95,6 +102,7 @@ pub(crate) fn substitute(
     tree: &mut impl VisitMut,
     parameters: &[Parameter],
 ) -> Result<(), SqlError> {
+    type_strings(tree, parameters);
     let mut bytes = 0;
     let mut replace = |expr: &mut Expr, position: usize| {
         let Some(parameter) = parameters.get(position) else {

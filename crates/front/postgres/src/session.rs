@@ -114,6 +114,7 @@ impl Session {
             self.check_not_failed()?;
         }
         command.authorise(&self.rights)?;
+        self.settings.search_path().check(&command)?;
         match self.settings.statement_timeout() {
             Some(limit) => tokio::time::timeout(limit, self.run(command))
                 .await

@@ -14,6 +14,7 @@ use skewproof_query::SqlError;
 use skewproof_query::ast::TransactionIsolationLevel;
 
 use crate::activity::Oversight;
+use crate::search_path::SearchPath;
 use crate::startup_options;
 
 const CHANGED_LIMIT: usize = 200;
@@ -98,17 +99,10 @@ fn changes_answers(name: &str, value: &str) -> bool {
         "extra_float_digits" => is_one_of(&["1", "2", "3"]),
         "role" => is_one_of(&["none"]),
         // Whoever names only schemas that we lack expects other relations than ours.
-        "search_path" => value.split(',').any(|schema| {
-            let known = [
-                "",
-                "default",
-                "public",
-                "skewproof",
-                "pg_catalog",
-                "information_schema",
-            ];
-            known.contains(&schema.trim().trim_matches('"'))
-        }),
+        "search_path" => {
+            value.trim().trim_matches('"').is_empty()
+                || !SearchPath::parse(value).schemas().is_empty()
+        }
         _ => true,
     }
 }
@@ -272,6 +266,10 @@ impl Settings {
         };
         let keep_above = self.get(KEEP_READS).ok().and_then(keep_above).flatten();
         Asker { user, keep_above }
+    }
+
+    pub fn search_path(&self) -> SearchPath {
+        SearchPath::parse(self.get("search_path").unwrap_or_default())
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

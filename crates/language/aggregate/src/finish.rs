@@ -102,6 +102,21 @@ impl Group {
 }
 
 impl State {
+    /// Whether the mean of these exact numbers is `digits / 10^scale`, with no rounding. It is also
+    /// false if they are too long to tell.
+    pub fn has_mean(&self, aggregate: &Aggregate, digits: i128, scale: u8) -> bool {
+        let Self::Sum { total, values } = self else {
+            return false;
+        };
+        let shifted = |number: i128, places| number.checked_mul(10_i128.checked_pow(places)?);
+        let is_equal = || {
+            let product = digits.checked_mul(i128::try_from(*values).ok()?)?;
+            let product = shifted(product, places_of(aggregate).cast_unsigned())?;
+            Some(product == shifted(total.quotient(0, 1)?, scale.into())?)
+        };
+        is_equal() == Some(true)
+    }
+
     /// The result of `aggregate` from its complete state. An implied one has none of its own.
     pub fn value(&self, aggregate: &Aggregate) -> Result<Value, SqlError> {
         match self {
@@ -151,6 +166,17 @@ fn percentile(values: &BTreeMap<Value, Count>, fraction: f64) -> Result<Value, S
     Ok(found.map_or(Value::Null, |(value, _)| value.clone()))
 }
 
+/// The scale of the values that are summed.
+fn places_of(aggregate: &Aggregate) -> i32 {
+    match &aggregate.argument {
+        Argument::Local { expr, .. } | Argument::Across(expr) => match expr.ty() {
+            Type::Decimal { scale, .. } => i32::from(scale),
+            _ => 0,
+        },
+        Argument::Star | Argument::Distinct(_) => 0,
+    }
+}
+
 fn sum_or_mean(aggregate: &Aggregate, total: &ExactSum, values: Count) -> Result<Value, SqlError> {
     if values == Count::MAX {
         return Err(out_of_range("too many values to sum"));
@@ -160,13 +186,7 @@ fn sum_or_mean(aggregate: &Aggregate, total: &ExactSum, values: Count) -> Result
     } else {
         1
     };
-    let places = match &aggregate.argument {
-        Argument::Local { expr, .. } | Argument::Across(expr) => match expr.ty() {
-            Type::Decimal { scale, .. } => i32::from(scale),
-            _ => 0,
-        },
-        Argument::Star | Argument::Distinct(_) => 0,
-    };
+    let places = places_of(aggregate);
     match aggregate.ty {
         Type::Text => Ok(total.to_text()),
         Type::Double => {

@@ -8,29 +8,46 @@
 //! full rules. That fixes these rules too: a further change needs a mark of its own.
 //!
 //! A view is compiled again to check it, always under the oldest rules. So the later ones may refuse a
-//! view, but must never have it compile to something else.
+//! view, but must never have it compile to something else. A read is never logged, so
+//! [it may](is_read) have PostgreSQL's meaning where a definition is refused.
 
 use std::cell::Cell;
+use std::thread::LocalKey;
 
 thread_local! {
     static IS_LOGGED: Cell<bool> = const { Cell::new(false) };
+    static IS_READ: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs `work` under the rules by which the oldest logs of this format were written.
 pub fn as_logged<T>(work: impl FnOnce() -> T) -> T {
-    struct Restore(bool);
-
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            IS_LOGGED.set(self.0);
-        }
-    }
-
-    let _restore = Restore(IS_LOGGED.replace(true));
-    work()
+    with_set(&IS_LOGGED, work)
 }
 
 /// Whether this thread is inside [`as_logged`].
 pub fn is_logged() -> bool {
     IS_LOGGED.get()
+}
+
+/// Runs `work`, which binds a query that is no part of a definition.
+pub(crate) fn as_read<T>(work: impl FnOnce() -> T) -> T {
+    with_set(&IS_READ, work)
+}
+
+/// Whether this thread is inside [`as_read`], and not inside [`as_logged`].
+pub(crate) fn is_read() -> bool {
+    IS_READ.get() && !is_logged()
+}
+
+fn with_set<T>(flag: &'static LocalKey<Cell<bool>>, work: impl FnOnce() -> T) -> T {
+    struct Restore(&'static LocalKey<Cell<bool>>, bool);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            self.0.set(self.1);
+        }
+    }
+
+    let _restore = Restore(flag, flag.replace(true));
+    work()
 }

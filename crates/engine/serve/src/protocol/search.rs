@@ -14,6 +14,9 @@ use super::key_set::KeySet;
 use crate::ranking::rank::{self, Direction, Place, Rank};
 use crate::ranking::{Ranked, Ranking};
 
+/// How many digits a decimal mean certainly has, whatever scale its sum and count give it.
+const SURE_DIGITS: u32 = 13;
+
 /// A row that passed the filter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Found {
@@ -251,8 +254,10 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
             })
         }
         // A decimal mean has at least 16 digits, but the group's may have more than its parts'.
-        (Function::Avg, Value::Decimal { digits, scale }) => {
-            let hair = digits.abs() / 10_i128.pow(13) + 1;
+        (Function::Avg, Value::Decimal { digits, scale })
+            if !is_short_mean(view, part, index, digits, scale) =>
+        {
+            let hair = digits.abs() / 10_i128.pow(SURE_DIGITS) + 1;
             let digits = digits + if direction.descending { hair } else { -hair };
             Value::Decimal { digits, scale }
         }
@@ -260,6 +265,16 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
         (_, value) => value,
     };
     Some(direction.place(value))
+}
+
+/// Whether a part's mean is exact, and so short that no group's mean is rounded past it. It then
+/// needs no widening, so that its group's keys can break a tie with the threshold.
+fn is_short_mean(view: &View, part: &Group, index: usize, mut digits: i128, mut scale: u8) -> bool {
+    while scale > 0 && digits % 10 == 0 {
+        (digits, scale) = (digits / 10, scale - 1);
+    }
+    digits.unsigned_abs() < 10_u128.pow(SURE_DIGITS)
+        && part.partial.states[index].has_mean(&view.aggregates[index], digits, scale)
 }
 
 /// The variables that these group keys fix, with their fingerprints.

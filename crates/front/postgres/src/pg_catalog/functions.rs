@@ -13,6 +13,7 @@ use super::keys::{Key, keys};
 use super::objects::{RelationInfo, SCHEMAS, relations};
 use super::{number, text, type_names};
 use crate::environment::{Context, overloads};
+use crate::system::PUBLIC;
 
 /// The id of `array_in`, by which drivers recognise an array type.
 pub(super) const ARRAY_IN: i64 = 750;
@@ -38,11 +39,14 @@ pub(crate) fn functions(name: &str, context: &Context) -> Result<Vec<HostFunctio
         }
         "pg_table_is_visible" => {
             let relations = relations(context.catalog()?);
+            let path = context.settings.search_path();
+            let has_public = path.schemas().contains(&PUBLIC);
+            let indexes = keys(&relations).map(|key| (key.oid(), has_public));
+            let all = relations.iter().map(|it| (it.oid, it.is_visible(&path)));
+            let all = Vec::from_iter(all.chain(indexes));
             strict(&[&[OID]], Boolean, move |args| {
-                let indexes = keys(&relations).map(|key| (key.oid(), true));
-                let all = relations.iter().map(|it| (it.oid, it.is_visible()));
-                let found = all.chain(indexes).find(|(oid, _)| number(*oid) == args[0]);
-                Ok(found.map_or(Value::Null, |(_, is)| Value::Boolean(is)))
+                let found = all.iter().find(|(oid, _)| number(*oid) == args[0]);
+                Ok(found.map_or(Value::Null, |&(_, is)| Value::Boolean(is)))
             })
         }
         "pg_get_constraintdef" => of_key(context, |key, _| Some(key.constraint_definition()))?,
@@ -189,10 +193,11 @@ type Names = Vec<(i64, String)>;
 fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
     Ok(Some(match kind {
         "regclass" => {
+            let path = context.settings.search_path();
             let spellings = |relation: RelationInfo| {
                 let bare = quote_identifier(&relation.name);
                 let qualified = format!("{}.{bare}", relation.schema);
-                let spellings = relation.is_visible().then_some(bare).into_iter();
+                let spellings = relation.is_visible(&path).then_some(bare).into_iter();
                 spellings
                     .chain([qualified])
                     .map(move |name| (relation.oid, name))

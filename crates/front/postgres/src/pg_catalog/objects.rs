@@ -5,6 +5,7 @@
 use skewproof_query::{Catalog, Column, Element, Type};
 
 use super::{PG_CATALOG, all_tables};
+use crate::search_path::SearchPath;
 use crate::settings::Settings;
 use crate::system::{self, PUBLIC};
 use crate::wire::type_layout;
@@ -69,8 +70,8 @@ pub(super) struct RelationInfo {
 
 impl RelationInfo {
     /// Whether its name needs no schema.
-    pub fn is_visible(&self) -> bool {
-        matches!(self.schema, PUBLIC | PG_CATALOG)
+    pub fn is_visible(&self, path: &SearchPath) -> bool {
+        path.reaches(self.schema, &self.name)
     }
 }
 

@@ -9,6 +9,7 @@ use crate::system::DATABASE;
 use crate::wire::{modifier_of, type_layout};
 
 const DEFAULT_COLLATION: i64 = 100;
+const C_COLLATION: i64 = 950;
 
 pub(super) const TABLES: &[CatalogTable] = &[
     CatalogTable {
@@ -76,7 +77,11 @@ pub(super) const TABLES: &[CatalogTable] = &[
         columns: "oid:oid collname:text=default collnamespace:oid=11 collowner:oid=10
             collprovider:text=d collisdeterministic:bool=t collencoding:int4=-1 collcollate
             collctype",
-        entries: |_| vec![vec![("oid", number(DEFAULT_COLLATION))]],
+        entries: |_| {
+            let mut c = vec![("oid", number(C_COLLATION)), ("collprovider", text("c"))];
+            c.extend(["collname", "collcollate", "collctype"].map(|name| (name, text("C"))));
+            vec![vec![("oid", number(DEFAULT_COLLATION))], c]
+        },
     },
     CatalogTable {
         name: "pg_catalog.pg_roles",
@@ -144,9 +149,10 @@ fn class(relation: &RelationInfo) -> Entry {
     ]
 }
 
+/// The default is also C here, but postgres_fdw would take "default" for its own database's.
 fn collation_of(ty: Type) -> Value {
-    let is_text = ty.element().unwrap_or(ty) == Type::Text;
-    number(if is_text { DEFAULT_COLLATION } else { 0 })
+    let is_text = matches!(ty.element().unwrap_or(ty), Type::Text | Type::Char(_));
+    number(if is_text { C_COLLATION } else { 0 })
 }
 
 fn attributes(objects: &Objects) -> Vec<Entry> {

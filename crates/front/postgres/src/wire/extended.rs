@@ -22,6 +22,7 @@ use super::{Failure, report, type_lookup};
 use crate::ResultSet;
 use crate::command::{Command, CursorCommand};
 use crate::error::protocol_violation;
+use crate::parameter::Parameter;
 use crate::session::{Outcome, Session};
 
 const STATEMENT_LIMIT: usize = 10_000;
@@ -46,6 +47,8 @@ struct Prepared {
     oids: Vec<u32>,
     /// The positions of the parameters that are used more than once.
     repeated: Vec<usize>,
+    /// Those of the parameters whose types we chose, and that are used at most once.
+    inferred: Vec<usize>,
     expected: ExpectedColumns,
 }
 
@@ -170,9 +173,23 @@ impl Prepared {
         for (position, oid) in self.oids.iter_mut().enumerate() {
             if *oid == oid::UNSPECIFIED {
                 *oid = inferred.get(&position).copied().unwrap_or(oid::TEXT);
+                if self.repeated.binary_search(&position).is_err() {
+                    self.inferred.push(position);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Decodes the argument at this position. `None` is NULL.
+    fn read(&self, at: usize, bytes: Option<&[u8]>, binary: bool) -> Result<Parameter, SqlError> {
+        let is_repeated = self.repeated.binary_search(&at).is_ok();
+        let mut parameter = values::read_parameter(self.oids[at], bytes, binary, is_repeated)?;
+        // Its one place gives it its type again, even where TEXT was only our guess.
+        if self.inferred.binary_search(&at).is_ok() {
+            parameter.string = None;
+        }
+        Ok(parameter)
     }
 }
 
@@ -217,6 +234,7 @@ impl Connection {
             sql_bytes: sql.len() + name.len() + size_of_val(&oids[..]),
             oids,
             repeated: repeated.collect(),
+            inferred: Vec::new(),
             expected: ExpectedColumns::default(),
         };
         admit(
@@ -252,9 +270,7 @@ impl Connection {
         }
         let parameters = (0..given).map(|at| {
             let binary = bind.argument_formats.is_binary(at);
-            let is_repeated = prepared.repeated.binary_search(&at).is_ok();
-            let bytes = bind.arguments[at].as_deref();
-            values::read_parameter(prepared.oids[at], bytes, binary, is_repeated)
+            prepared.read(at, bind.arguments[at].as_deref(), binary)
         });
         let bound = (prepared.parsed).bind(parameters.collect::<Result<_, _>>()?)?;
         let arguments = bind.arguments.iter().flatten();
@@ -299,10 +315,7 @@ impl Connection {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         let prepared = self.named.statement(name)?;
         prepared.settle_types(&self.session).await?;
-        let nulls = prepared
-            .oids
-            .iter()
-            .map(|&oid| values::read_parameter(oid, None, false, false));
+        let nulls = (0..prepared.oids.len()).map(|at| prepared.read(at, None, false));
         let command = (prepared.parsed.command()?.into_owned())
             .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.describe_command(command).await?;

@@ -9,6 +9,7 @@ use skewproof_query::{Column, Element, Interval, SqlError, Type, Value};
 use super::frontend::{Formats, utf8};
 use super::numeric;
 use crate::parameter::Parameter;
+use crate::string_parameters::StringType;
 
 /// PostgreSQL counts from 2000, and we from 1970.
 const EPOCH_DAYS: i32 = 10_957;
@@ -235,7 +236,12 @@ pub(super) fn read_parameter(
         None => None,
     };
     let ty = declared_type(oid).or_else(|| string_type(oid, text.as_deref()?, is_repeated));
-    Ok(Parameter { ty, text })
+    let string = match oid {
+        oid::TEXT | oid::NAME => Some(StringType::Text),
+        oid::VARCHAR => Some(StringType::Varchar),
+        _ => None,
+    };
+    Ok(Parameter { ty, text, string })
 }
 
 /// The type of a string parameter, if it could mean something else without one. A TEXT's trailing

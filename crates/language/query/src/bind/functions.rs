@@ -143,9 +143,10 @@ fn null_if(args: Vec<Term>) -> Built {
         (value.ty(), other.ty()),
         (Some(Type::Char(_)), Some(Type::Text)) | (None, Some(Type::Char(_)))
     );
-    if is_padded_otherwise && !crate::is_logged() {
-        return Err(SqlError::unsupported("nullif of a CHAR and a text"));
-    }
+    let value = match is_padded_otherwise && !crate::is_logged() {
+        true => unpadded(value)?,
+        false => value,
+    };
     let mut value = value.beside(other.ty())?.settle()?;
     let is_real = |ty| ty == Type::Real;
     // The result has the type that `=` takes on its left; only integers compare with each other as they are.
@@ -164,6 +165,21 @@ fn null_if(args: Vec<Term>) -> Built {
         vec![same, Expr::Literal(Value::Null, ty), value],
         ty,
     ))
+}
+
+/// The first argument of a `nullif` of a CHAR and a text, in a type that adds no padding to it.
+fn unpadded(value: Term) -> Result<Term, SqlError> {
+    let refusal = || SqlError::unsupported("nullif of a CHAR and a text");
+    let ty = match &value {
+        _ if !crate::logged::is_read() => return Err(refusal()),
+        Term::Typed(_) => Type::Text,
+        Term::Untyped(Some(text)) => match u16::try_from(text.chars().count()) {
+            Ok(length @ 1..) if !text.contains(char::is_control) => Type::Char(length),
+            _ => return Err(refusal()),
+        },
+        Term::Untyped(None) | Term::Parameter(_) => return Err(refusal()),
+    };
+    value.to(ty).map(Term::from)
 }
 
 /// Unlike `||`, this skips NULLs, and writes a boolean as one letter.

@@ -15,6 +15,7 @@ use super::names::Names;
 use super::{Catalog, Defined, name_columns, wrong_kind};
 use crate::bind::bind_query;
 use crate::definition::{Definition, Kind, ViewDefinition};
+use crate::logged::as_read;
 use crate::{Column, SqlError, View, contain, syntax, tokens};
 
 /// A `CREATE VIEW`.
@@ -62,7 +63,7 @@ impl Catalog {
     pub fn plain_views_in(&self, query: &ast::Query) -> Vec<Arc<PlainView>> {
         let names = Names::new(self);
         // What is wrong with the query is reported when it is planned.
-        let _ = contain(|| bind_query(&names, query));
+        let _ = contain(|| as_read(|| bind_query(&names, query)));
         let used = names.into_used();
         Vec::from_iter(
             used.iter()

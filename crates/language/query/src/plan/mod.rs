@@ -26,6 +26,7 @@ pub use functions::{
 };
 pub use node::{Branch, Index, JoinKind, Plan, SetOperator, Source};
 
+use crate::logged::as_read;
 use crate::{Catalog, Column, Expr, PlainView, Selection, SqlError, Type, Value, View, contain};
 
 /// Identifies one column of one use of a relation, or one computed value, within a statement.
@@ -179,7 +180,7 @@ impl Query {
     /// Binds and optimises `query`.
     pub fn new(environment: &dyn Environment, query: &ast::Query) -> Result<Self, SqlError> {
         contain(|| {
-            let mut query = crate::bind::bind_query(environment, query)?;
+            let mut query = as_read(|| crate::bind::bind_query(environment, query))?;
             filters::place_all(&mut query);
             columns::prune(&mut query);
             aggregates::push_down_all(&mut query);
@@ -192,7 +193,8 @@ impl Query {
         environment: &dyn Environment,
         query: &ast::Query,
     ) -> Vec<(usize, Type)> {
-        contain(|| Ok(crate::bind::infer_parameters(environment, query))).unwrap_or_default()
+        let infer = || crate::bind::infer_parameters(environment, query);
+        contain(|| Ok(as_read(infer))).unwrap_or_default()
     }
 
     /// Every node of the plan and of its subqueries' plans.

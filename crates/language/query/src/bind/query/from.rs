@@ -195,7 +195,8 @@ impl Planner<'_> {
             return self.derived(bound, first_column, name.clone(), alias);
         }
         let shows_row_id = schema == Some(WITH_ROW_ID);
-        let schema = schema.filter(|_| !shows_row_id);
+        let is_public = shows_row_id || (schema.is_none() && self.is_in_plain_view);
+        let schema = if is_public { Some("public") } else { schema };
         let (source, columns, visible) = match self.environment.relation(schema, name)? {
             Some(Relation::Table(table, columns)) => {
                 let schema = table.split_once('.').map(|(schema, _)| schema);

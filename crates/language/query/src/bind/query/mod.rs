@@ -111,6 +111,8 @@ struct Planner<'a> {
     may_have_names: bool,
     /// Whether the meaning of an IN list depends on which query its items come from.
     has_nested_list: bool,
+    /// Whether a bare name was written by the author of a view, whatever the reader's `search_path`.
+    is_in_plain_view: bool,
     computed: ComputedColumns,
     next_column: ColumnId,
     relations: usize,
@@ -202,6 +204,7 @@ impl<'a> Planner<'a> {
             conversions: HashMap::new(),
             may_have_names: false,
             has_nested_list: false,
+            is_in_plain_view: false,
             computed: ComputedColumns::new(),
             next_column: 0,
             relations: 0,
@@ -318,7 +321,9 @@ impl<'a> Planner<'a> {
         let with = std::mem::take(&mut self.with);
         let enclosing = std::mem::replace(&mut self.enclosing, vec![Block::default()]);
         let block = std::mem::take(&mut self.block);
+        let was_in_plain_view = std::mem::replace(&mut self.is_in_plain_view, true);
         let mut bound = self.query(&*view.query()?)?;
+        self.is_in_plain_view = was_in_plain_view;
         (self.with, self.enclosing, self.block) = (with, enclosing, block);
         for (output, column) in bound.outputs.iter_mut().zip(&view.columns) {
             output.name.clone_from(&column.name);

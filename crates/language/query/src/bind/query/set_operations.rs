@@ -1,5 +1,7 @@
 //! UNION, INTERSECT, EXCEPT and VALUES: the forms whose columns take one type from several rows.
 
+use std::rc::Rc;
+
 use sqlparser::ast::{self, SetExpr, SetQuantifier};
 
 use super::{Bound, Clause, Planner};
@@ -74,7 +76,7 @@ impl Planner<'_> {
                 .map(|output| (output.name, Term::from(output.expr)))
                 .unzip();
             for (position, term) in bound.untyped {
-                row[position] = term;
+                row[position] = self.unsettled(term);
             }
             names.get_or_insert(own_names);
             plans.push(bound.plan);
@@ -106,6 +108,20 @@ impl Planner<'_> {
             outputs: unified.outputs,
             untyped: Vec::new(),
         })
+    }
+
+    /// Takes back the type TEXT that a parameter got as an output, since other operands decide it.
+    fn unsettled(&mut self, term: Term) -> Term {
+        let (Term::Parameter(settled), Some(parameters)) = (&term, &mut self.parameters) else {
+            return term;
+        };
+        match parameters.values_mut().find(|it| Rc::ptr_eq(it, settled)) {
+            Some(inferred) => {
+                *inferred = Rc::default();
+                Term::Parameter(inferred.clone())
+            }
+            None => term,
+        }
     }
 
     fn unify_rows(
