@@ -56,6 +56,8 @@ struct Prepared {
     uses: Vec<usize>,
     /// The positions of the parameters that are used more than once.
     repeated: Vec<usize>,
+    /// Those of the parameters whose types we chose, and that are used at most once.
+    inferred: Vec<usize>,
     expected: ExpectedColumns,
 }
 
@@ -227,9 +229,23 @@ impl Prepared {
         for (position, oid) in self.oids.iter_mut().enumerate() {
             if *oid == oid::UNSPECIFIED {
                 *oid = inferred.get(&position).copied().unwrap_or(oid::TEXT);
+                if self.repeated.binary_search(&position).is_err() {
+                    self.inferred.push(position);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Decodes the argument at this position. `None` is NULL.
+    fn read(&self, at: usize, bytes: Option<&[u8]>, binary: bool) -> Result<Parameter, SqlError> {
+        let is_repeated = self.repeated.binary_search(&at).is_ok();
+        let mut parameter = values::read_parameter(self.oids[at], bytes, binary, is_repeated)?;
+        // Its one place gives it its type again, even where TEXT was only our guess.
+        if self.inferred.binary_search(&at).is_ok() {
+            parameter.string = None;
+        }
+        Ok(parameter)
     }
 }
 
@@ -289,6 +305,7 @@ impl Connection {
             repeated: repeated.collect(),
             uses,
             memory: Arc::new(self.room_to_keep(kept_bytes).await?),
+            inferred: Vec::new(),
             expected: ExpectedColumns::default(),
         };
         admit(
@@ -324,9 +341,7 @@ impl Connection {
         }
         let parameters = (0..given).map(|at| {
             let binary = bind.argument_formats.is_binary(at);
-            let is_repeated = prepared.repeated.binary_search(&at).is_ok();
-            let bytes = bind.arguments[at].as_deref();
-            values::read_parameter(prepared.oids[at], bytes, binary, is_repeated)
+            prepared.read(at, bind.arguments[at].as_deref(), binary)
         });
         let bound = (prepared.parsed).bind(
             parameters.collect::<Result<_, _>>()?,
@@ -378,10 +393,7 @@ impl Connection {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         let prepared = self.named.statement(name)?;
         prepared.settle_types(&self.session).await?;
-        let nulls = prepared
-            .oids
-            .iter()
-            .map(|&oid| values::read_parameter(oid, None, false, false));
+        let nulls = (0..prepared.oids.len()).map(|at| prepared.read(at, None, false));
         let command = (prepared.parsed.command()?.into_owned())
             .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
         let columns = self.describe_command(command).await?;
