@@ -138,7 +138,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Second copies are made again where they do not fit](bug-copies-that-do-not-fit.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
 - [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
-- [One partition without a leader stops the rest of a gateway's share](bug-leaderless-partition.md)
+- [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)
 - [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
 - [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
 - [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)

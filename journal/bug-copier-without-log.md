@@ -10,4 +10,12 @@
 
 **The cost.** While no version is cut at all, `source_state` is `failing` instead of `behind`.
 
-**What remains.** Nobody covers for it on a stream that is created during the cut, since it has not heard of that stream. [`test_known_issues_cut_gateway.py`](../tests/test_known_issues_cut_gateway.py) shows it, and is expected to fail.
+## A stream that is created during the cut
+
+**How it showed.** Such a stream lacked the gateway's partitions until the link healed.
+
+**The cause.** The gateway had not heard of the stream, and so could not say that it failed to copy it.
+
+**The fix.** A gateway that has [said nothing about a stream](../crates/front/connectors/src/lib.rs) for 5 s is covered for too. The test is in the same file.
+
+**The cost.** A share whose copier takes that long to start is read twice until it has. While one is covered for in this way, `source_state` is `unknown`.

@@ -1,11 +1,11 @@
-# One partition without a leader stops the rest of a gateway's share
+# One partition without a leader stopped the rest of a gateway's share
 
-**This is still open.** The stream says `failing` meanwhile, and catches up once the broker is back.
+**How it showed.** One tester suspected it, and another reproduced it. A topic had one copy of each partition, and one broker was down. The other partition went on being copied, until the gateway was restarted.
 
-**How it shows.** One tester suspected it, and another reproduced it. A topic had one copy of each partition, and one broker was down. The other partition went on being copied, until the gateway was restarted.
+**The cause.** A [copier](../crates/front/connectors/src/copier.rs) asked for the offsets of all its partitions when it started, and started again if one did not answer.
 
-**The cause.** A [copier](../crates/front/connectors/src/copier.rs) asks for the offsets of all its partitions when it starts, and starts again if one does not answer.
+**The fix.** It leaves out the partitions that the brokers describe as having no leader. The stream says `failing` meanwhile, and names one of them. When one has a leader again, the copier starts afresh with it.
 
-**What was tried.** Nothing yet. It would have to start without that partition, and take it in later.
+**The test.** [`test_kafka_leaderless.py`](../tests/test_kafka_leaderless.py).
 
-**The test.** The last in [`test_known_issues_topics.py`](../tests/test_known_issues_topics.py) is expected to fail.
+**The cost.** The rest of the share pauses for that fresh start. The next gateway copies the same share meanwhile, as for any that says it fails. A leader that Kafka still names must answer, as before.

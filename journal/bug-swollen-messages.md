@@ -13,8 +13,19 @@ and the next attempt gathered the same batch. If no single column was too large,
 
 **The cost.** In a stream with such a column, a message with a digit before an `e`, or with a `\u`, is decoded twice. That was not timed. A message that took between 16 and 24 MiB used to be accepted, if it came nearly alone.
 
+## A batch that zstd expands to over 100 MB
+
+**How it showed.** The same tester sent one message of 110 MiB, which zstd made small enough for the brokers. The stream said `failing`, and copied nothing more until that message had been deleted from the topic.
+
+**The cause.** Kafka's client refuses to expand a batch beyond its `receive.message.max.bytes`. If the batch does not state its size, the client triples a guess, and so may give up at a third of that.
+
+**The fix.** A copier that meets such a batch [connects again](../crates/front/connectors/src/topics.rs) with a limit of 512 MiB, unless `--source-kafka-settings` has set one. The large message goes to the rejects, and the others in its batch are copied.
+The test is in the same file.
+
+**The cost.** The gateway holds the expanded batch once for each of its two readers, and may do so twice more to look a message up. That is up to 2 GiB for one batch.
+
 ## What remains
 
-The same tester sent one message of 110 MiB, which zstd made small enough for the brokers. Kafka's client refuses to expand it, so the stream says `failing` and copies nothing more until that message has been deleted from the topic.
-The client's error does not say where the batch ends, and good messages in it would be lost with it, so we do not pass over it. A higher `receive.message.max.bytes` in `--source-kafka-settings` should get past it, but as a default that would only let a larger one fill the gateway's memory.
+A batch of over 512 MiB still stops the stream, and one of over 170 MiB may if it does not state its size.
+The client's error does not say where the batch ends, and good messages in it would be lost with it, so we do not pass over it. A higher `receive.message.max.bytes` in `--source-kafka-settings` should get past it, but as a default that would let one message fill the gateway's memory.
 [`test_known_issues_topics.py`](../tests/test_known_issues_topics.py) shows it, and is expected to fail.

@@ -3,9 +3,10 @@
 import json
 
 import pytest
+from confluent_kafka import Producer
 
-from harness import eventually
-from test_kafka_topics import Topic
+from harness import Cluster, eventually
+from test_kafka_topics import COUNTS, Topic
 
 
 def exponents(count):
@@ -31,3 +32,20 @@ def test_a_backlog_that_swells_holds_nothing_back(cluster, kafka, name):
     cluster.sql(f"CREATE MATERIALIZED VIEW {name}_count AS SELECT COUNT(*) FROM {name}_in")
     eventually(lambda: cluster.sql(f"SELECT * FROM {name}_count") == [(count + 1 - rejected,)])
     assert cluster.sql(f"SELECT COUNT(*) FROM {name}_in_rejected") == [(rejected,)]
+
+
+def test_a_message_that_expands_to_over_100_mb_stops_no_other(tmp_path, kafka):
+    topic = Topic(kafka, 1)
+    squeezing = Producer({**topic.connection, "compression.type": "zstd", "message.max.bytes": 200 << 20})
+    topic.write([" " * (110 << 20)], producer=squeezing)
+    topic.write([1])
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic.read_into(cluster)
+        state = lambda: cluster.sql("SELECT source_state FROM skewproof.streams WHERE stream = 's'")
+        eventually(lambda: state() == [("failing",)] or cluster.sql(COUNTS) == [(1, 1, 1)])
+        assert cluster.sql(COUNTS) == [(1, 1, 1)]
+        cluster.await_rows("SELECT kafka_offset FROM s_rejected", [(0,)])
+        cluster.stop()
+        topic.write([2])
+        cluster.start()
+        cluster.await_rows(COUNTS, [(2, 2, 3)])

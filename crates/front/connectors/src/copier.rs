@@ -9,6 +9,9 @@
 //! A table also needs each partition's records in order. The records of one fetch are saved in one
 //! entry, and only after all earlier offsets have been. So whichever gateway copies them, each
 //! offset first enters the log after those before it.
+//!
+//! A partition that has no leader when an attempt starts is left out of it. The copier says that it
+//! fails meanwhile, and starts again once that partition has a leader.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,9 +37,9 @@ use crate::describe::{Description, describe};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::{Known, Lookups};
 use crate::overlap::{self, Overlap};
-use crate::readers::{Readers, Reading};
+use crate::readers::{Readers, Reading, is_unexpanded};
 use crate::stretch::{Message, Stretch, most_messages};
-use crate::topics::BROKER_TIMEOUT;
+use crate::topics::{Access, BROKER_TIMEOUT};
 use crate::{Share, Topics};
 
 /// Messages are gathered for this long, or until they may take this many bytes once decoded.
@@ -149,8 +152,17 @@ impl Copier {
         let thread = std::thread::Builder::new().name("copier".into());
         thread.spawn(move || {
             let (mut pause, mut distance) = (Duration::ZERO, overlap::STEP);
+            let mut access = Access {
+                topics: &self.topics,
+                topic: &self.topic,
+                has_large_batches: false,
+            };
             while !stop.comes_within(pause) {
-                let ended = self.attempt(distance, &stop);
+                let ended = self.attempt(access, distance, &stop);
+                if !access.has_large_batches && ended.as_ref().is_err_and(is_unexpanded) {
+                    access.has_large_batches = true;
+                    continue;
+                }
                 distance = match ended {
                     Ok(Ended::StartedTooLate) => distance.saturating_mul(overlap::STEP),
                     _ => overlap::STEP,
@@ -175,11 +187,13 @@ impl Copier {
 
     /// Copies, and measures its lag, until it is stopped, the topic changes, or something fails.
     /// It starts `distance` offsets before those that the cluster lacks.
-    fn attempt(&self, distance: u64, stop: &Stop) -> Result<Ended> {
+    fn attempt(&self, access: Access, distance: u64, stop: &Stop) -> Result<Ended> {
         self.stream.check_captured_version()?;
-        let readers = &Readers::connect(&self.topics, &self.topic, &[])?;
+        let readers = &Readers::connect(access, &[])?;
         let describe = &|| describe(readers.any().client(), &self.topic.name, BROKER_TIMEOUT);
-        let description = describe()?;
+        let description = &describe()?;
+        let left_out = description.leaderless.iter().copied();
+        let left_out = &Vec::from_iter(left_out.filter(|it| self.share.holds(self.stream.id, *it)));
         let progress = self.progress(description)?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let saved = &watch::Sender::default();
@@ -191,22 +205,30 @@ impl Copier {
                     answered.renew();
                 }
             })?;
-            let mut lookups = Lookups::new(&self.topics, &self.topic);
+            let mut lookups = Lookups::new(access);
             let (partitions, reading) =
                 self.resume(readers, &mut lookups, description, &progress, distance)?;
             saved.send_replace(starts(&partitions));
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
             let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
-                self.report(match self.client.standstill() > CUT_OFF_AFTER {
-                    true => Err(anyhow!(
+                self.report(if self.client.standstill() > CUT_OFF_AFTER {
+                    Err(anyhow!(
                         "this gateway learns of no new version from the log"
-                    )),
-                    false => lag.measure(|| saved.borrow().clone()),
+                    ))
+                } else if let Some(partition) = left_out.first() {
+                    Err(anyhow!("partition {partition} has no leader"))
+                } else {
+                    lag.measure(|| saved.borrow().clone())
                 });
             })?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
-            let is_unchanged = || anyhow::Ok(describe()? == description && is_in_contact());
+            let is_unchanged = || {
+                let now = describe()?;
+                let is_same = (now.id, now.partitions) == (description.id, description.partitions);
+                let none_is_back = left_out.iter().all(|it| now.leaderless.contains(it));
+                anyhow::Ok(is_same && none_is_back && is_in_contact())
+            };
             let may_save = |partitions: &mut Partitions| {
                 Ok(self.check_deletions(description, partitions)? && is_unchanged()?)
             };
@@ -260,13 +282,15 @@ impl Copier {
         Ok(Ended::StoppedOrChanged)
     }
 
-    fn partitions(&self, topic: Description) -> impl Iterator<Item = i32> {
-        (0..topic.partitions).filter(|&partition| self.share.holds(self.stream.id, partition))
+    /// The partitions of our share that can be read.
+    fn partitions(&self, topic: &Description) -> impl Iterator<Item = i32> {
+        (0..topic.partitions)
+            .filter(|it| self.share.holds(self.stream.id, *it) && !topic.leaderless.contains(it))
     }
 
     /// The stream's progress, with all that has been saved from our partitions so far. A span that
     /// was saved but not yet shown could be confused with another of the same epoch.
-    fn progress(&self, topic: Description) -> Result<Vec<Progress>> {
+    fn progress(&self, topic: &Description) -> Result<Vec<Progress>> {
         self.runtime.block_on(async {
             self.until_shown(topic).await?;
             let mut progress = self.client.snapshot().await?.progress().await?;
@@ -276,7 +300,7 @@ impl Copier {
     }
 
     /// Waits until reads see all that has been saved from our partitions.
-    async fn until_shown(&self, topic: Description) -> Result<()> {
+    async fn until_shown(&self, topic: &Description) -> Result<()> {
         let id = topic.id;
         let producers = (self.partitions(topic)).map(|partition| Producer::Topic { id, partition });
         let shown = self.client.until_all_visible(&self.stream, producers);
@@ -307,7 +331,7 @@ impl Copier {
 
     /// Rejects each gathered change of a doubtful version that would lose to its own row. Returns false
     /// if that row may be one which another gateway has just copied from the same messages.
-    fn check_deletions(&self, topic: Description, partitions: &mut Partitions) -> Result<bool> {
+    fn check_deletions(&self, topic: &Description, partitions: &mut Partitions) -> Result<bool> {
         let messages = partitions.values_mut().flat_map(|it| it.stretch.messages());
         let Some(deletions) = Deletions::among(messages.collect(), &self.stream)? else {
             return Ok(true);
@@ -333,7 +357,7 @@ impl Copier {
         &self,
         readers: &'a Readers,
         lookups: &mut Lookups,
-        topic: Description,
+        topic: &Description,
         progress: &[Progress],
         distance: u64,
     ) -> Result<(Partitions, Reading<'a>)> {

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
 use std::fmt;
 use std::time::Duration;
@@ -19,11 +20,13 @@ use rdkafka::{Offset, TopicPartitionList};
 
 use crate::breaks::TopicConsumer;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Description {
     /// Zero on brokers before 2.8.
     pub id: u128,
     pub partitions: i32,
+    /// The partitions that have no leader, and so cannot be read.
+    pub leaderless: BTreeSet<i32>,
 }
 
 /// What the brokers said about the topic instead of describing it.
@@ -125,13 +128,18 @@ fn read(event: &Owned<c::rd_kafka_event_t>) -> Result<Description> {
         if !error.is_null() {
             bail!(TopicError(c::rd_kafka_error_code(error).into()));
         }
-        c::rd_kafka_TopicDescription_partitions(*topics, &raw mut count);
+        let partitions = c::rd_kafka_TopicDescription_partitions(*topics, &raw mut count);
+        let leaderless = (0..count)
+            .map(|at| *partitions.add(at))
+            .filter(|it| c::rd_kafka_TopicPartitionInfo_leader(*it).is_null())
+            .map(|it| c::rd_kafka_TopicPartitionInfo_partition(it));
         let id = c::rd_kafka_TopicDescription_topic_id(*topics);
         let high = c::rd_kafka_Uuid_most_significant_bits(id).cast_unsigned();
         let low = c::rd_kafka_Uuid_least_significant_bits(id).cast_unsigned();
         Ok(Description {
             id: u128::from(high) << 64 | u128::from(low),
             partitions: count.try_into()?,
+            leaderless: leaderless.collect(),
         })
     }
 }

@@ -4,6 +4,7 @@
 //! filter thus makes any repeat harmless, and `skewproof.producers` says where to resume. So the
 //! gateways need not agree on who copies what: dividing the partitions only saves work. While one
 //! gateway fails to read its share of a topic, the next one that does not fail copies that share too.
+//! So it does while a gateway says nothing about a stream, of which it may not have heard.
 //!
 //! The crate depends on `client` to save records, and on `http` to decode JSON. Start with [`run`],
 //! and then read `copier.rs`.
@@ -24,18 +25,20 @@ mod stretch;
 mod topics;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use copier::{Copier, Running};
 use futures::FutureExt;
 use skewproof_client::Client;
-use skewproof_net::Status;
+use skewproof_net::{NodeStatus, Status};
 use skewproof_query::SqlError;
 use tokio::task::JoinError;
 pub use topics::Topics;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A gateway that has said nothing about a stream for this long is taken to fail. A sound one takes about 2 s.
+const LONGEST_WITHOUT_REPORT: Duration = Duration::from_secs(5);
 
 /// One gateway's part of every topic.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +53,39 @@ impl Share {
     }
 }
 
+/// Since when each gateway has said nothing about each stream.
+#[derive(Default)]
+struct Unreported(BTreeMap<(String, u64), Instant>);
+
+impl Unreported {
+    /// Notes which of `streams` the working gateways leave out of `status`.
+    fn note(&mut self, status: &Status, streams: &[u64]) {
+        let before = std::mem::take(&mut self.0);
+        for node in working_gateways(status) {
+            let is_left_out =
+                |id: &&u64| node.streams.get(id).is_none_or(|it| it.copying.is_none());
+            for stream in streams.iter().filter(is_left_out) {
+                let key = (node.node.clone(), *stream);
+                let since = before.get(&key).copied().unwrap_or_else(Instant::now);
+                self.0.insert(key, since);
+            }
+        }
+    }
+
+    /// The streams about which this gateway has said nothing for too long.
+    fn overdue(&self, gateway: &str) -> impl Iterator<Item = u64> {
+        (self.0.iter())
+            .filter(move |((name, _), since)| {
+                name == gateway && since.elapsed() > LONGEST_WITHOUT_REPORT
+            })
+            .map(|((_, stream), _)| *stream)
+    }
+}
+
+fn working_gateways(status: &Status) -> impl Iterator<Item = &NodeStatus> {
+    (status.nodes.iter()).filter(|node| node.role == "gateway" && node.state == "up")
+}
+
 /// The working gateways, as one of them sees them.
 struct Team {
     own: Share,
@@ -59,13 +95,13 @@ struct Team {
 
 impl Team {
     /// `None` while the coordinator does not hear from this gateway.
-    fn of(gateway: &str, status: &Status) -> Option<Self> {
-        let nodes = status.nodes.iter();
-        let working = nodes.filter(|node| node.role == "gateway" && node.state == "up");
+    fn of(gateway: &str, status: &Status, unreported: &Unreported) -> Option<Self> {
+        let working = working_gateways(status);
         let working = BTreeMap::from_iter(working.map(|node| (node.node.as_str(), &node.streams)));
-        let failures = working.values().map(|streams| {
+        let failures = working.iter().map(|(name, streams)| {
             let failing = (streams.iter()).filter(|(_, it)| matches!(it.copying, Some(Err(_))));
-            failing.map(|(stream, _)| *stream).collect()
+            let failing = failing.map(|(stream, _)| *stream);
+            failing.chain(unreported.overdue(name)).collect()
         });
         Some(Self {
             own: Share {
@@ -99,6 +135,7 @@ pub fn check_new_topics(client: &Client, topics: Topics) {
 /// Copies this gateway's share of every stream's topic, and reports how that goes, for ever.
 pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> {
     let (mut copiers, mut team) = (BTreeMap::<(u64, Share), Running>::new(), None::<Team>);
+    let mut unreported = Unreported::default();
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let catalog = client.catalog();
@@ -116,7 +153,8 @@ pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> 
         }
         // If no coordinator answers, the gateways keep their current shares.
         if let Ok(status) = client.status().await {
-            team = Team::of(&gateway, &status).or(team);
+            unreported.note(&status, &Vec::from_iter(streams.keys().copied()));
+            team = Team::of(&gateway, &status, &unreported).or(team);
         }
         let Some(team) = &team else { continue };
         copiers.retain(|(id, share), _| team.shares(*id).any(|wanted| wanted == *share));

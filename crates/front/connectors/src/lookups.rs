@@ -5,13 +5,11 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use skewproof_query::Topic;
 
-use crate::Topics;
 use crate::describe::present_epoch;
 use crate::history::{Found, Source};
 use crate::readers::Readers;
-use crate::topics::BROKER_TIMEOUT;
+use crate::topics::{Access, BROKER_TIMEOUT};
 
 /// These consumers fetch little, and do not wait for more.
 const SETTINGS: [(&str, &str); 4] = [
@@ -27,22 +25,20 @@ const END_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 pub type Known = BTreeMap<u64, Found>;
 
 pub struct Lookups<'a> {
-    topics: &'a Topics,
-    topic: &'a Topic,
+    access: Access<'a>,
     readers: Option<Readers>,
 }
 
 impl<'a> Lookups<'a> {
-    pub fn new(topics: &'a Topics, topic: &'a Topic) -> Self {
+    pub fn new(access: Access<'a>) -> Self {
         Self {
-            topics,
-            topic,
+            access,
             readers: None,
         }
     }
 
     fn readers(&mut self) -> Result<&Readers> {
-        let connect = || Readers::connect(self.topics, self.topic, &SETTINGS);
+        let connect = || Readers::connect(self.access, &SETTINGS);
         let readers = self.readers.take().map_or_else(connect, Ok)?;
         Ok(self.readers.insert(readers))
     }
@@ -139,7 +135,7 @@ impl Source for InPartition<'_, '_> {
     }
 
     fn present_epoch(&mut self) -> Result<i32> {
-        let topic = &self.lookups.topic.name;
+        let topic = &self.lookups.access.topic.name;
         let consumer = self.lookups.readers()?.any();
         present_epoch(consumer, topic, self.partition, BROKER_TIMEOUT)
     }

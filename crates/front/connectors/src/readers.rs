@@ -12,14 +12,12 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset, TopicPartitionList};
 use skewproof_input::SEQUENCE_LIMIT;
 use skewproof_log::offsets_held;
-use skewproof_query::Topic;
 
-use crate::Topics;
 use crate::agreement::{Agreement, Fingerprint};
 use crate::breaks::TopicConsumer;
 use crate::describe::leader_epoch;
 use crate::history::place;
-use crate::topics::BROKER_TIMEOUT;
+use crate::topics::{Access, BROKER_TIMEOUT};
 
 /// How long one consumer is waited for before the other is looked at.
 const TURN: Duration = Duration::from_millis(10);
@@ -31,11 +29,15 @@ pub struct Readers {
 }
 
 impl Readers {
-    pub fn connect(topics: &Topics, topic: &Topic, settings: &[(&str, &str)]) -> Result<Self> {
-        let connect = || (topics.connect(topic, settings)).map_err(|error| anyhow!(error.message));
+    pub fn connect(access: Access, settings: &[(&str, &str)]) -> Result<Self> {
+        let connect = || {
+            access
+                .connect(settings)
+                .map_err(|error| anyhow!(error.message))
+        };
         Ok(Self {
             consumers: [connect()?, connect()?],
-            topic: topic.name.clone(),
+            topic: access.topic.name.clone(),
         })
     }
 
@@ -238,6 +240,14 @@ fn fingerprint(message: &BorrowedMessage) -> Result<Fingerprint> {
         millis,
         checksum: checksum.finalize(),
     })
+}
+
+/// Whether a consumer would not expand a batch. It does not say whether that was for its size.
+pub fn is_unexpanded(error: &anyhow::Error) -> bool {
+    let code = error
+        .downcast_ref()
+        .and_then(KafkaError::rdkafka_error_code);
+    code == Some(RDKafkaErrorCode::BadCompression)
 }
 
 /// Whether an error can be ignored. The client reconnects by itself and needs no consumer group,

@@ -17,6 +17,10 @@ use crate::describe::{TopicError, describe};
 
 /// How long a request to the brokers may take.
 pub(crate) const BROKER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How far a consumer may expand a batch of zstd, once the client's own 100 MB have proved too little.
+/// Both readers hold the whole batch. The setting also bounds the size of an answer, by which the client
+/// notices a damaged one or a listener that expects TLS, so it is not raised from the start.
+const LARGEST_BATCH_BYTES: usize = 512 << 20;
 
 /// What a gateway has been told about Kafka.
 #[derive(Clone)]
@@ -27,13 +31,35 @@ pub struct Topics {
     pub log_prefix: Option<String>,
 }
 
+/// How to connect to the brokers of one topic.
+#[derive(Clone, Copy)]
+pub(crate) struct Access<'a> {
+    pub topics: &'a Topics,
+    pub topic: &'a Topic,
+    /// Whether the topic has had a batch that a consumer would not expand.
+    pub has_large_batches: bool,
+}
+
+impl Access<'_> {
+    /// A consumer with some more settings.
+    pub fn connect(self, settings: &[(&str, &str)]) -> Result<TopicConsumer, SqlError> {
+        let (name, bytes) = ("receive.message.max.bytes", LARGEST_BATCH_BYTES.to_string());
+        let operators =
+            (self.topics.default_brokers.iter()).filter(|_| self.topic.brokers.is_none());
+        let is_set = operators
+            .flat_map(|it| &it.settings)
+            .any(|(it, _)| it == name);
+        let mut settings = settings.to_vec();
+        if self.has_large_batches && !is_set {
+            settings.push((name, &bytes));
+        }
+        self.topics.connect(self.topic, &settings)
+    }
+}
+
 impl Topics {
     /// A consumer of the topic's brokers, with some more settings. It has not talked to them yet.
-    pub(crate) fn connect(
-        &self,
-        topic: &Topic,
-        settings: &[(&str, &str)],
-    ) -> Result<TopicConsumer, SqlError> {
+    fn connect(&self, topic: &Topic, settings: &[(&str, &str)]) -> Result<TopicConsumer, SqlError> {
         let is_own =
             log_prefix_of(&topic.name).is_some_and(|it| Some(it) == self.log_prefix.as_deref());
         if is_own || topic.name.starts_with("__") {
