@@ -16,6 +16,6 @@
 
 **The cause.** The gateway had not heard of the stream, and so could not say that it failed to copy it.
 
-**The fix.** A gateway that has [said nothing about a stream](../crates/front/connectors/src/lib.rs) for 5 s is covered for too. The test is in the same file.
+**The fix.** A gateway that has [said nothing about a stream](../crates/front/connectors/src/lib.rs) for 5 s is covered for too. The test is [`test_kafka_unheard_stream.py`](../tests/test_kafka_unheard_stream.py).
 
 **The cost.** A share whose copier takes that long to start is read twice until it has. While one is covered for in this way, `source_state` is `unknown`.

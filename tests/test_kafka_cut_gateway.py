@@ -5,7 +5,7 @@ import time
 
 from harness import eventually
 from stalls import repeating
-from test_kafka_topics import COUNTS, Topic
+from test_kafka_topics import Topic
 from test_late_gateways import cluster, relay  # noqa: F401
 
 COUNT = "SELECT count FROM counts"
@@ -34,13 +34,3 @@ def test_another_gateway_copies_the_share_of_one_that_cannot_save(cluster, relay
             eventually(lambda: cluster.sql("SELECT count(*) FROM halves WHERE highest > %s", [wanted]) == [(2,)])
     total = next(numbers)
     cluster.await_rows("SELECT count, apart FROM counts", [(total, total)])
-
-
-def test_a_stream_that_is_created_during_the_cut_is_copied_whole(cluster, relay, kafka):
-    topic = Topic(kafka, 2)
-    for partition in 0, 1:
-        topic.write([partition], partition)
-    cluster.await_rows("SELECT count(*) FROM skewproof.nodes WHERE role = 'gateway' AND state = 'up'", [(2,)], gateway=1)
-    with relay.holding():
-        topic.read_into(cluster)
-        eventually(lambda: cluster.sql(COUNTS) == [(2, 2, 1)], seconds=15)
