@@ -3,6 +3,7 @@
 import random
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -150,3 +151,32 @@ def test_counts_are_exact_through_migrations_a_lost_worker_and_a_restart(tmp_pat
         assert check() == listed
         migrate()
         assert check() == listed
+
+
+def test_a_lagging_view_is_not_said_to_have_no_errors(tmp_path):
+    """See journal/bug-errors-of-lagging-views.md."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k INT, z INT); INSERT INTO s VALUES (1, 0)")
+        cluster.sql("CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT count(*) FROM s a, s b WHERE 1 / a.z > 0 AND (a.k + b.k) % 7 = 0")
+        cluster.produce("s", "p", 0, ndjson({"k": k, "z": 1} for k in range(200_000)))
+        cluster.await_rows("SELECT state FROM skewproof.views", [("lagging",)])
+        assert cluster.sql("SELECT view, unit, count FROM skewproof.errors") == [("v", "view", None)]
+
+
+def test_errors_can_be_read_while_other_views_change(tmp_path):
+    """See journal/bug-errors-of-lagging-views.md."""
+    with Cluster(tmp_path, workers=2) as cluster, ThreadPoolExecutor(1) as pool:
+        failing = "WITH (on_error = 'skip') AS SELECT k, sum(1 / z) AS n FROM s GROUP BY k"
+        cluster.sql(f"CREATE STREAM s (k INT, z INT); INSERT INTO s VALUES (1, 0); CREATE MATERIALIZED VIEW mine {failing}")
+        cluster.sql(f"CREATE MATERIALIZED VIEW above {failing}; CREATE MATERIALIZED VIEW below AS SELECT sum(1 / n) FROM above")
+
+        def change():
+            for on_error in ["fail", "skip"] * 5:
+                cluster.sql(f"CREATE MATERIALIZED VIEW passing {failing}")
+                alter(cluster, "above", on_error)
+                cluster.sql("DROP MATERIALIZED VIEW passing")
+
+        changing = pool.submit(change)
+        while not changing.done():
+            assert cluster.sql("SELECT view FROM skewproof.errors WHERE view = 'mine'") == [("mine",)]
+        changing.result()

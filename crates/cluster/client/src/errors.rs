@@ -30,7 +30,7 @@ impl ErrorSource {
 
 impl Snapshot {
     /// The errors of `view` from one source. A view that has no cells yet, or any more, has none.
-    /// Nor has one that is lagging, which would hold up the report of the others.
+    /// It fails at once for one that is lagging, which would hold up the report of the others.
     pub async fn errors(&self, view: &Arc<View>, source: ErrorSource) -> Result<Errors, SqlError> {
         self.with_retries(|| self.try_errors(view, source)).await
     }
@@ -41,9 +41,12 @@ impl Snapshot {
         view: &Arc<View>,
         source: ErrorSource,
     ) -> Result<Errors, ReadError> {
-        let is_wanted = source.applies_to(view)
-            && readable(&self.pin.state, view).is_ok()
-            && lagging(&self.pin.state, view).is_none();
+        let states = [self.pin.state.clone(), self.client.0.control.state()];
+        let is_wanted =
+            source.applies_to(view) && states.iter().all(|it| readable(it, view).is_ok());
+        if is_wanted && let Some(error) = states.iter().find_map(|it| lagging(it, view)) {
+            return Err(ReadError::Sql(error));
+        }
         let cells = self
             .client
             .remote(&self.pin)

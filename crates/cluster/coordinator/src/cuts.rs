@@ -19,6 +19,7 @@ use skewproof_control::{
 };
 
 use crate::liveness::Liveness;
+use crate::old_versions;
 
 /// No version is cut while the views that set the pace are this far behind. The backlog then waits
 /// in the log instead of in memory, and later versions are larger, so they pre-aggregate better.
@@ -209,9 +210,13 @@ fn hold(state: &ControlState, last: &Hold, liveness: &Liveness, frontier: Versio
     let wanted: Vec<&Hold> = (recent.map(|(_, hold)| hold))
         .chain(state.holds.values())
         .collect();
+    let most = match old_versions::fill_a_worker(liveness) {
+        true => old_versions::MAX_HOLD_WHEN_FULL,
+        false => MAX_HOLD,
+    };
     let from = (wanted.iter().map(|hold| hold.from))
         .fold(frontier.saturating_sub(HOLD_SLACK), Version::min)
-        .max(frontier.saturating_sub(MAX_HOLD))
+        .max(frontier.saturating_sub(most))
         .max(last.from);
     let reported = liveness.all().map(|(_, heard)| heard.report.too_old);
     let too_old = (reported.fold(last.too_old, Version::max)).min(from.saturating_sub(1));

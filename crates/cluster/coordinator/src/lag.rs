@@ -13,6 +13,7 @@ use skewproof_net::{Setback, ViewStatus};
 use crate::Policy;
 use crate::excuses::Excuses;
 use crate::liveness::Liveness;
+use crate::old_versions;
 use crate::overflows::Remedy;
 use crate::shortage::{Shortage, keeping_input};
 use crate::stuck_sharing::{self, StuckSharing};
@@ -116,6 +117,9 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             sum.add_limited(work.limited_bytes, own_bytes, report.is_short_of_memory);
             sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
         }
+    }
+    for (view, sum) in all.values_mut() {
+        sum.setback = (sum.setback).or_else(|| old_versions::setback(state, liveness, view));
     }
     (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
 }

@@ -31,6 +31,7 @@ mod links;
 mod liveness;
 mod marker;
 mod membership;
+mod old_versions;
 mod overflows;
 mod overview;
 mod placement;

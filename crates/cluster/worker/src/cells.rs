@@ -593,7 +593,9 @@ impl Cells {
             if hosted.until == Version::MAX {
                 let total = (newest.entry((hosted.view, hosted.from == Version::MAX))).or_default();
                 let pinned: usize = hosted.pins.iter().map(|(_, bytes)| bytes).sum();
-                *total += bytes.saturating_sub(pinned + hosted.netting_bytes()) as u64;
+                // Old versions are kept for others, so the coordinator takes them from those instead.
+                let passing = pinned + hosted.undo_bytes + hosted.netting_bytes();
+                *total += bytes.saturating_sub(passing) as u64;
                 work.limited_bytes = work.limited_bytes.max(*total);
             }
         }

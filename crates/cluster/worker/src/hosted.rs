@@ -136,6 +136,8 @@ pub struct Hosted {
     pub inserted: (usize, Duration),
     /// The bytes and the rows that the cell held when it was last measured.
     size: (usize, usize),
+    /// The bytes of that which were undo records.
+    pub undo_bytes: usize,
     /// The bytes of that which only each pinned version needs.
     pub pins: Vec<(Version, usize)>,
     sampling: Sampling,
@@ -170,6 +172,7 @@ impl Hosted {
             resynced_by: 0,
             inserted: (0, Duration::ZERO),
             size: (0, 0),
+            undo_bytes: 0,
             pins: Vec::new(),
             sampling: Sampling::default(),
             task_cost: TaskCost::default(),
@@ -474,6 +477,7 @@ impl Hosted {
     pub fn measure(&mut self) -> (usize, usize) {
         if let Some(Contents { cell, .. }) = self.contents.as_deref() {
             self.size = (cell.state_bytes(), cell.stored_rows());
+            self.undo_bytes = cell.undo_bytes();
             self.pins = cell.pins().collect();
             self.sampling.take_from(cell);
         }

@@ -387,6 +387,11 @@ impl Cell {
             + self.least_failures.len() * LEAST_FAILURE_BYTES
     }
 
+    /// The part of [`Self::state_bytes`] that keeps the recent versions readable.
+    pub fn undo_bytes(&self) -> usize {
+        self.factors.iter().map(Factor::undo_bytes).sum()
+    }
+
     /// The part of [`Self::state_bytes`] that letting go of a pinned version would free. A version may
     /// come several times.
     pub fn pins(&self) -> impl Iterator<Item = (u64, usize)> {

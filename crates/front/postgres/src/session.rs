@@ -48,7 +48,11 @@ pub(crate) struct Transaction {
 
 impl Transaction {
     fn holds_a_version(&self) -> bool {
-        self.read_only || matches!(self.isolation.as_str(), "repeatable read" | "serializable")
+        self.read_only || self.is_repeatable()
+    }
+
+    fn is_repeatable(&self) -> bool {
+        matches!(self.isolation.as_str(), "repeatable read" | "serializable")
     }
 
     fn adopt(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
@@ -84,6 +88,8 @@ pub(crate) struct Session {
     user: String,
     rights: Rights,
     pub transaction: Option<Transaction>,
+    /// What the reads of one string or pipeline share outside BEGIN, if the default isolation asks for it.
+    pub implicit: Option<Reading>,
     /// Whether the statement that has yet to be answered has handed anything to the log.
     pub submission: Submission,
 }
@@ -103,6 +109,7 @@ impl Session {
             user,
             rights,
             transaction: None,
+            implicit: None,
             submission: Submission::default(),
         }
     }
@@ -117,6 +124,14 @@ impl Session {
         }
         command.authorise(&self.rights)?;
         self.settings.search_path().check(&command)?;
+        self.implicit = match command {
+            Command::Select(_) | Command::Copy(..) if self.transaction.is_none() => {
+                let defaults = Some(self.defaults()).filter(Transaction::is_repeatable);
+                self.implicit.take().or(defaults.map(|it| it.reading))
+            }
+            Command::Show(_) | Command::Set(..) | Command::Empty => self.implicit.take(),
+            _ => None,
+        };
         match self.settings.statement_timeout() {
             Some(limit) => tokio::time::timeout(limit, self.run(command))
                 .await
@@ -324,7 +339,7 @@ impl Session {
     fn reading(&self) -> Reading {
         match &self.transaction {
             Some(transaction) if transaction.holds_a_version() => transaction.reading.clone(),
-            _ => self.newest_reading(),
+            _ => (self.implicit.clone()).unwrap_or_else(|| self.newest_reading()),
         }
     }
 

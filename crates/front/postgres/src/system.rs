@@ -326,6 +326,17 @@ async fn errors(snapshot: &Snapshot) -> Result<Vec<Row>, SqlError> {
                     let error = SqlError::new(error.code, "there are too many groups to check");
                     rows.push(row(&error, Value::Null, Value::Null, "group"));
                 }
+                // Nor must one that cannot be read at this version, or seem to have none.
+                Err(error) if matches!(&*error.code, "53000" | "40001") => {
+                    let why = format!("the view cannot be checked now: {}", error.message);
+                    rows.push(row(
+                        &SqlError::new(error.code, why),
+                        Value::Null,
+                        Value::Null,
+                        "view",
+                    ));
+                    break;
+                }
                 Err(error) => return Err(error),
             }
         }

@@ -326,6 +326,10 @@ impl Factor {
         })
     }
 
+    pub fn undo_bytes(&self) -> usize {
+        self.undo.bytes()
+    }
+
     pub fn bytes(&self) -> usize {
         let pinned: usize = self.pins().map(|(_, bytes)| bytes).sum();
         self.table.bytes() + self.undo.bytes() + pinned

@@ -266,6 +266,7 @@ impl Connection {
             None => {
                 self.named.close_portals();
                 self.session.settings.commit();
+                self.session.implicit = None;
                 TransactionStatus::Idle
             }
         };

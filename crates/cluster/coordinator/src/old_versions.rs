@@ -1,0 +1,54 @@
+//! Frees the memory of old versions at the expense of those who hold them.
+//!
+//! A cell keeps undo records for a gateway that is behind or silent, and for a view that reads it and
+//! is behind. They do not count as its own view's size, since that view is not to blame. So when they
+//! help to fill a worker, gateways may hold fewer versions, and such a reader is set back.
+
+use skewproof_control::{ControlState, Deployment, Version};
+use skewproof_net::{NodeReport, Setback, ViewWork};
+
+use crate::liveness::Liveness;
+
+/// How many versions a gateway or a reader may be behind, if their undo records help to fill a worker.
+pub const MAX_HOLD_WHEN_FULL: Version = 64;
+
+/// Old versions are not the cause unless they take one part in this many of what a worker holds.
+const SHARE_DIVISOR: u64 = 10;
+
+/// Whether old versions help to fill some worker.
+pub fn fill_a_worker(liveness: &Liveness) -> bool {
+    let mut alive = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+    alive.any(|(_, heard)| filling_bytes(&heard.report, |_| true).is_some())
+}
+
+/// What `reader` is charged with, if the versions that its sources keep for it help to fill a worker.
+pub fn setback<'a>(
+    state: &ControlState,
+    liveness: &'a Liveness,
+    reader: &Deployment,
+) -> Option<(Setback, &'a str)> {
+    if !reader.view.reads_views() {
+        return None;
+    }
+    let (sources, through) = (
+        reader.view.sources(),
+        state.derived_through(reader.view.id)?,
+    );
+    let is_kept_for_it = |work: &ViewWork| {
+        sources.contains(&work.view) && work.version > through.saturating_add(MAX_HOLD_WHEN_FULL)
+    };
+    let mut alive = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+    alive.find_map(|(node, heard)| {
+        let bytes = filling_bytes(&heard.report, is_kept_for_it)?;
+        Some((Setback::Backlog(bytes), &*node.name))
+    })
+}
+
+/// What some of a full worker's views hold beyond their own rows, if that is much.
+fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) -> Option<u64> {
+    let all = (report.views.iter().map(|it| it.state_bytes)).fold(0, u64::saturating_add);
+    let is_full = report.is_short_of_memory || report.memory_limit.is_some_and(|it| all >= it);
+    let counted = report.views.iter().filter(|it| is_full && is_counted(it));
+    let beyond = counted.map(|it| it.state_bytes.saturating_sub(it.limited_bytes));
+    Some(beyond.fold(0, u64::saturating_add)).filter(|bytes| *bytes > all / SHARE_DIVISOR)
+}

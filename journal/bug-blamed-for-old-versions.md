@@ -1,0 +1,14 @@
+# A gateway's restart, or a slow reader, got a busy view suspended
+
+**How it showed.** A tester of the operator's tools restarted an idle gateway. A view that had a fixed set of keys, and half of its `memory_limit`, was suspended, and with a retention it was then lost.
+So it was on workers that were 37% full. A slow view had the same effect on the view that it read.
+
+**The cause.** Cells keep undo records for up to 256 versions for a gateway that is silent, and for up to 1,024 for a reader that is behind. Those counted as the view's own size.
+
+**The fix.** Undo records [count against no view's limit](../crates/cluster/worker/src/cells.rs). When they help to fill a worker, [those who hold them give way](../crates/cluster/coordinator/src/old_versions.rs):
+gateways may hold 64 versions, and a reader that is further behind is detached, and suspended the second time.
+
+**The tests.** [`test_old_versions.py`](../tests/test_old_versions.py).
+
+**The cost.** A worker can pass its `--memory-limit-mib` by the undo records of 64 versions. On a full worker, subscriptions of a gateway that falls further behind must start again from a newer version.
+A view's `state_bytes` can be above its `memory_limit`. No format changed.

@@ -1,0 +1,50 @@
+"""A view is not suspended for the old versions that it keeps for others. See journal/bug-blamed-for-old-versions.md."""
+
+import signal
+
+import pyarrow as pa
+import pytest
+
+from harness import ARROW, Cluster, arrow, eventually
+from test_kept_for_resuming import state
+
+KEYS = 50_000
+
+
+class Busy:
+    """The view `busy` never gains a row, but every batch changes them all."""
+
+    def __init__(self, cluster):
+        self.cluster, self.batches = cluster, 0
+        cluster.sql(
+            """CREATE STREAM s (k BIGINT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s;
+            CREATE MATERIALIZED VIEW busy AS SELECT k, count(*) AS n FROM s GROUP BY k"""
+        )
+
+    def change(self, times):
+        for _ in range(times):
+            self.cluster.produce("s", "p", self.batches * KEYS, arrow(pa.table({"k": range(KEYS)})), ARROW)
+            self.batches += 1
+            assert state(self.cluster, "busy") != "suspended"
+            self.cluster.await_rows("SELECT n FROM busy WHERE k = 0", [(self.batches,)])
+
+
+@pytest.mark.parametrize("flags, limit", [([], "20 MB"), (["--memory-limit-mib", 20], "none")], ids=["its own limit", "the workers' limit"])
+def test_a_silent_gateway_gets_no_view_suspended(tmp_path, flags, limit):
+    with Cluster(tmp_path, "--gateways", 2, "--no-restart", *flags, workers=2) as cluster:
+        busy = Busy(cluster)
+        cluster.sql(f"ALTER MATERIALIZED VIEW busy SET (memory_limit = '{limit}')")
+        busy.change(1)
+        cluster.kill("gateway-1", signal.SIGKILL)
+        busy.change(120)
+
+
+def test_a_slow_reader_is_set_back_and_not_the_view_that_it_reads(tmp_path):
+    with Cluster(tmp_path, "--memory-limit-mib", 40, workers=2) as cluster:
+        busy = Busy(cluster)
+        cluster.sql("CREATE TABLE weights (w INT PRIMARY KEY); INSERT INTO weights SELECT generate_series(1, 3000)")
+        cluster.sql("CREATE MATERIALIZED VIEW slow AS SELECT max(k * w + n) FROM busy, weights")
+        cluster.sql("ALTER MATERIALIZED VIEW busy SET (memory_limit = '20 MB')")
+        reason = lambda: cluster.sql("SELECT reason FROM skewproof.views WHERE view = 'slow'")[0][0] or ""
+        eventually(lambda: busy.change(1) or "bytes of input were waiting" in reason())
+        busy.change(1)
