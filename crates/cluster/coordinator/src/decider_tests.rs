@@ -71,9 +71,11 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 
 /// Logs a checkpoint of `view` in the leader's name.
 fn save(state: &mut ControlState, view: ViewId) {
+    let blob = (STORED.decode(&[STORED.0, 1, 2, 3, 4, 5])).expect("it is five numbers");
+    let grid = state.layout.views[&view].serving().expect("it is built");
     let saved = ViewCheckpoint {
-        plan: Arc::default(),
-        manifests: Vec::new(),
+        plan: grid.plan.clone(),
+        manifests: vec![blob; grid.cells.len()],
         bytes: 0,
     };
     let cut = state.cuts.back().expect("there is a version");
@@ -81,7 +83,7 @@ fn save(state: &mut ControlState, view: ViewId) {
         version: cut.version,
         time_micros: cut.time_micros,
         positions: cut.positions.clone(),
-        partitions: Vec::new(),
+        partitions: vec![blob],
         records: BTreeMap::new(),
         views: [(view, Arc::new(saved))].into(),
     };
@@ -140,7 +142,7 @@ fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, Strin
         if let Some(entry) = decider.decide(decider.liveness.now.as_micros() as i64, true) {
             append(&mut state, entry);
         }
-        if state.head() >= 100 && state.checkpoints.all().is_empty() {
+        if state.layout.views[&stuck].serving().is_some() && state.checkpoints.all().is_empty() {
             save(&mut state, stuck);
         }
         detachments.extend(state.lagging.get(&stuck).and_then(|lag| lag.detached_at));
