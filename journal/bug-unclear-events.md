@@ -10,6 +10,7 @@
 | An array of several dimensions | An array of nulls | Rejected |
 | -26588.24, whose base 64 is `"1234"`, without a schema, in a `NUMERIC` column | 1234 | Rejected, unless the column's last clear string was in digits |
 | 1234, written in digits, without a schema, in a `DECIMAL(10, 0)` column | -2658824 | Read as digits, if the column's last clear string was |
+| A JSON document or a decimal, in a flattened event without a schema | A JSON string, or another number | Read as in any event of Debezium's, if `__deleted` or `__op` marks it as one. A decimal that could be digits is rejected until the column has had a clear one. |
 | The plain key `"a"`, with its quotes | The key `a` | Rejected, if at least as many keys have been plain as in quotes |
 
 **The tests.** [`test_misread_input.py`](../tests/test_misread_input.py).
@@ -30,4 +31,5 @@ For each of these, another source gives the very same topic, and is far more com
 | A large unchanged array, in a flattened event | An update to NULL. The event does not say whether the source sends whole rows, so there would be no remedy for the reject. | Give the source `REPLICA IDENTITY FULL`. |
 | A large unchanged array, in a row whose key is updated | A deletion, and the insertion of another row with NULL | The same |
 | A `DECIMAL` in digits that could be base 64, before any clear one | Debezium's default, which is base 64 | Send schemas. |
+| A document or a decimal, in a flattened event that has neither a schema nor a mark | A plain row with a string | Send schemas. |
 | A plain key in quotes, before as many without them | Keys in JSON | Write keys as JSON. |

@@ -14,6 +14,7 @@ UNCLEAR = {
     "not a number": ("NUMERIC", "", [misread.put(None)], [("NaN",)]),
     "the first decimal as a string": ("DECIMAL(10, 0)", "", [misread.put("1234")], [("1234",)]),
     "an unchanged array in a flattened update": ("JSONB", "", [{"id": 1, "v": [0.5]}, {"id": 1, "v": None}], [("[0.5]",)]),
+    "a document in a flattened event without a mark": ("JSONB", "", [{"id": 1, "v": '{"a": 1}'}], [('{"a": 1}',)]),
     "an unchanged array whose key is updated": (
         "JSONB",
         "",
@@ -21,19 +22,24 @@ UNCLEAR = {
         [("[0.5]",)],
     ),
 }
-FLATTENED = "an unchanged array in a flattened update"
 
 
 @known_issue("nothing in the topic tells these events from sound ones")
 @pytest.mark.parametrize("case", UNCLEAR)
 def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
-    misread.check_captured(cluster, kafka, *UNCLEAR[case], form="upsert" if case == FLATTENED else "debezium")
+    misread.check_captured(cluster, kafka, *UNCLEAR[case], form="upsert" if "flattened" in case else "debezium")
 
 
 @known_issue("nothing has shown yet that the topic's keys are not JSON")
 def test_a_first_key_keeps_its_quotes(cluster, kafka):
     keys, rejected = misread.follow_bare_keys(cluster, kafka, [('"a"', "{}")])
     assert rejected or keys == [('"a"',)]
+
+
+@known_issue("unless the source sends whole rows, an update does not say what the table's key was")
+def test_an_update_of_another_key_than_the_sources_leaves_no_old_row(cluster, kafka):
+    ids, is_rejected = misread.follow_another_key(cluster, kafka, "id", [misread.change("u", None, (2, 8))])
+    assert is_rejected or ids == [0, 8]
 
 
 @known_issue("a topic has no order between its partitions")

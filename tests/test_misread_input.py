@@ -116,6 +116,52 @@ def test_a_null_is_rejected_only_where_it_may_stand_for_an_unchanged_array(clust
     cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%REPLICA IDENTITY FULL'", [(6,)])
 
 
+def change(op, before, after=None):
+    return {"op": op, "before": before and dict(zip(("n", "id"), before)), "after": after and dict(zip(("n", "id"), after))}
+
+
+# The source's key is n, and it starts with the rows (1, 0) and (2, 7). Each case has the table's key, the events of the
+# second row, the values of id that the source ends with, and whether the last event cannot be applied.
+OTHER_KEYS = {
+    "an update of the key": ("id", [change("u", (2, 7), (2, 8))], [0, 8], True),
+    "a deletion with a zero": ("id", [change("d", (2, 0))], [0], True),
+    "a deletion with a default": ("id", [change("d", (2, 5))], [0], True),
+    "a deletion from a wider key": ("id, n", [change("d", (2, 0))], [0], True),
+    "a whole deletion": ("id", [change("u", None, (2, 7)), change("d", (2, 7))], [0], False),
+    "a whole deletion from a wider key": ("id, n", [change("c", None, (3, 0)), change("d", (3, 0))], [0, 7], False),
+    "a whole deletion with a zero": ("id", [change("u", (2, 7), (2, 7)), change("d", (1, 0))], [7], False),
+}
+
+
+def follow_another_key(cluster, kafka, key, events):
+    """The table's values of id, and whether the last event is rejected."""
+    topic, events = Topic(kafka, partitions=1), [change("r", None, (1, 0)), change("r", None, (2, 7)), *events]
+    for event in events:
+        topic.write([json.dumps(event)], key=lambda _: json.dumps({"n": (event["after"] or event["before"])["n"]}))
+    topic.write(["the end"])
+    table = new_table(cluster, f"(n INT, id INT, PRIMARY KEY ({key})) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(events) + 1,)])
+    cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
+    rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
+    return [id for (id,) in cluster.sql(f"SELECT id FROM {table} ORDER BY 1")], bool(rejected)
+
+
+@pytest.mark.parametrize("case", OTHER_KEYS)
+def test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_event(cluster, kafka, case):
+    key, events, ids, is_rejected = OTHER_KEYS[case]
+    assert follow_another_key(cluster, kafka, key, events) == ([0, 7] if is_rejected else ids, is_rejected)
+
+
+def test_flattened_events_without_schemas_are_read_as_debeziums(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    table = new_table(cluster, f"(id INT PRIMARY KEY, j JSONB, d DECIMAL(10, 2)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    decimals = ["1234", "AJY=", "1234", "1.25", "1234"]
+    topic.write([json.dumps({"id": id, "j": '{"a": 1}', "d": d, "__deleted": "false"}) for id, d in enumerate(decimals)])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(4,)])
+    assert cluster.sql(f"SELECT j->>'a', d::text FROM {table} ORDER BY id") == [("1", d) for d in ("1.50", "-26588.24", "1.25", "1234.00")]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(0,)])
+
+
 def follow_bare_keys(cluster, kafka, messages):
     """The table's keys, and the offsets that are rejected."""
     topic = Topic(kafka, partitions=1)

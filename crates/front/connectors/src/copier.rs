@@ -306,7 +306,7 @@ impl Copier {
         })
     }
 
-    /// Rejects each gathered change that may have left out an array of its row, or whose doubtful
+    /// Rejects each gathered change that may have left out a part of its row, or whose doubtful
     /// version would lose to that row. Returns false if the row may be one which another gateway has just
     /// copied from the same messages.
     fn compare_with_rows(&self, topic: Description, partitions: &mut Partitions) -> Result<bool> {

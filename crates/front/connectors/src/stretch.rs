@@ -45,6 +45,8 @@ pub struct Message {
     pub has_doubtful_version: bool,
     /// The columns whose null may stand for an array that its row holds.
     pub unclear_nulls: Vec<usize>,
+    /// Whether it is a deletion whose key may be made up.
+    pub has_doubtful_key: bool,
     /// What [`crate::changes::LsnOrder`] gave it.
     lsn_version: Option<u64>,
 }
@@ -66,6 +68,7 @@ impl Message {
             original: None,
             has_doubtful_version: false,
             unclear_nulls: Vec::new(),
+            has_doubtful_key: false,
             lsn_version: None,
         }
     }
@@ -83,6 +86,7 @@ impl Message {
                 has_doubtful_version: change.has_doubtful_version,
                 lsn_version: change.lsn_version,
                 unclear_nulls: change.unclear_nulls,
+                has_doubtful_key: change.has_doubtful_key,
                 ..Self::new(place, millis, Some(&change.json))
             },
             Err(why) => Self {
@@ -249,6 +253,7 @@ impl Stretch {
             original: None,
             has_doubtful_version: false,
             unclear_nulls: Vec::new(),
+            has_doubtful_key: false,
             lsn_version: None,
         });
         Ok(())

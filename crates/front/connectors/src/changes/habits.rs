@@ -2,7 +2,7 @@
 //!
 //! Nothing of it is saved. A copier learns it again from the messages that it reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::IgnoredAny;
 use skewproof_query::Type;
@@ -12,8 +12,12 @@ use super::logical::{self, Logical};
 /// How one topic is written.
 #[derive(Default)]
 pub struct Habits {
-    /// The columns whose last clear string was a number in digits, and not in base 64.
-    in_digits: BTreeSet<usize>,
+    /// Whether the last value was an event that Debezium has flattened.
+    pub is_flattened: bool,
+    /// Whether the last update came with its old row, as it does under `REPLICA IDENTITY FULL`.
+    pub has_whole_rows: bool,
+    /// For each column, whether its last clear string was a number in digits, and not in base 64.
+    in_digits: BTreeMap<usize, bool>,
     /// The columns whose last value was a JSON document, and not an array of the source's.
     documents: BTreeSet<usize>,
     /// How many keys have been plain text that is not JSON, and how many have been JSON strings.
@@ -38,10 +42,14 @@ impl Habits {
     pub fn assume(&mut self, column: usize, ty: Type, json: &str) -> Option<Logical> {
         if ty.is_number() && json.starts_with('"') {
             match (logical::is_quoted_number(json), logical::is_base_64(json)) {
-                (true, false) => drop(self.in_digits.insert(column)),
-                (false, true) => drop(self.in_digits.remove(&column)),
-                (true, true) if self.in_digits.contains(&column) => return None,
-                _ => {}
+                (false, false) => {}
+                (true, true) => match self.in_digits.get(&column) {
+                    Some(true) => return None,
+                    // Flattened events are as often in digits, since they are written for any reader.
+                    None if self.is_flattened => return Some(Logical::UnclearDecimal),
+                    _ => {}
+                },
+                (is_digits, _) => drop(self.in_digits.insert(column, is_digits)),
             }
         }
         let assumed = logical::assumed(ty, json);

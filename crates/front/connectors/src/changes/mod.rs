@@ -10,6 +10,7 @@
 //! becomes one flat JSON object of the table's columns, which is then decoded like a stream's record.
 
 mod habits;
+mod keys;
 mod logical;
 mod lsn;
 #[cfg(test)]
@@ -83,6 +84,8 @@ pub struct Change {
     pub has_doubtful_version: bool,
     /// The columns whose null may stand for an array that its row holds: see [`crate::unchanged`].
     pub unclear_nulls: Vec<usize>,
+    /// Whether it is a deletion whose key may be made up: see [`crate::unchanged`].
+    pub has_doubtful_key: bool,
     /// The version that it was given, if the table's version column is an LSN.
     pub lsn_version: Option<u64>,
 }
@@ -94,6 +97,7 @@ struct Record<'a> {
     is_flattened_deletion: bool,
     /// The columns that are null, and may be arrays in the source.
     null_arrays: Vec<usize>,
+    has_doubtful_key: bool,
     habits: &'a mut Habits,
 }
 
@@ -158,13 +162,19 @@ impl Changes {
                     Some(format) => format == ChangeFormat::Debezium,
                     None => is_change_event(&fields),
                 };
-                self.kinds.insert(is_debezium);
+                record.habits.is_flattened = !is_debezium && is_flattened(&fields);
+                self.kinds.insert(is_debezium || record.habits.is_flattened);
                 let is_deletion = match is_debezium {
                     true => record.fill_from_event(&fields, types)?,
                     false => record.fill_from_upsert(&fields, types)?,
                 };
+                is_debezium |= record.habits.is_flattened;
                 let is_repeated = is_deletion && (is_debezium || table.version.is_some());
                 *deleted_key = key.filter(|_| is_repeated).map(Vec::from);
+                let may_be_made_up = is_deletion && is_debezium && !record.habits.has_whole_rows;
+                if let Some(key) = key.filter(|_| may_be_made_up) {
+                    record.has_doubtful_key = keys::check_deletion(table, &record, key)?;
+                }
                 is_deletion
             }
             // Debezium's tombstone only repeats the deletion before it, unless compaction has removed that.
@@ -191,30 +201,9 @@ impl Changes {
         if let Some(key) = key.filter(|_| table.key.iter().any(|&at| record.values[at].is_none())) {
             record.fill_from_key(table, key, &mut self.key_schemas, is_debezium)?;
         }
-        if is_deletion {
-            let ignored = (0..table.columns.len()).filter(|&at| !table.is_needed_to_delete(at));
-            ignored.for_each(|at| record.values[at] = None);
-            record.values[table.deleted_column()] = Some("true".into());
-        }
-        if let Some(lsn) = lsn_column.and_then(|at| record.values[at].as_mut()) {
-            let version = order.version(lsn)?;
-            *lsn = version.to_string().into();
-            let json = record.to_json()?;
-            order.advance(version);
-            return Ok(Some(Change {
-                json,
-                has_doubtful_version: order.is_doubtful(version),
-                lsn_version: Some(version),
-                unclear_nulls: record.null_arrays,
-            }));
-        }
-        let is_captured = is_deletion && (is_debezium || record.is_flattened_deletion);
-        Ok(Some(Change {
-            json: record.to_json()?,
-            has_doubtful_version: is_captured && table.version.is_some(),
-            lsn_version: None,
-            unclear_nulls: record.null_arrays,
-        }))
+        record
+            .finish(table, order, is_deletion, is_debezium)
+            .map(Some)
     }
 }
 
@@ -225,6 +214,7 @@ impl<'a> Record<'a> {
             values: vec![None; stream.columns.len()],
             is_flattened_deletion: false,
             null_arrays: Vec::new(),
+            has_doubtful_key: false,
             habits,
         }
     }
@@ -258,8 +248,15 @@ impl<'a> Record<'a> {
         }
         // Only an update leaves values out, and none if the source sends whole rows.
         let is_update = event.get("op").is_some_and(|op| op.get() == "\"u\"");
-        if !self.null_arrays.is_empty() && (!is_update || part("before").is_some()) {
+        let before = is_update.then(|| part("before")).flatten();
+        if is_update {
+            self.habits.has_whole_rows = before.is_some();
+        }
+        if !is_update || before.is_some() {
             self.null_arrays.clear();
+        }
+        if let (Some(table), Some(before)) = (&self.stream.table, &before) {
+            keys::check_update(table, before, &part("after").unwrap_or_default())?;
         }
         let mut columns = self.stream.columns.iter();
         if columns.any(|column| column.name.starts_with(SOURCE_PREFIX)) {
@@ -280,7 +277,10 @@ impl<'a> Record<'a> {
         self.is_flattened_deletion = flag.is_some_and(|it| it.get().trim_matches('"') == "true");
         let is_deletion =
             self.is_flattened_deletion || row.get(DELETED).is_some_and(|it| it.get() == "true");
-        self.fill(row, types, false, needed(self.stream, is_deletion))?;
+        let is_debezium = self.habits.is_flattened;
+        self.fill(row, types, is_debezium, needed(self.stream, is_deletion))?;
+        // It does not say whether the source sends whole rows, so a reject would have no remedy.
+        self.null_arrays.clear();
         Ok(is_deletion)
     }
 
@@ -376,6 +376,45 @@ impl<'a> Record<'a> {
         Ok(())
     }
 
+    /// Gives it its version, and keeps only what a deletion needs.
+    fn finish(
+        mut self,
+        table: &Table,
+        order: &mut LsnOrder,
+        is_deletion: bool,
+        is_debezium: bool,
+    ) -> Result<Change, String> {
+        if is_deletion {
+            let ignored = (0..table.columns.len()).filter(|&at| !table.is_needed_to_delete(at));
+            ignored.for_each(|at| self.values[at] = None);
+            self.values[table.deleted_column()] = Some("true".into());
+        }
+        let mut lsn_version = None;
+        if let Some(lsn) = (self.stream.lsn_version()).and_then(|at| self.values[at].as_mut()) {
+            let version = order.version(lsn)?;
+            (*lsn, lsn_version) = (version.to_string().into(), Some(version));
+        }
+        let json = self.to_json()?;
+        let has_doubtful_version = match lsn_version {
+            Some(version) => {
+                order.advance(version);
+                order.is_doubtful(version)
+            }
+            None => {
+                is_deletion
+                    && (is_debezium || self.is_flattened_deletion)
+                    && table.version.is_some()
+            }
+        };
+        Ok(Change {
+            json,
+            has_doubtful_version,
+            unclear_nulls: self.null_arrays,
+            has_doubtful_key: self.has_doubtful_key,
+            lsn_version,
+        })
+    }
+
     fn to_json(&self) -> Result<Vec<u8>, String> {
         let mut fields = Vec::new();
         for (column, value) in self.stream.columns.iter().zip(&self.values) {
@@ -456,6 +495,12 @@ fn is_unclear_key(key: &[u8], table: &Table) -> bool {
             name.eq_ignore_ascii_case(&column.name) && is_unclear(column.ty, json.get())
         })
     })
+}
+
+/// Whether a row has a field that Debezium's flattening adds, which is always a string.
+fn is_flattened(row: &Object) -> bool {
+    let has = |name| row.get(name).is_some_and(|it| it.get().starts_with('"'));
+    has(FLATTENED_DELETION) || has("__op")
 }
 
 fn is_change_event(fields: &Object) -> bool {

@@ -1,0 +1,21 @@
+# A table with another key than its source's kept old rows, and deleted a wrong one
+
+**How it showed.** A tester who acted as a user keyed a table by a unique column, and not by the source's primary key. An update of that column left the old row beside the new one.
+A deletion removed the row whose key was 0, and left its own. Nothing was rejected.
+
+**The cause.** Debezium turns an update into a deletion and an insertion only if the message's key changes. And unless the source has `REPLICA IDENTITY FULL`, it [makes up](bug-made-up-version.md) a deleted row's other columns.
+
+**The fix.** [These events are rejected](../crates/front/connectors/src/changes/keys.rs), with the remedy. A message is one record, so an update cannot also delete.
+
+- An update whose `before` has another value of the table's key than its `after`.
+- A deletion that takes a column of the table's key from outside the message's key, if it finds no row, or if that column is a zero and could name another row. It is trusted if the last update came with its old row.
+
+**The test.** `test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
+
+**The cost.** Until a copier has met an update with its old row, a fetch with such a deletion waits for the one before it and reads its rows. A repeated deletion is then rejected, and so is a true one of the key 0. No format changes.
+
+## What remains
+
+An update without `before` does not say what the table's key was, so one that changes it still leaves the old row. Rejecting every such update would stop the many tables whose key never changes,
+and rejecting those that find no row would lose the rows of a compacted topic. [`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
+A made-up key that is the column's default, and not a zero, also still deletes the row that has that very key. Give the table its source's primary key.
