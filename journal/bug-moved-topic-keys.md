@@ -21,4 +21,4 @@ and the first 8,192 events of each partition whenever a copier starts, as it doe
 
 A topic has no order between its partitions. If a key's old partition is copied later than its new one, the older change is applied last. It wins in a table without a version column, and in one that is versioned by LSN if its version was raised far enough.
 Nothing in a row says which partition it came from, and timestamps are the producer's own, so the change looks like any other. A change can also lose unnoticed after those first 8,192 events, to a version that was unknown when the copier started.
-[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows the first, and is expected to fail. Add partitions only while Debezium is stopped and the table has caught up.
+[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows both, and is expected to fail. Add partitions only while Debezium is stopped and the table has caught up.

@@ -18,4 +18,4 @@ A deletion removed the row whose key was 0, and left its own. Nothing was reject
 
 An update without `before` does not say what the table's key was, so one that changes it still leaves the old row. Rejecting every such update would stop the many tables whose key never changes,
 and rejecting those that find no row would lose the rows of a compacted topic. [`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
-A made-up key that is the column's default, and not a zero, also still deletes the row that has that very key. Give the table its source's primary key.
+A made-up key that is the column's default, and not a zero, also still deletes the row that has that very key, as another test there shows. Give the table its source's primary key.

@@ -1,4 +1,4 @@
-"""Topics that do not say what their source holds. See journal/bug-unclear-events.md and bug-lsn-order.md."""
+"""Topics that do not say what their source holds. See journal/bug-unclear-events.md, bug-other-key.md and bug-moved-topic-keys.md."""
 
 import pytest
 
@@ -52,3 +52,21 @@ def test_an_older_change_that_is_copied_late_does_not_undo_one_in_another_partit
     topic.write([event("r", key, 0, 1000) for key in range(500)])
     cluster.await_rows(f"SELECT count(*) FROM {table}", [(500,)])
     assert cluster.sql(f"SELECT v FROM {table} WHERE id = 499") == [(1,)] or cluster.sql(f"SELECT 1 FROM {table}_rejected")
+
+
+@known_issue("a copier compares only its first events with versions that it does not know of")
+def test_a_key_that_moves_long_after_the_copier_started_loses_no_change(cluster, kafka):
+    topic = Topic(kafka, partitions=2)
+    table = misread.new_table(cluster, columns(kafka, topic))
+    topic.write([event("r", -1, value, 1000) for value in range(8200)], partition=1)
+    topic.write([event("r", key, 0, 20_000) for key in range(500)])
+    cluster.await_rows(f"SELECT count(*), max(v) FROM {table}", [(501, 8199)])
+    topic.write([event("u", 499, 1, 20_100), event("c", -2, 0, 20_101)], partition=1)
+    cluster.await_rows(f"SELECT min(id) FROM {table}", [(-2,)])
+    assert cluster.sql(f"SELECT v FROM {table} WHERE id = 499") == [(1,)] or cluster.sql(f"SELECT 1 FROM {table}_rejected")
+
+
+@known_issue("a key that Debezium makes up from a default looks like a true one")
+def test_a_deletion_with_a_default_for_its_key_deletes_no_other_row(cluster, kafka):
+    ids, is_rejected = misread.follow_another_key(cluster, kafka, "id", [misread.change("c", None, (3, 5)), misread.change("d", (2, 5))])
+    assert is_rejected or ids == [0, 5]
