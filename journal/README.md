@@ -135,7 +135,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
-- [Second copies are made again where they do not fit](bug-copies-that-do-not-fit.md)
+- [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
 - [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
 - [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)

@@ -255,7 +255,7 @@ pub fn backfill(
     Some(Change::StartBuild {
         view,
         plan: Some(Arc::new(plan)),
-        twins: twins::for_build(loads, old, &workers),
+        twins: twins::for_build(loads, view, old, &workers),
         workers,
         sources,
         purpose: Purpose::Backfill,
@@ -334,7 +334,7 @@ pub fn migrate(
     let workers = Vec::from_iter((0..places.len()).map(worker));
     Some(Change::StartBuild {
         view,
-        twins: twins::for_build(loads, Some(old), &workers),
+        twins: twins::for_build(loads, view, Some(old), &workers),
         workers,
         sources: sources.map(HistorySource::Cell).collect(),
         plan: Some(Arc::new(plan)),
@@ -364,7 +364,8 @@ pub fn even_out(loads: &mut CellCounts, view: ViewId, grid: &Grid) -> Option<Cha
             }
         }
     }
-    let twins = twins::even_out(loads, grid, &places, moves_left);
+    let budget = loads.space.for_more_copies(view);
+    let twins = twins::even_out(loads, budget, grid, &places, moves_left);
     let workers = changed(grid, places);
     let is_new_twin = |index: &usize| matches!(twins.get(index), Some(Some(_)));
     let sources = (0..workers.len()).filter(|at| workers[*at].is_some() || is_new_twin(at));

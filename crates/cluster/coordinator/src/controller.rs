@@ -105,8 +105,12 @@ impl ViewController {
     /// The changes that take the view on from the state that it is in.
     pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
         let changes = self.step(review, deployment);
-        if (changes.iter()).any(|it| matches!(it, Change::StartBuild { .. })) {
-            self.placed_among = review.workers;
+        for change in &changes {
+            if let Change::StartBuild { workers, twins, .. } = change {
+                self.placed_among = review.workers;
+                let new = workers.iter().chain(twins.values()).flatten().copied();
+                review.loads.space.reserve(self.view, workers.len(), new);
+            }
         }
         changes
     }

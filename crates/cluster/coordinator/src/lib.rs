@@ -39,6 +39,7 @@ mod reshape_delay;
 mod room;
 mod shortage;
 mod snapshots;
+mod space;
 mod starvation;
 mod store_access;
 mod stored;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skewproof_control::{Grid, Layout, WorkerId};
 use skewproof_query::Replicas;
 
+use crate::space::Space;
 use crate::suspects::Suspects;
 
 /// The workers that may be given cells, and how many each is serving or building.
@@ -18,6 +19,8 @@ pub struct CellCounts {
     pub replicas: Replicas,
     /// The workers that this view has lately left behind. They get none of its cells.
     avoided: BTreeSet<WorkerId>,
+    /// The memory that is left for second copies.
+    pub space: Space,
 }
 
 impl CellCounts {
@@ -64,6 +67,7 @@ impl CellCounts {
             machines,
             replicas: Replicas::One,
             avoided: BTreeSet::new(),
+            space: Space::default(),
         }
     }
 

@@ -15,7 +15,7 @@ use skewproof_query::Replicas;
 use crate::liveness::Liveness;
 
 /// The part of a worker's memory limit that may be planned for.
-const USABLE: f64 = 0.95;
+pub const USABLE: f64 = 0.95;
 /// A view is not worth a whole build if its lost cells take less than this part of a limit.
 const WORTH_SPREADING: f64 = 0.02;
 const SPREADING: &str = "it is being spread over fewer workers, since one has broken links";

@@ -13,6 +13,7 @@ use crate::liveness::Liveness;
 use crate::overflows::Remedy;
 use crate::placement::CellCounts;
 use crate::room::Room;
+use crate::space::Space;
 use crate::suspects::Suspects;
 
 #[derive(Default)]
@@ -56,7 +57,8 @@ impl Views {
     ) -> Vec<Change> {
         let suspects = Suspects::new(&state.layout, liveness);
         let needed = Room::new(state, liveness).drains_that_must_wait();
-        let loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
+        let mut loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
+        loads.space = Space::new(&state.layout, liveness);
         let mut review = Review {
             workers: loads.workers(),
             loads,
