@@ -13,15 +13,13 @@ becomes ready again even if a load balancer sends it nothing.
 **The test.** [`test_kafka_silent_broker.py`](../tests/test_kafka_silent_broker.py) drops one broker's answers, first while it is needed and then while it is not.
 
 **The cost.** A broker that is so overloaded that it answers nothing within a second, for two seconds on end and while the others do, now stands aside for a while.
-A gateway that is not ready for this reason may still serve reads, and writes to other partitions. A listener that expects TLS logs each try as a failed handshake.
+A gateway that is not ready for this reason may still serve reads, and writes to other partitions.
 
 **What remains.** Nothing is tried until one of the node's appends, or requests for a partition's end, has been slow. A broker that answers
 this one request and no other passes for sound.
 
-Two stalls last until the link is mended. Neither loses a record.
+One stall lasts until the link is mended. It loses no record.
 
-- **A broker that hangs up on nodes that use TLS.** Kafka's own TLS listeners send an alert in answer to the plain request, but a sound proxy that ends TLS may just hang up, and must not be accused.
-  Telling the two apart needs a real handshake.
 - **A silent broker while another is down,** which [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows. If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
   only the lead, which needs the reordering of replicas that [was rejected](bug-partial-links.md#a-broker) as a risk to records. Start the broker that is down.
 
@@ -34,3 +32,12 @@ Two stalls last until the link is mended. Neither loses a record.
 **The fix.** A node insists on one byte, unless its `security.protocol` names TLS. The test is in [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py).
 
 **The cost.** A broker that drops a node's new connections for being over `max.connections.per.ip` is now treated like one that refuses them.
+
+## A broker that hangs up on nodes that use TLS
+
+**The cause.** A sound proxy that ends TLS may hang up on the plain request, and must not be accused. So no broker that hung up was.
+
+**The fix.** Such a node now [shakes hands](../crates/front/security/src/probe.rs) and sends its request inside. It does not check the broker's certificate for this, since it sends no secret and reads nothing but the fact of an answer.
+A listener that refuses the handshake with a reason counts as answering. The tests are unit tests there and in [`complaints.rs`](../crates/storage/log/src/kafka/complaints.rs), since the usual build lacks TLS to Kafka.
+
+**The cost.** Each try is a full handshake, which gets a second of its own. The try has no certificate to show, so a listener that asks for one passes once it has asked, whatever is behind it.

@@ -139,7 +139,7 @@ pub(crate) fn read_roots(path: &Path) -> Result<RootCertStore> {
     deprecated,
     reason = "ring has no post-quantum key exchange, but it is small and quick to build"
 )]
-fn provider(groups: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvider> {
+pub(crate) fn provider(groups: &[&'static dyn SupportedKxGroup]) -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         kx_groups: groups.to_vec(),
         ..ring::default_provider()

@@ -21,6 +21,7 @@ use rdkafka::{
     admin::{AdminOptions, ResourceSpecifier},
     metadata::Metadata,
 };
+use skewproof_security::answers_over_tls;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -119,18 +120,23 @@ impl Complaints {
     }
 }
 
-/// A sound broker says something. But one that expects TLS may just hang up on this request.
+/// A sound broker says something.
 async fn answers((host, port): &(String, u16), expects_tls: bool) -> bool {
     let connecting = TcpStream::connect((host.as_str(), *port));
     let Ok(Ok(mut connection)) = timeout(CONNECT_TIMEOUT, connecting).await else {
         return false;
     };
+    if expects_tls {
+        // The request follows the handshake's last message, and must not wait for its acknowledgement.
+        let _ = connection.set_nodelay(true);
+        return answers_over_tls(host, connection, &PROBE, ANSWER_TIMEOUT).await;
+    }
     let asking = async {
         connection.write_all(&PROBE).await?;
         connection.read_u8().await
     };
     let outcome = timeout(ANSWER_TIMEOUT, asking).await;
-    outcome.is_ok_and(|byte| byte.is_ok() || expects_tls)
+    outcome.is_ok_and(|byte| byte.is_ok())
 }
 
 async fn complain(admin: &Admin, hearer: i32, accused: i32) {
@@ -143,4 +149,19 @@ async fn complain(admin: &Admin, hearer: i32, accused: i32) {
     let options = AdminOptions::new().request_timeout(Some(COMPLAINT_TIMEOUT));
     // If this fails, the next review sends it again.
     let _ = admin.client().describe_configs(&resources, &options).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_broker_that_hangs_up_on_tls_gives_no_answer() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = ("127.0.0.1".into(), listener.local_addr().unwrap().port());
+        tokio::spawn(async move { drop(listener.accept().await) });
+        assert!(!answers(&address, true).await);
+    }
 }
