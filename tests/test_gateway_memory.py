@@ -249,3 +249,13 @@ def test_subscriptions_share_a_limit_and_give_way_to_a_third_user(tmp_path):
         patiently(lambda: cluster.sql("INSERT INTO hits VALUES (-1, -1)"))
         for subscriber in [third, *bobs]:
             eventually(lambda: subscriber.rows_from(0)[0][0] == values + 1)
+
+
+@pytest.mark.timeout(LONGEST_SECONDS)
+def test_idle_connections_do_not_keep_the_room_of_their_last_large_statements(tmp_path):
+    sql = b"SELECT length('%s')" % (b"x" * 10_000_000)
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        for _ in range(90):
+            connection = stack.enter_context(contextlib.closing(cluster.connect())).pgconn
+            connection.nonblocking = 0
+            assert connection.exec_params(sql, []).status == pq.ExecStatus.TUPLES_OK

@@ -18,6 +18,8 @@ def loads(cluster):
     "query",
     [
         "SELECT * FROM busiest LIMIT 1",
+        "SELECT * FROM busiest LEFT JOIN loads USING (job) LIMIT 1",
+        "SELECT * FROM busiest UNION ALL SELECT * FROM loads LIMIT 1",
         "WITH s AS (SELECT * FROM loads ORDER BY cpu DESC LIMIT 3) SELECT * FROM s LIMIT 1",
         f"SELECT * FROM (SELECT cpu FROM {SORTED} WHERE job = 1) t LIMIT 1",
         f"SELECT DISTINCT ON (job) * FROM {SORTED}",

@@ -105,3 +105,17 @@ def test_rows_that_only_a_shared_view_holds_cost_an_owner_no_view(tmp_path):
         cluster.produce("s", "p", 0, arrow(pa.table({"team": [99] * 400_000, "k": range(400_000)})), ARROW)
         eventually(lambda: views() == {("live", False)})
         cluster.await_rows("SELECT * FROM tiny, of_0", [(400_001, 7, 1)])
+
+
+def test_a_replacement_that_passes_the_quota_leaves_the_old_view(tmp_path):
+    """See journal/bug-replacement-beyond-quota.md."""
+    credentials = Credentials(tmp_path / "credentials")
+    credentials.add_user("ann", "--create-views", "--max-view-memory-mib", "4")
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=2) as cluster, cluster.connect(user="ann") as ann:
+        cluster.sql("CREATE STREAM s (k BIGINT)")
+        for first in range(0, 6_000_000, 500_000):
+            cluster.produce("s", "p", first, arrow(pa.table({"k": range(first, first + 500_000)})), ARROW)
+        ann.execute("CREATE MATERIALIZED VIEW v AS SELECT k % 2 AS k, count(*) FROM s GROUP BY 1")
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="not replaced"):
+            ann.execute("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k, count(*) FROM s GROUP BY 1")
+        cluster.await_rows("SELECT count(*) FROM v", [(2,)])

@@ -361,12 +361,16 @@ fn is_limited(state: &ControlState, view: &Deployment) -> bool {
 /// the shared view goes. Its views are then built apart, and charged only for the rows that they select.
 fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
     let provider = |view| state.provider(view).map(|it| it.view.id);
+    // A replacement is charged in place of the view that it replaces.
+    let replacements = state.catalog.replacements().iter();
+    let replaced = BTreeSet::from_iter(replacements.flat_map(|it| &it.views).map(|(old, _)| *old));
+    let views = || state.catalog.views().chain(state.catalog.pending_views());
     let mut readers = BTreeMap::<_, u64>::new();
-    for view in state.catalog.views() {
+    for view in views() {
         *readers.entry(provider(view.id)).or_default() += 1;
     }
     let mut users = BTreeMap::<_, BTreeMap<ViewId, u64>>::new();
-    for view in state.catalog.views() {
+    for view in views().filter(|it| !replaced.contains(&it.id)) {
         if let (Some(owner), Some(deployment)) = (state.owners.of(view.id), state.provider(view.id))
             && let Some(bytes) = sizes.get(&deployment.view.id)
         {

@@ -27,6 +27,7 @@ use crate::parameter::Parameter;
 use crate::session::{Outcome, Session};
 use crate::{ResultSet, tree_size};
 
+const LARGE_STATEMENT_BYTES: usize = 1 << 20;
 const STATEMENT_LIMIT: usize = 10_000;
 const PORTAL_LIMIT: usize = 100;
 /// The most SQL in a connection's named statements, and again in its named portals. A syntax tree
@@ -58,6 +59,9 @@ struct Prepared {
     repeated: Vec<usize>,
     /// Those of the parameters whose types we chose, and that are used at most once.
     inferred: Vec<usize>,
+    /// Whether it is large, has no parameters, and has been bound. If it has no name either, it ends
+    /// with its transaction, or a pool's idle connections would each keep their last one's room.
+    is_spent: bool,
     expected: ExpectedColumns,
 }
 
@@ -89,6 +93,9 @@ enum Progress {
 impl Named {
     pub fn close_portals(&mut self) {
         self.portals.clear();
+        if self.statements.get("").is_some_and(|it| it.is_spent) {
+            self.deallocate(Some(""));
+        }
     }
 
     pub fn deallocate(&mut self, name: Option<&str>) {
@@ -306,6 +313,7 @@ impl Connection {
             uses,
             memory: Arc::new(self.room_to_keep(kept_bytes).await?),
             inferred: Vec::new(),
+            is_spent: false,
             expected: ExpectedColumns::default(),
         };
         admit(
@@ -351,6 +359,7 @@ impl Connection {
         let own_bytes = bind.portal.len() + arguments.map(|value| value.len()).sum::<usize>();
         let kept_bytes = ENTRY_BYTES + own_bytes + given * size_of::<Parameter>();
         let expected = prepared.expected.clone();
+        prepared.is_spent = given == 0 && prepared.sql_bytes > LARGE_STATEMENT_BYTES;
         let portal = Portal {
             sql_bytes: prepared.sql_bytes + own_bytes,
             statement_memory: Some(prepared.memory.clone()),

@@ -48,31 +48,31 @@ fn relies(query: &ast::Query) -> bool {
         return true;
     }
     let terms = syntax::order_by(&query).map_or(0, <[_]>::len);
-    let Some(select) = query.body.as_select().filter(|it| reads_in_order(it)) else {
-        return false;
-    };
-    !tree::is_grouped(&query)
-        && match &select.distinct {
+    keeps_an_order(&query.body)
+        && !tree::is_grouped(&query)
+        && match query.body.as_select().and_then(|it| it.distinct.as_ref()) {
             Some(Distinct::On(keys)) => terms <= keys.len(),
             _ => terms == 0 && syntax::is_limited(&query),
         }
 }
 
-/// Whether `select` reads only a subquery, whose rows come in an order.
+/// Whether `select` reads a subquery whose rows come in an order. A join may keep that.
 fn reads_in_order(select: &ast::Select) -> bool {
-    let [table] = &select.from[..] else {
-        return false;
-    };
-    matches!(tree::factors(table)[..], [TableFactor::Derived { subquery, .. }] if is_sorted(subquery))
+    (select.from.iter().flat_map(tree::factors))
+        .any(|it| matches!(it, TableFactor::Derived { subquery, .. } if is_sorted(subquery)))
 }
 
 fn is_sorted(query: &ast::Query) -> bool {
-    query.order_by.is_some()
-        || match &*query.body {
-            SetExpr::Query(inner) => is_sorted(inner),
-            SetExpr::Select(select) => reads_in_order(select) && !tree::is_grouped(query),
-            _ => false,
-        }
+    query.order_by.is_some() || (keeps_an_order(&query.body) && !tree::is_grouped(query))
+}
+
+fn keeps_an_order(body: &SetExpr) -> bool {
+    match body {
+        SetExpr::Query(inner) => is_sorted(inner),
+        SetExpr::Select(select) => reads_in_order(select),
+        SetExpr::SetOperation { left, right, .. } => keeps_an_order(left) || keeps_an_order(right),
+        _ => false,
+    }
 }
 
 /// Whether `select` calls `row_number()` over a window that has no order.
