@@ -41,6 +41,7 @@ A tester of this fix's first form found that it stalled ordinary use in these wa
 - A long string after a comment or a `$1` counted as if it were a list, and waited for other large statements. Now it does so only if the comment is nested or has a quote in it.
 
 A later tester found that a pool's idle connections each kept the room of their last unnamed statement, so the 81st of 10 MB was refused. A large one without parameters now ends with its transaction.
+A statement that waited for room was also listed as idle in `pg_stat_activity`.
 
 The first tester also found that a connection that was evicted, or terminated, did not say that earlier statements of its string had taken effect. Now it does, as other errors do.
 

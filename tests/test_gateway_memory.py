@@ -259,3 +259,14 @@ def test_idle_connections_do_not_keep_the_room_of_their_last_large_statements(tm
             connection = stack.enter_context(contextlib.closing(cluster.connect())).pgconn
             connection.nonblocking = 0
             assert connection.exec_params(sql, []).status == pq.ExecStatus.TUPLES_OK
+
+
+@pytest.mark.timeout(LONGEST_SECONDS)
+def test_a_statement_that_waits_for_room_is_listed_as_active(tmp_path):
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as stack:
+        cluster.sql("CREATE STREAM s (k INT)")
+        holder, waiter = (stack.enter_context(contextlib.closing(cluster.connect())).pgconn for _ in range(2))
+        assert holder.exec_(b"COPY s FROM STDIN; " + COUNTS_THE_MOST).status == pq.ExecStatus.COPY_IN
+        waiter.nonblocking = 0
+        waiter.send_query(COUNTS_THE_MOST)
+        cluster.await_rows(f"SELECT state FROM pg_stat_activity WHERE pid = {waiter.backend_pid}", [("active",)])

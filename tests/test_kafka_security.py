@@ -9,7 +9,7 @@ import pytest
 from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
-from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, eventually, ndjson, reserve_port
+from harness import BINARY, PATIENCE, ROOT, Cluster, Kafka, ndjson, reserve_port
 from secured import Credentials
 
 PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required user_ann=\"sesame\";"
@@ -88,7 +88,8 @@ def test_a_gateway_logs_in_to_read_a_topic(brokers, tmp_path, monkeypatch):
     connection = {"bootstrap.servers": bootstrap, **dict(line.split("=") for line in settings.splitlines())}
     admin, producer = AdminClient(connection), Producer(connection)
     # A broker asks a slow controller twice, and is then told that the topic exists.
-    eventually(lambda: not admin.create_topics([NewTopic("feed", 1, 3)])["feed"].exception() or "feed" in admin.list_topics().topics)
+    refusal = admin.create_topics([NewTopic("feed", 1, 3)])["feed"].exception()
+    assert not refusal or refusal.args[0].name() == "TOPIC_ALREADY_EXISTS"
     producer.produce("feed", '{"n": 7}')
     assert producer.flush(PATIENCE) == 0
     (tmp_path / "source.properties").write_text(settings)

@@ -139,3 +139,25 @@ fn only_a_marked_rename_is_followed_by_a_window_of_time() {
         assert_eq!(Vec::from_iter(view.streams().map(|it| &*it.name)), [source]);
     }
 }
+
+#[test]
+fn an_old_view_with_an_inner_order_does_not_keep_its_source_from_being_replaced() {
+    let source = "MATERIALIZED VIEW peaks AS SELECT k, max(x) AS peak FROM loads GROUP BY k";
+    let reader = "AS SELECT * FROM (SELECT * FROM peaks ORDER BY peak LIMIT 5) s LIMIT 9";
+    let statements = [
+        "CREATE STREAM loads (k INT, x INT)",
+        &format!("CREATE {source}"),
+        &format!("CREATE MATERIALIZED VIEW old {reader}"),
+    ];
+    let state = after(&statements, true);
+    let is_accepted = |sql: String| {
+        skewproof_query::as_proposed(|| skewproof_control::try_definition(&state.catalog, &sql))
+            .is_ok()
+    };
+    assert!(!is_accepted(format!(
+        "CREATE MATERIALIZED VIEW new {reader}"
+    )));
+    assert!(is_accepted(format!(
+        "CREATE OR REPLACE {source} HAVING k > 0"
+    )));
+}

@@ -22,7 +22,7 @@ thread_local! {
 
 /// Runs `work` under the rules by which the oldest logs of this format were written.
 pub fn as_logged<T>(work: impl FnOnce() -> T) -> T {
-    with_set(&IS_LOGGED, work)
+    with(&IS_LOGGED, true, work)
 }
 
 /// Whether this thread is inside [`as_logged`].
@@ -32,7 +32,7 @@ pub fn is_logged() -> bool {
 
 /// Runs `work`, which binds a query that is no part of a definition.
 pub(crate) fn as_read<T>(work: impl FnOnce() -> T) -> T {
-    with_set(&IS_READ, work)
+    with(&IS_READ, true, work)
 }
 
 /// Whether this thread is inside [`as_read`], and not inside [`as_logged`].
@@ -42,7 +42,12 @@ pub(crate) fn is_read() -> bool {
 
 /// Runs `work`, which tries a definition that is not in a log yet. What only this refuses needs no mark.
 pub fn as_proposed<T>(work: impl FnOnce() -> T) -> T {
-    with_set(&IS_PROPOSED, work)
+    with(&IS_PROPOSED, true, work)
+}
+
+/// Runs `work`, which defines a view again that was accepted earlier, as if outside [`as_proposed`].
+pub(crate) fn as_accepted<T>(work: impl FnOnce() -> T) -> T {
+    with(&IS_PROPOSED, false, work)
 }
 
 /// Whether this thread is inside [`as_proposed`], and not inside [`as_logged`].
@@ -50,7 +55,7 @@ pub(crate) fn is_proposed() -> bool {
     IS_PROPOSED.get() && !is_logged()
 }
 
-fn with_set<T>(flag: &'static LocalKey<Cell<bool>>, work: impl FnOnce() -> T) -> T {
+fn with<T>(flag: &'static LocalKey<Cell<bool>>, value: bool, work: impl FnOnce() -> T) -> T {
     struct Restore(&'static LocalKey<Cell<bool>>, bool);
 
     impl Drop for Restore {
@@ -59,6 +64,6 @@ fn with_set<T>(flag: &'static LocalKey<Cell<bool>>, work: impl FnOnce() -> T) ->
         }
     }
 
-    let _restore = Restore(flag, flag.replace(true));
+    let _restore = Restore(flag, flag.replace(value));
     work()
 }

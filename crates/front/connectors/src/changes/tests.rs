@@ -93,6 +93,29 @@ fn a_version_can_come_from_the_events_source() {
     );
     let own = "(id INT PRIMARY KEY, v INT) WITH (kafka_topic = 't', version_column = 'v')";
     assert!(read(own, Some("1"), None).contains("no version"));
+    assert_eq!(read(&table(""), Some("1"), None), "1|1|t");
+}
+
+#[test]
+fn a_tombstone_that_follows_its_deletion_is_nothing() {
+    let event = r#"{"op": "d", "before": {"id": 1, "v": 7}, "source": {"lsn": 42, "db": "x"}}"#;
+    for version in ["__source_lsn", "v"] {
+        let mut catalog = Catalog::default();
+        let options =
+            format!("kafka_topic = 't', version_column = '{version}', format = 'debezium'");
+        let sql = format!("CREATE TABLE t (id INT PRIMARY KEY, {version} BIGINT) WITH ({options})");
+        catalog.apply(&sql).unwrap();
+        let mut changes = Changes::new(catalog.stream("t").unwrap()).unwrap();
+        let (key, mut preceding) = (Some(&br#"{"id": 1}"#[..]), Preceding::default());
+        assert!(matches!(
+            changes.record(key, Some(event.as_bytes()), &mut preceding),
+            Ok(Some(_))
+        ));
+        assert!(matches!(
+            changes.record(key, None, &mut preceding),
+            Ok(None)
+        ));
+    }
 }
 
 #[test]

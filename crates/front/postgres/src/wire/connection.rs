@@ -231,7 +231,10 @@ impl Connection {
     /// Waits until the gateway has room for the trees that `message` needs.
     async fn make_room_for(&mut self, message: &Message) -> Result<(), SqlError> {
         let bytes = match message {
-            Message::Query(sql) | Message::Parse { sql, .. } => tree_size::of(sql),
+            Message::Query(sql) | Message::Parse { sql, .. } => {
+                report::statement_came(&self.registration, report::listed_text(sql));
+                tree_size::of(sql)
+            }
             other => self.named.tree_bytes(other),
         };
         let waiting = self.trees.wait_for(bytes);

@@ -37,11 +37,16 @@ pub(super) fn listed_text(sql: &str) -> Arc<str> {
 }
 
 pub(super) fn statement_began(registration: &Registration, query: Arc<str>) {
+    statement_came(registration, query);
+    registration.activity().statements += 1;
+}
+
+/// Lists a statement that may have to wait before it begins.
+pub(super) fn statement_came(registration: &Registration, query: Arc<str>) {
     let (mut activity, now) = (registration.activity(), now());
     change_state(&mut activity, ConnectionState::Active, now);
     activity.transaction_at.get_or_insert(now);
     (activity.query, activity.query_at) = (query, Some(now));
-    activity.statements += 1;
 }
 
 pub(super) fn subscribed(registration: &Registration) {

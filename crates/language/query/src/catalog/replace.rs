@@ -146,7 +146,8 @@ impl Catalog {
         let mut defined = staged.create_view_from(sql)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
         for dependent in dependents {
-            let again = staged.create_view_from(&dependent.sql).map_err(|error| {
+            let again = crate::logged::as_accepted(|| staged.create_view_from(&dependent.sql));
+            let again = again.map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
                     format!("cannot replace view {name}, which view {reader} reads: {why}");
