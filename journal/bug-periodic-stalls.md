@@ -1,6 +1,6 @@
 # The whole cluster stalls for a second or more, several times a minute
 
-**This is not cured.** We had put it down to checkpoints. At reduced sizes **the stalls come from migrations, and remain with checkpoints turned off**.
+**There are now fewer such stalls, but each is as long as before.** We had put it down to checkpoints. At reduced sizes **the stalls come from migrations, and remain with checkpoints turned off**.
 Most of those migrations promise only a 1.1 to 1.3-fold gain. That the same holds at full size is likely, but not shown.
 
 **How it shows.** [At full size on half of a busy host](one-busy-host.md), all dashboards of `task_peaks` stalled about every 13 s, and at the end for 1 to 3 s.
@@ -33,8 +33,8 @@ Six came while an unrelated file's fsync took up to 2 s, because tests of the di
 A [relief](../crates/engine/hypercube/src/planner/relief.rs) rebuilds up to a tenth of the cells, each with all its rows, and every top-N then scans the new cells. In the long run that about doubled the workers' CPU time
 for two seconds, and took about 500 MB of fresh memory, although only 1 to 3 MB moved between nodes. Every version waits for the slowest worker.
 
-The planner takes a relief for background work, whose [price](../crates/engine/hypercube/src/planner/move_cost.rs) stops growing at 50,000 rows in a cell, so that a hot key never waits.
-Values that are only warm get the same price. So the real cost grows with the view while the price does not, and without spare cores it is paid in staleness.
+The planner took every relief for background work, whose [price](../crates/engine/hypercube/src/planner/move_cost.rs) stops growing at 50,000 rows in a cell, so that a hot key never waits.
+Values that were only warm got the same price. So the real cost grew with the view while the price did not, and without spare cores it was paid in staleness.
 
 ## What checkpoints cost
 
@@ -45,9 +45,16 @@ Values that are only warm get the same price. So the real cost grows with the vi
 - **Their CPU time does show on many workers.** At a tenth of the size one takes about a core-second, within 3 s. Even a small one takes about 20 ms of each worker, mostly for fresh huge pages in the store's threads, and for creating files in one folder.
   On 120 and 200 workers that often raised the p99 from about 0.5 s to between 0.9 and 1.2 s, and less when the host was calmer. Keeping freed memory for a minute did not help, and took 2 GB more.
 
-## What to try
+## The fix so far
 
-Price a relief for warm values at its real size, or allow one only every minute or so. Either trades balance for staleness, so it needs the planner's tests of imbalance and a run at full size. Neither was built.
-It might not be the whole cure. The four moves for a new hot job reached 0.4, 0.9, 1.1 and 4.3 s, the last of them 5 s after another migration.
+A relief that promises less than a 1.5-fold gain now has [its real price](../crates/engine/hypercube/src/planner/mod.rs), so in a large view the gain must first last long enough to repay it.
+One for a value whose rows are costly keeps the low price. Without that exception, a job whose tasks begin to move was no longer spread in time, as one of the planner's tests showed.
 
-**The test** is [the full-size one](../tests/test_known_issues_full_size.py), which is expected to fail. No code changed.
+**The test.** `a_job_that_is_only_warm_does_not_get_large_cells_rebuilt_at_once`, in [`planner.rs`](../crates/engine/hypercube/tests/planner.rs).
+
+**The cost.** A large view's busiest cell can stay up to half again as loaded as it need be, for longer. No format changed.
+
+## What is left
+
+The moves that remain stall as before. The four for a new hot job reached 0.4, 0.9, 1.1 and 4.3 s, the last of them 5 s after another migration.
+[The full-size test](../tests/test_known_issues_full_size.py) is still expected to fail.

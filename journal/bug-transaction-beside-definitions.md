@@ -3,9 +3,10 @@
 **This is still open.** It gives an error that asks for a retry, and never a wrong answer.
 
 **How it shows.** The tester who checked the promises saw `BEGIN READ ONLY` transactions fail with `40001` on a healthy cluster. They read a view whose `CREATE` had not yet returned, or somebody changed the `on_error` of a view above theirs.
+A later one saw the same for single statements that are ad hoc or name `current_version()`, which keep to one version too.
 
 **The cause.** A transaction holds the newest version at its first read. A view that is being built has no rows at that version, and a plain statement would try a later one. A change of `on_error` makes the views below resync, which discards their older versions.
 
 **What was tried.** Nothing yet. A first read could move on as a plain statement does, if it did not use the version for anything else. A resync would have to keep the old rows beside the new.
 
-**The test.** The last in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py) is expected to fail.
+**The tests.** The last two in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py) are expected to fail.

@@ -151,4 +151,16 @@ mod tests {
         assert!(!passes(None, b"").await);
         Ok(())
     }
+
+    /// A known issue: the probe has no certificate. See journal/bug-silent-broker.md.
+    #[tokio::test]
+    #[should_panic = "it passes for sound"]
+    async fn known_issue_a_proxy_that_wants_a_certificate_and_has_no_broker_fails() {
+        let dir = tempfile::tempdir().unwrap();
+        let keys = Credentials::at(dir.path());
+        keys.create_authority().unwrap();
+        keys.issue_node(&keys, &[]).unwrap();
+        let mutual = keys.node_tls().unwrap().acceptor;
+        assert!(!passes(Some(&mutual), b"").await, "it passes for sound");
+    }
 }
