@@ -4,6 +4,7 @@ from harness import eventually, ndjson
 from stalls import known_issue
 from test_checkpoints import checkpoints
 from test_kept_for_resuming import await_trimming, cluster, pass_checkpoints, suspend  # noqa: F401
+from test_owners import sharing_beyond_a_quota
 
 
 @known_issue("a suspended view holds back trimming only for its own retention, or an hour")
@@ -18,3 +19,10 @@ def test_a_view_can_be_resumed_after_its_retention_has_passed(cluster):
     await_trimming(cluster, "later")
     cluster.sql("ALTER MATERIALIZED VIEW totals RESUME")
     assert cluster.sql("SELECT * FROM totals") == [(1, 2)]
+
+
+@known_issue("a view cannot be moved out of a shared one for its owner's quota")
+def test_a_user_keeps_to_its_quota_in_a_view_that_others_share(tmp_path):
+    """See journal/bug-quota-of-shared-views.md."""
+    with sharing_beyond_a_quota(tmp_path) as cluster:
+        assert cluster.sql("SELECT shared_view FROM skewproof.views WHERE view = 'of_10'") == [(None,)]

@@ -1,5 +1,7 @@
 """A user with --create-views may change only its own views, and only within its quota."""
 
+import contextlib
+
 import psycopg
 import pyarrow as pa
 import pytest
@@ -105,6 +107,34 @@ def test_rows_that_only_a_shared_view_holds_cost_an_owner_no_view(tmp_path):
         cluster.produce("s", "p", 0, arrow(pa.table({"team": [99] * 400_000, "k": range(400_000)})), ARROW)
         eventually(lambda: views() == {("live", False)})
         cluster.await_rows("SELECT * FROM tiny, of_0", [(400_001, 7, 1)])
+
+
+@contextlib.contextmanager
+def sharing_beyond_a_quota(directory):
+    """Ann's ten views fit her quota only while they are shared. Bob's eleventh is beyond his."""
+    credentials = Credentials(directory / "credentials")
+    for name, mib in ("ann", "64"), ("bob", "1"):
+        credentials.add_user(name, "--create-views", "--max-view-memory-mib", mib)
+    with SecuredCluster(directory / "cluster", credentials, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (team INT, k BIGINT); CREATE STREAM hosts (k BIGINT); CREATE STREAM own (k BIGINT)")
+        for team, user in enumerate(["ann"] * 10 + ["bob"]):
+            with cluster.connect(user=user) as owner:
+                owner.execute(f"CREATE MATERIALIZED VIEW of_{team} AS SELECT k, count(*) FROM s JOIN hosts USING (k) WHERE team = {team} GROUP BY k")
+        cluster.await_rows("SELECT count(shared_view) FROM skewproof.views", [(11,)])
+        cluster.produce("hosts", "p", 0, arrow(pa.table({"k": range(600_000)})), ARROW)
+        cluster.await_rows(f"SELECT state_bytes > {11 << 20} FROM skewproof.views WHERE view = 'of_10'", [(True,)])
+        # Once this has been suspended, quotas have been reviewed with the shared view at that size.
+        with cluster.connect(user="bob") as bob:
+            bob.execute("CREATE MATERIALIZED VIEW large AS SELECT k, count(*) FROM own GROUP BY k")
+        cluster.produce("own", "p", 0, arrow(pa.table({"k": range(200_000)})), ARROW)
+        cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'large'", [("suspended",)])
+        yield cluster
+
+
+def test_one_users_quota_does_not_split_a_view_that_others_share(tmp_path):
+    """See journal/bug-quota-of-shared-views.md."""
+    with sharing_beyond_a_quota(tmp_path) as cluster:
+        assert cluster.sql("SELECT count(shared_view) FROM skewproof.views WHERE owner = 'ann' AND state != 'suspended'") == [(10,)]
 
 
 def test_a_replacement_that_passes_the_quota_leaves_the_old_view(tmp_path):

@@ -358,7 +358,7 @@ fn is_limited(state: &ControlState, view: &Deployment) -> bool {
 
 /// Suspends one view of each user whose views hold more than its quota, given the size of each
 /// deployment. A shared view's size is divided among its views. If that is most of what a user holds,
-/// the shared view goes. Its views are then built apart, and charged only for the rows that they select.
+/// and they are all that user's, it goes. Its views are then built apart, and charged only for the rows that they select.
 fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
     let provider = |view| state.provider(view).map(|it| it.view.id);
     // A replacement is charged in place of the view that it replaces.
@@ -388,14 +388,17 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
         let is_own = |(id, _): &(ViewId, u64)| state.layout.views[id].view.lifted.is_empty();
         let (own, shared): (Vec<_>, Vec<_>) = charges.into_iter().partition(is_own);
         let total = Some(sum(&own).saturating_add(sum(&shared))).filter(|total| *total > limit)?;
-        let larger = if sum(&shared) > sum(&own) {
-            shared
-        } else {
-            own
+        let is_others = |view: ViewId| state.owners.of(view).is_none_or(|it| it.name != *user);
+        let is_only_theirs = |shared: &ViewId| {
+            !views().any(|it| is_others(it.id) && provider(it.id) == Some(*shared))
+        };
+        let view = match sum(&own) > limit.min(sum(&shared)) {
+            true => first_to_suspend(&own, 1)?,
+            // Built apart, others' views might each hold as much, and cost their owners their quotas.
+            false => first_to_suspend(&shared, 1).filter(is_only_theirs)?,
         };
         let why =
             format!("the views of user \"{user}\" held {total} bytes, and its limit is {limit}");
-        let view = first_to_suspend(&larger, 1)?;
         let change = keeping_input(state, &state.layout.views[&view], LagChange::Suspend(why));
         Some(Change::Lag(view, change))
     });
