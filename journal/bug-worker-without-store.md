@@ -14,7 +14,7 @@ A store that is only slow fails no read, and one that is down for everybody fail
 **The test.** [`test_store_access.py`](../tests/test_store_access.py), for a worker and for a router.
 
 **The cost.** Heartbeats have two more fields, so the format of messages changed. A build that is given up loses what it had loaded.
-The node stays out, and the error stays, for at least a minute or until it is restarted. That time doubles with each relapse, up to 16 minutes.
+After a relapse the node stays out, and the error stays, for at least a minute or until it is restarted. That time doubles with each further one, up to 16 minutes.
 
 ## A node whose requests hung was found out late, and let back unmended
 
@@ -23,10 +23,11 @@ The node stays out, and the error stays, for at least a minute or until it is re
 **The cause.** A read that hangs looks like a large one from a slow store. And a node that had been shut out read nothing, so its time ran out whether or not it had been mended.
 
 **The fix.** Once a read has taken 3 s, or is failing, the node [asks for the marker](../crates/cluster/transfer/src/checkpoint/blobs.rs) every second until it has read any object at all. After 5 s of that it reports failures, even when its work has gone. It stays out for as long as it does.
+A tester of this fix held two workers' requests for 12 s. They stayed out for a minute, in which a view that did not fit on the others was suspended. So the first time, a node now returns 5 s after its last failure.
 
-**The tests.** The last in [`test_store_access.py`](../tests/test_store_access.py), and the one in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
+**The tests.** The last in [`test_store_access.py`](../tests/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
 
-**The cost.** One small request a second from each node that waits for the store. A node that alone gets no answer for 8 s is shut out. No format has changed.
+**The cost.** One small request a second from each node that waits for the store. A node that alone gets no answer for 8 s is shut out, and a view that does not fit on the rest waits for its return. No format has changed.
 
 ## What remains
 

@@ -48,3 +48,20 @@ def test_a_slow_reader_is_set_back_and_not_the_view_that_it_reads(tmp_path):
         reason = lambda: cluster.sql("SELECT reason FROM skewproof.views WHERE view = 'slow'")[0][0] or ""
         eventually(lambda: busy.change(1) or "bytes of input were waiting" in reason())
         busy.change(1)
+
+
+def test_each_of_many_late_readers_is_set_back_though_none_holds_much(tmp_path):
+    with Cluster(tmp_path, "--memory-limit-mib", 60, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k BIGINT); CREATE STREAM z (k BIGINT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s")
+        cluster.sql("CREATE MATERIALIZED VIEW slow WITH (priority = 'critical') AS SELECT max(a.k * b.k + a.k) AS m FROM z a, z b")
+        for at in range(12):
+            cluster.sql(f"CREATE MATERIALIZED VIEW busy_{at} AS SELECT k, count(*) + {at} AS n FROM s GROUP BY k")
+            cluster.sql(f"CREATE MATERIALIZED VIEW reader_{at} AS SELECT max(n + m) FROM busy_{at}, slow")
+        cluster.produce("z", "p", 0, arrow(pa.table({"k": range(200_000)})), ARROW)
+        reasons = "SELECT count(*) FROM skewproof.views WHERE view LIKE 'reader%' AND reason LIKE '%bytes of input were waiting%'"
+        for batch in range(400):
+            cluster.produce("s", "p", batch * 5000, arrow(pa.table({"k": range(5000)})), ARROW)
+            cluster.await_rows("SELECT n FROM busy_0 WHERE k = 0", [(batch + 1,)])
+            if cluster.sql(reasons) != [(0,)]:
+                return
+        pytest.fail("no reader was set back")

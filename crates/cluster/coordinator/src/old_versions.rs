@@ -12,7 +12,8 @@ use crate::liveness::Liveness;
 /// How many versions a gateway or a reader may be behind, if their undo records help to fill a worker.
 pub const MAX_HOLD_WHEN_FULL: Version = 64;
 
-/// Old versions are not the cause unless they take one part in this many of what a worker holds.
+/// Old versions are not the cause unless they take one part in this many of what a worker holds, or
+/// half as much as its average view. With many views, each reader's part is small.
 const SHARE_DIVISOR: u64 = 10;
 
 /// Whether old versions help to fill some worker.
@@ -50,5 +51,6 @@ fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) ->
     let is_full = report.is_short_of_memory || report.memory_limit.is_some_and(|it| all >= it);
     let counted = report.views.iter().filter(|it| is_full && is_counted(it));
     let beyond = counted.map(|it| it.state_bytes.saturating_sub(it.limited_bytes));
-    Some(beyond.fold(0, u64::saturating_add)).filter(|bytes| *bytes > all / SHARE_DIVISOR)
+    let divisor = SHARE_DIVISOR.max(2 * report.views.len() as u64);
+    Some(beyond.fold(0, u64::saturating_add)).filter(|bytes| *bytes > all / divisor)
 }

@@ -6,7 +6,8 @@
 //! everybody fails the janitor too, so neither costs a build its progress.
 //!
 //! Such a node goes on reporting failures until it can read the store's marker, and stays out while it
-//! does. That does not show that it can read the rest, so it also stays out for a time that doubles.
+//! does. That does not show that it can read the rest, so after a relapse it also stays out for a time
+//! that doubles. The first time it does not, since the views may not fit on the other workers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -59,8 +60,11 @@ impl StoreAccess {
         if !self.sound_at.iter().any(is_amid) {
             return;
         }
-        let period = timing::UNREADING_NODE_AVOIDED_FOR;
-        failing.shut_out_until = now + period * (1 << failing.times_shut_out.min(MAX_DOUBLINGS));
+        let relapses = failing.times_shut_out.checked_sub(1);
+        let period = relapses.map_or(timing::STORE_TIMEOUT, |_| {
+            timing::UNREADING_NODE_AVOIDED_FOR
+        });
+        failing.shut_out_until = now + period * (1 << relapses.unwrap_or(0).min(MAX_DOUBLINGS));
         failing.times_shut_out += 1;
         // A recovery may have to try many such nodes in turn, and must not come round to the first.
         for other in (self.failing.values_mut()).filter(|it| now < it.shut_out_until) {
@@ -96,14 +100,18 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_node_stays_out_for_as_long_as_it_reports_failures() {
-        let node = Node {
+    fn router() -> Node {
+        Node {
             name: "router".into(),
             incarnation: 1,
             role: Role::Router,
             address: "host:1".into(),
-        };
+        }
+    }
+
+    #[test]
+    fn a_node_stays_out_for_as_long_as_it_reports_failures() {
+        let node = router();
         let (mut access, at) = (StoreAccess::default(), Duration::from_secs);
         access.note_pass(at(0), at(0), true);
         for second in 2..200 {
@@ -111,5 +119,17 @@ mod tests {
             assert!(access.is_shut_out(&node, at(second + 1)), "{second}");
         }
         assert!(!access.is_shut_out(&node, at(205)));
+    }
+
+    #[test]
+    fn a_node_returns_soon_after_its_first_failure_but_not_after_its_second() {
+        let (node, mut access, at) = (router(), StoreAccess::default(), Duration::from_secs);
+        let stays_out = [0, 100].map(|second| {
+            access.note_pass(at(second), at(second), true);
+            access.note_failure(&node, "it does not answer", at(second + 2));
+            assert!(access.is_shut_out(&node, at(second + 3)));
+            access.is_shut_out(&node, at(second + 10))
+        });
+        assert_eq!(stays_out, [false, true]);
     }
 }
