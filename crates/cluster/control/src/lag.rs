@@ -42,6 +42,8 @@ pub enum LagChange {
     CaughtUp,
     /// The view is built again, if it awaits workers.
     Resume,
+    /// The views that are read from this shared view get cells of their own. It answers until they have.
+    Unshare,
 }
 
 /// Precedes the limit in the reason for a suspension by `memory_limit`. The log holds such reasons,
@@ -281,6 +283,7 @@ impl ControlState {
             }
             LagChange::CaughtUp => return drop(Arc::make_mut(&mut self.lagging).remove(&view)),
             LagChange::Resume => return self.resume(view),
+            LagChange::Unshare => return self.unshare(view),
         };
         let lag = Lag {
             reason,

@@ -177,6 +177,25 @@ impl ControlState {
         Some(())
     }
 
+    /// Whether `id` is a shared view that has input refused, and whose views may be far smaller.
+    /// That is not so if each would keep some input whole.
+    pub fn should_unshare(&self, id: ViewId) -> bool {
+        let would_gain = |(view, it): (&ViewId, &Instance)| {
+            it.wanted == id && *view != id && !it.template.has_unfiltered_input()
+        };
+        self.backpressure.contains_key(&id) && self.sharing.0.iter().any(would_gain)
+    }
+
+    /// Has each view of a shared view built by itself, and never shared again.
+    pub(crate) fn unshare(&mut self, shared: ViewId) {
+        for (&view, instance) in &mut Arc::make_mut(&mut self.sharing).0 {
+            if instance.wanted == shared && view != shared {
+                (instance.wanted, instance.was_failed) = (view, true);
+            }
+        }
+        self.deploy();
+    }
+
     fn want(&mut self, provider: ViewId, views: &[ViewId]) {
         let instances = &mut Arc::make_mut(&mut self.sharing).0;
         for view in views {

@@ -240,6 +240,10 @@ impl LagMonitor {
                 changes.push(Change::Lag(id, LagChange::Suspend(why.into())));
                 continue;
             }
+            if state.should_unshare(id) && state.check_rebuildable(&view.view).is_ok() {
+                changes.push(Change::Lag(id, LagChange::Unshare));
+                continue;
+            }
             let (mut has_lost_rows, mut is_overdue) = (false, false);
             let mut chance = Duration::ZERO;
             if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
