@@ -2,6 +2,7 @@
 //!
 //! - `a IS DISTINCT FROM b AND c` is read as `(a IS DISTINCT FROM b) AND c`.
 //! - `-a ^ b` is read as `(-a) ^ b`, and `~a + b` as `~(a + b)`.
+//! - `- -a` is read as `-(-a)`, since it would print as a comment.
 //! - `~` and the other pattern operators bind as tightly as `||`, and not as loosely as `=`.
 //! - `NOT EXISTS (...) IS NULL` is read as `NOT (EXISTS (...) IS NULL)`.
 //! - An `IN` list may start with a subquery. What follows `ESCAPE` must be a bare constant.
@@ -88,7 +89,14 @@ impl Corrected {
             }
         };
         parser.advance_token();
-        let expr = Box::new(parser.parse_subexpr(self.prec_value(precedence))?);
+        let mut expr = Box::new(parser.parse_subexpr(self.prec_value(precedence))?);
+        if let Expr::UnaryOp {
+            op: UnaryOperator::Minus | UnaryOperator::BitwiseNot,
+            ..
+        } = *expr
+        {
+            expr = Box::new(Expr::Nested(expr));
+        }
         Ok(Expr::UnaryOp { op, expr })
     }
 
