@@ -1,5 +1,7 @@
 """Topics that do not say what their source holds. See journal/bug-unclear-events.md, bug-other-key.md and bug-moved-topic-keys.md."""
 
+import json
+
 import pytest
 
 import test_misread_input as misread
@@ -13,6 +15,9 @@ UNCLEAR = {
     "milliseconds after the year 9999": ("TIMESTAMP", "", [misread.put(1714557600123000)], [("56302-03-03 16:02:03",)]),
     "not a number": ("NUMERIC", "", [misread.put(None)], [("NaN",)]),
     "the first decimal as a string": ("DECIMAL(10, 0)", "", [misread.put("1234")], [("1234",)]),
+    "the first decimal in base 64": ("NUMERIC", "", [misread.put("1234")], [("-26588.24",)]),
+    "an unchanged array of small integers": ("JSONB", "", misread.cleared([1]), [("[1]",)]),
+    "an unchanged array of characters": ("JSONB", "", misread.cleared(["a"], {"type": "string"}), [('["a"]',)]),
     "an unchanged array in a flattened update": ("JSONB", "", [{"id": 1, "v": [0.5]}, {"id": 1, "v": None}], [("[0.5]",)]),
     "a document in a flattened event without a mark": ("JSONB", "", [{"id": 1, "v": '{"a": 1}'}], [('{"a": 1}',)]),
     "an unchanged array whose key is updated": (
@@ -28,6 +33,16 @@ UNCLEAR = {
 @pytest.mark.parametrize("case", UNCLEAR)
 def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     misread.check_captured(cluster, kafka, *UNCLEAR[case], form="upsert" if "flattened" in case else "debezium")
+
+
+@known_issue("without a schema, a copier that has met no array in a column trusts its nulls")
+def test_an_unchanged_array_from_before_the_copier_started_is_kept(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    table = misread.new_table(cluster, f"(id INT PRIMARY KEY, v JSONB) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    cluster.sql(f"INSERT INTO {table} VALUES (1, '[0.5]')")
+    topic.write([json.dumps(misread.put(None, "u")), json.dumps({"id": 2})])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
+    assert cluster.sql(f"SELECT count(v) FROM {table}") == [(1,)]
 
 
 @known_issue("nothing has shown yet that the topic's keys are not JSON")

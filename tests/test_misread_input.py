@@ -74,7 +74,7 @@ CAPTURED = {
     "large-hstore-as-text": ("TEXT", "", [put('{"a":"b"}'), put(NO_HSTORE, "u")], [('{"a":"b"}',)]),
     "large-doubles": ("JSONB", "", [put([0.5]), put(None, "u")], [("[0.5]",)]),
     "two-dimensions": ("JSONB", "", [put([None, None])], [("[[1], [2]]",)]),
-    "digits-in-base-64": ("NUMERIC", "", [put("1234")], [("-26588.24",)]),
+    "digits-in-base-64": ("NUMERIC", "", [put("AJY="), put("1234", "u")], [("-26588.24",)]),
     "decimals-as-strings": ("DECIMAL(10, 0)", "", [put("123"), put("1234", "u")], [("1234",)]),
     "json-null": ("JSONB", "", [put("null")], [("null",)]),
 }
@@ -85,7 +85,54 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     check_captured(cluster, kafka, *CAPTURED[case])
 
 
+def cleared(value, items=None):
+    """Events that insert a value and set it to NULL, with a schema if the type of an array's items is given."""
+    row = {"field": "after", "type": "struct", "fields": [{"field": "v", "type": "array", "items": items}]}
+    return [{"schema": {"type": "struct", "fields": [row]}, "payload": it} if items else it for it in (put(value), put(None, "u"))]
+
+
+# The type of v, the events, and the source's v as text.
+SOUND = {
+    "texts": ("JSONB", cleared(["a", None]), None),
+    "integers": ("JSONB", cleared([1]), None),
+    "texts with a schema": ("JSONB", cleared(["a"], {"type": "string"}), None),
+    "uuids with a schema": ("JSONB", cleared(["a"], {"type": "string", "name": "io.debezium.data.Uuid"}), None),
+    "a year": ("NUMERIC", [put("1981")], "1981"),
+    "a serial number": ("NUMERIC", [put("10000001")], "10000001"),
+}
+
+
+@pytest.mark.parametrize("case", SOUND)
+def test_a_sound_event_is_not_rejected(cluster, kafka, case):
+    kind, events, value = SOUND[case]
+    assert not check_captured(cluster, kafka, kind, "", events, [(value,)])
+
+
+def test_a_schema_shows_that_an_array_has_no_placeholder(cluster, kafka):
+    check_captured(cluster, kafka, "JSONB", "", cleared([1], {"type": "int16"}), [("[1]",)])
+
+
+def test_a_null_is_not_doubted_in_a_column_that_has_shown_no_array(cluster, kafka):
+    topic = Topic(kafka, partitions=1)
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    # The copier has not met this document, as after a restart.
+    cluster.sql(f"INSERT INTO {table} VALUES (1, '[0.5]')")
+    topic.write([json.dumps(put(None, "u")), json.dumps({"id": 2})])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
+    assert cluster.sql(f"SELECT count(v) FROM {table}") == [(0,)]
+
+
+def test_a_deletion_with_one_zero_in_its_key_is_applied(cluster, kafka):
+    topic, rows = Topic(kafka, partitions=1), [{"n": n, "tenant": 0, "code": n} for n in (1, 2)]
+    for op, part, row in [("c", "after", rows[0]), ("d", "before", rows[0]), ("c", "after", rows[1])]:
+        topic.write([json.dumps({"op": op, part: row})], key=lambda _: json.dumps({"n": row["n"]}))
+    table = new_table(cluster, f"(tenant INT, code INT, PRIMARY KEY (tenant, code)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    cluster.await_rows(f"SELECT max(code) FROM {table}", [(2,)])
+    assert cluster.sql(f"SELECT code FROM {table}") == [(2,)]
+
+
 def check_captured(cluster, kafka, kind, options, events, rows, form="debezium"):
+    """Returns whether the last event is rejected."""
     topic = Topic(kafka, partitions=1)
     source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', format = '{form}'"
     table = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
@@ -94,6 +141,7 @@ def check_captured(cluster, kafka, kind, options, events, rows, form="debezium")
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
     is_rejected = cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE kafka_offset = {len(events) - 1}")
     assert is_rejected or cluster.sql(f"SELECT v::text FROM {table}") == rows
+    return bool(is_rejected)
 
 
 def test_a_null_is_rejected_only_where_it_may_stand_for_an_unchanged_array(cluster, kafka):
@@ -158,8 +206,7 @@ def test_flattened_events_without_schemas_are_read_as_debeziums(cluster, kafka):
     decimals = ["1234", "AJY=", "1234", "1.25", "1234"]
     topic.write([json.dumps({"id": id, "j": '{"a": 1}', "d": d, "__deleted": "false"}) for id, d in enumerate(decimals)])
     cluster.await_rows(f"SELECT max(id) FROM {table}", [(4,)])
-    assert cluster.sql(f"SELECT j->>'a', d::text FROM {table} ORDER BY id") == [("1", d) for d in ("1.50", "-26588.24", "1.25", "1234.00")]
-    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(0,)])
+    assert cluster.sql(f"SELECT j->>'a', d::text FROM {table} ORDER BY id") == [("1", d) for d in ("1234.00", "1.50", "-26588.24", "1.25", "1234.00")]
 
 
 def follow_bare_keys(cluster, kafka, messages):

@@ -18,8 +18,8 @@ pub struct Habits {
     pub has_whole_rows: bool,
     /// For each column, whether its last clear string was a number in digits, and not in base 64.
     in_digits: BTreeMap<usize, bool>,
-    /// The columns whose last value was a JSON document, and not an array of the source's.
-    documents: BTreeSet<usize>,
+    /// The columns that have held an array for which Debezium has no placeholder.
+    without_placeholders: BTreeSet<usize>,
     /// How many keys have been plain text that is not JSON, and how many have been JSON strings.
     plain_keys: u64,
     quoted_keys: u64,
@@ -45,23 +45,24 @@ impl Habits {
                 (false, false) => {}
                 (true, true) => match self.in_digits.get(&column) {
                     Some(true) => return None,
-                    // Flattened events are as often in digits, since they are written for any reader.
-                    None if self.is_flattened => return Some(Logical::UnclearDecimal),
+                    // Base 64 soon shows itself, but a column of years never does. It is presumed only
+                    // where it is Debezium's default and the scale is known.
+                    None if self.is_flattened || !matches!(ty, Type::Decimal { .. }) => {
+                        return None;
+                    }
                     _ => {}
                 },
                 (is_digits, _) => drop(self.in_digits.insert(column, is_digits)),
             }
         }
         let assumed = logical::assumed(ty, json);
-        match assumed {
-            Some(Logical::Json) => drop(self.documents.insert(column)),
-            Some(Logical::Array) => drop(self.documents.remove(&column)),
-            _ => {}
+        if assumed.is_some_and(Logical::lacks_placeholder) {
+            self.without_placeholders.insert(column);
         }
         assumed
     }
 
-    pub fn has_documents(&self, column: usize) -> bool {
-        self.documents.contains(&column)
+    pub fn lacks_placeholder(&self, column: usize) -> bool {
+        self.without_placeholders.contains(&column)
     }
 }

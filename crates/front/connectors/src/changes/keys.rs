@@ -48,7 +48,8 @@ pub(super) fn check_deletion(table: &Table, record: &Record, key: &[u8]) -> Resu
     };
     // A key that has all of the message's can name no other row.
     let has_source_key = table.key.len() - foreign.len() == fields.len();
-    match !has_source_key && foreign.iter().any(is_zero) {
+    // Debezium makes up all of them or none, and a true key often has one zero.
+    match !has_source_key && !foreign.is_empty() && foreign.iter().all(is_zero) {
         true => Err(MADE_UP_KEY.into()),
         false => Ok(!foreign.is_empty()),
     }

@@ -31,7 +31,10 @@ pub enum Logical {
     /// A string that holds a JSON document.
     Json,
     /// An array. Debezium makes each element null if it has several dimensions.
-    Array,
+    Array {
+        /// Whether its schema or its elements show that Debezium sends null for a large one that did not change.
+        lacks_placeholder: bool,
+    },
     /// A string with no schema, which reads as one number in digits and as another in base 64.
     UnclearDecimal,
 }
@@ -51,6 +54,7 @@ struct Schema {
     name: Option<String>,
     parameters: BTreeMap<String, String>,
     fields: Vec<Schema>,
+    items: Option<Box<Schema>>,
 }
 
 #[derive(Deserialize)]
@@ -77,9 +81,19 @@ impl Schemas {
 }
 
 impl Schema {
+    /// Whether Debezium has a placeholder for an array of these.
+    fn has_placeholder(&self) -> bool {
+        let name = self.name.as_deref().and_then(|it| it.rsplit('.').next());
+        matches!(
+            self.r#type.as_str(),
+            Some("string" | "bytes" | "int32" | "int64")
+        ) && matches!(name, None | Some("Date" | "Json" | "Uuid"))
+    }
+
     fn logical(&self) -> Option<Logical> {
         if self.r#type == "array" {
-            return Some(Logical::Array);
+            let lacks_placeholder = !self.items.as_deref().is_some_and(Self::has_placeholder);
+            return Some(Logical::Array { lacks_placeholder });
         }
         let name = self.name.as_deref()?;
         let known = name.starts_with("io.debezium.") || name.starts_with("org.apache.kafka.");
@@ -106,7 +120,9 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
         }
         Type::Timestamp | Type::TimestampTz if is_integer => Some(Logical::Time(1000)),
         Type::Jsonb if json.starts_with('"') => Some(Logical::Json),
-        Type::Jsonb if json.starts_with('[') => Some(Logical::Array),
+        Type::Jsonb if json.starts_with('[') => Some(Logical::Array {
+            lacks_placeholder: !may_have_placeholder(json),
+        }),
         Type::Decimal { .. } | Type::Numeric | Type::Double if json.starts_with('{') => {
             Some(Logical::VariableDecimal)
         }
@@ -119,6 +135,12 @@ pub fn assumed(ty: Type, json: &str) -> Option<Logical> {
         }
         _ => None,
     }
+}
+
+/// Debezium has placeholders for the commonest arrays of strings and of integers, and for no others.
+fn may_have_placeholder(array: &str) -> bool {
+    let elements = serde_json::from_str::<Vec<serde_json::Value>>(array).unwrap_or_default();
+    (elements.iter()).all(|it| it.is_string() || it.is_i64() || it.is_null())
 }
 
 pub fn is_base_64(json: &str) -> bool {
@@ -138,6 +160,10 @@ fn may_be_millis(time: i64) -> bool {
 }
 
 impl Logical {
+    pub fn lacks_placeholder(self) -> bool {
+        matches!(self, Self::Array { lacks_placeholder } if lacks_placeholder)
+    }
+
     /// The JSON that a column of type `ty` takes for this value.
     pub fn to_json(self, json: &str, ty: Type) -> Option<Cow<'_, str>> {
         let quoted = |value: Value| Some(format!("\"{value}\"").into());
@@ -155,7 +181,7 @@ impl Logical {
                 // A record has no way to tell JSON's null from NULL.
                 (document != "null").then(|| document.into())
             }
-            Self::Array => {
+            Self::Array { .. } => {
                 let nulls = serde_json::from_str::<Vec<()>>(json);
                 (!nulls.is_ok_and(|it| !it.is_empty())).then(|| json.into())
             }
@@ -192,7 +218,9 @@ impl fmt::Display for Logical {
             Self::UnclearTime => {
                 "a time, since only a schema would say whether it is in milliseconds"
             }
-            Self::Array => "an array, since Debezium sends nulls for one of several dimensions",
+            Self::Array { .. } => {
+                "an array, since Debezium sends nulls for one of several dimensions"
+            }
             Self::UnclearDecimal => {
                 "a number, since only a schema would say whether it is a decimal in base 64"
             }

@@ -95,7 +95,7 @@ struct Record<'a> {
     stream: &'a Stream,
     values: Vec<Option<Cow<'a, str>>>,
     is_flattened_deletion: bool,
-    /// The columns that are null, and may be arrays in the source.
+    /// The columns that are null, and are arrays for which Debezium has no placeholder.
     null_arrays: Vec<usize>,
     has_doubtful_key: bool,
     habits: &'a mut Habits,
@@ -358,11 +358,11 @@ impl<'a> Record<'a> {
                 None if is_debezium => self.habits.assume(at, column.ty, json),
                 None => None,
             };
-            let logical = logical.filter(|it| is_debezium || !matches!(it, Logical::Array));
+            let logical = logical.filter(|it| is_debezium || !matches!(it, Logical::Array { .. }));
             if is_debezium && column.ty == Type::Jsonb && json == "null" {
                 let may_be_array = match types {
-                    Some(_) => matches!(logical, Some(Logical::Array)),
-                    None => !self.habits.has_documents(at),
+                    Some(_) => logical.is_some_and(Logical::lacks_placeholder),
+                    None => self.habits.lacks_placeholder(at),
                 };
                 self.null_arrays.extend(may_be_array.then_some(at));
             }
