@@ -8,8 +8,9 @@ So it was on workers that were 37% full. A slow view had the same effect on the 
 **The fix.** Undo records [count against no view's limit](../crates/cluster/worker/src/cells.rs). When they help to fill a worker, [those who hold them give way](../crates/cluster/coordinator/src/old_versions.rs):
 gateways may hold 64 versions, and a reader that is further behind is detached, and suspended the second time.
 A tester of the fix found that with twelve such readers none held enough to be blamed, and a worker reached ten times its limit. What counts as much now falls with the number of views.
+It also took a migration's second copy for undo records, and set back a reader that was only a little late. So workers now report those records apart.
 
-**The tests.** [`test_old_versions.py`](../tests/test_old_versions.py).
+**The tests.** [`test_old_versions.py`](../tests/test_old_versions.py), and one in `old_versions.rs`.
 
 **The cost.** A worker can pass its `--memory-limit-mib` by the undo records of 64 versions, or reach about twice the limit if it has many late readers. On a full worker, subscriptions of a gateway that falls further behind must start again from a newer version.
-A view's `state_bytes` can be above its `memory_limit`. No format changed.
+A view's `state_bytes` can be above its `memory_limit`. Heartbeats have one more field, so the format of messages changed.

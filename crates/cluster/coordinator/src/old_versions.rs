@@ -45,12 +45,41 @@ pub fn setback<'a>(
     })
 }
 
-/// What some of a full worker's views hold beyond their own rows, if that is much.
+/// The undo records of some of a worker's views, if they are many and it is full. The second copy that
+/// a migration makes does not make it so.
 fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) -> Option<u64> {
-    let all = (report.views.iter().map(|it| it.state_bytes)).fold(0, u64::saturating_add);
+    let sizes = report
+        .views
+        .iter()
+        .flat_map(|it| [it.limited_bytes, it.undo_bytes]);
+    let all = sizes.fold(0, u64::saturating_add);
     let is_full = report.is_short_of_memory || report.memory_limit.is_some_and(|it| all >= it);
     let counted = report.views.iter().filter(|it| is_full && is_counted(it));
-    let beyond = counted.map(|it| it.state_bytes.saturating_sub(it.limited_bytes));
+    let bytes = counted.map(|it| it.undo_bytes).fold(0, u64::saturating_add);
     let divisor = SHARE_DIVISOR.max(2 * report.views.len() as u64);
-    Some(beyond.fold(0, u64::saturating_add)).filter(|bytes| *bytes > all / divisor)
+    (bytes > all / divisor).then_some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_migrations_copy_is_not_taken_for_old_versions() {
+        let filling = |undo_bytes| {
+            let work = ViewWork {
+                state_bytes: 140 + undo_bytes,
+                limited_bytes: 70,
+                undo_bytes,
+                ..ViewWork::default()
+            };
+            let report = NodeReport {
+                memory_limit: Some(100),
+                views: vec![work],
+                ..NodeReport::default()
+            };
+            filling_bytes(&report, |_| true)
+        };
+        assert_eq!([0, 20, 40].map(filling), [None, None, Some(40)]);
+    }
 }

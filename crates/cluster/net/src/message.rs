@@ -516,6 +516,8 @@ pub struct ViewWork {
     pub state_bytes: u64,
     /// The part of that which counts towards limits. A copy made by a migration does not.
     pub limited_bytes: u64,
+    /// The part that undo records take, which does not count either.
+    pub undo_bytes: u64,
     /// Set while the layout names cells that the worker has dropped.
     pub setback: Option<Setback>,
     /// The rows that those cells now store.

@@ -589,6 +589,7 @@ impl Cells {
             work.applying_bytes += hosted.applying_bytes() as u64;
             work.repartition = work.repartition.max(hosted.newest_repartition());
             work.state_bytes += bytes as u64;
+            work.undo_bytes += hosted.undo_bytes as u64;
             work.stored_rows += rows as u64;
             if hosted.until == Version::MAX {
                 let total = (newest.entry((hosted.view, hosted.from == Version::MAX))).or_default();

@@ -387,7 +387,7 @@ impl Cell {
             + self.least_failures.len() * LEAST_FAILURE_BYTES
     }
 
-    /// The part of [`Self::state_bytes`] that keeps the recent versions readable.
+    /// The part of [`Self::state_bytes`] that grows with the recent versions that it keeps readable.
     pub fn undo_bytes(&self) -> usize {
         self.factors.iter().map(Factor::undo_bytes).sum()
     }

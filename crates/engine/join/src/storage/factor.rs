@@ -327,7 +327,7 @@ impl Factor {
     }
 
     pub fn undo_bytes(&self) -> usize {
-        self.undo.bytes()
+        self.undo.further_bytes()
     }
 
     pub fn bytes(&self) -> usize {

@@ -160,4 +160,10 @@ impl Undo {
             .map(Copies::bytes)
             .sum()
     }
+
+    /// The same without the first page, which even one changed row takes.
+    pub fn further_bytes(&self) -> usize {
+        let further = self.pages.iter().chain(&self.spare).skip(1);
+        further.map(Copies::bytes).sum()
+    }
 }
