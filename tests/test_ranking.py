@@ -61,8 +61,13 @@ def test_random_views_agree_with_postgresql_through_changes_of_plan(shuffling_cl
         for step in range(5):
             for _ in range(VIEWS_IN_A_BATCH // 2 if step in (0, 2) else 0):
                 name = f"ranking_{seed}_{len(views)}"
-                views[name] = rankings.view(rng)
+                before, views[name] = rng.getstate(), rankings.view(rng)
                 created = run(ours, f"CREATE MATERIALIZED VIEW {name} AS {views[name].ours}")
+                # Over a sorted subquery, PostgreSQL breaks ties by that order, so the view must say otherwise.
+                if not isinstance(created, Answer) and "no ORDER BY of its own" in created.message:
+                    rng.setstate(before)
+                    views[name] = rankings.view(rng, spells_out_ties=True)
+                    created = run(ours, f"CREATE MATERIALIZED VIEW {name} AS {views[name].ours}")
                 assert isinstance(created, Answer), views[name].ours
             for table in ("arrivals", "stock"):
                 execute(f"INSERT INTO {table} VALUES {', '.join(f'({rankings.row(rng)})' for _ in range(25))}")

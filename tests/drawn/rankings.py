@@ -34,11 +34,14 @@ def row(rng):
     return ", ".join("NULL" if rng.random() < 0.08 else str(value) for value in values)
 
 
-def view(rng):
-    """A query over the stream `arrivals` and the table `stock`, which both have `COLUMNS`."""
+def view(rng, spells_out_ties=False):
+    """A query over the stream `arrivals` and the table `stock`, which both have `COLUMNS`.
+
+    PostgreSQL's always spells out how ties are broken. Ours may too, which changes no draw.
+    """
     query = source(rng)
     for _ in range(rng.choice([1, 1, 2, 2, 3])):
-        query = rng.choice([limited, distinct_on, ranked, ranked, grouped, windowed])(rng, Select(rng, query))
+        query = rng.choice([limited, distinct_on, ranked, ranked, grouped, windowed])(rng, Select(rng, query, spells_out_ties))
     return query
 
 
@@ -63,7 +66,8 @@ def source(rng):
 class Select:
     """The makings of a SELECT from one query."""
 
-    def __init__(self, rng, query):
+    def __init__(self, rng, query, spells_out_ties):
+        self.spells_out_ties = spells_out_ties
         self.rng, self.query, self.kinds = rng, query, query.kinds
         self.condition = f" WHERE {rng.choice(list(self.kinds))} IS NOT NULL" if rng.random() < 0.2 else ""
 
@@ -85,6 +89,11 @@ class Select:
 
     def order(self, terms):
         return [term + self.rng.choice(["", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST"]) for term in terms]
+
+    def orders(self, order, outputs):
+        """The terms of ORDER BY for each system."""
+        whole = order + tie_breakers(outputs)
+        return whole if self.spells_out_ties else order, whole
 
     def finish(self, ours, theirs, kinds):
         """Puts the FROM and WHERE clauses in place of `{}`."""
@@ -114,7 +123,7 @@ def limited(rng, select):
     if order and not offset and rng.random() < 0.2:
         text = f"SELECT {listed(texts)} {{}} {clause('ORDER BY', order)} FETCH FIRST {count} ROWS WITH TIES"
         return select.finish(text, text, kinds)
-    forms = (f"SELECT {listed(texts)} {{}} {clause('ORDER BY', terms)} LIMIT {count}{offset}" for terms in (order, order + tie_breakers(outputs)))
+    forms = (f"SELECT {listed(texts)} {{}} {clause('ORDER BY', terms)} LIMIT {count}{offset}" for terms in select.orders(order, outputs))
     return select.finish(*forms, kinds)
 
 
@@ -123,7 +132,7 @@ def distinct_on(rng, select):
     texts, kinds = zip(*outputs)
     order = keys + select.order([text for text, _ in select.values(0, 2)])
     start = f"SELECT DISTINCT ON ({', '.join(keys)}) {listed(texts)} {{}} "
-    return select.finish(*(start + clause("ORDER BY", terms) for terms in (order, order + tie_breakers(outputs))), kinds)
+    return select.finish(*(start + clause("ORDER BY", terms) for terms in select.orders(order, outputs)), kinds)
 
 
 def ranked(rng, select):
@@ -141,8 +150,8 @@ def ranked(rng, select):
         inner = listed([*texts, f"{function}() OVER ({partition} {clause('ORDER BY', terms)})"])
         return f"SELECT {', '.join(f'c{at}' for at in range(shown))} FROM (SELECT {inner} {{}}) r WHERE {bound.format(f'c{len(texts)}')}"
 
-    theirs = order + tie_breakers(outputs) if function == "row_number" else order
-    return select.finish(form(order), form(theirs), [*kinds, "int"][:shown])
+    ours, theirs = select.orders(order, outputs) if function == "row_number" else (order, order)
+    return select.finish(form(ours), form(theirs), [*kinds, "int"][:shown])
 
 
 def aggregate(rng, select):
