@@ -127,22 +127,19 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
-- [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
-- [Three rare forms of input were misread](bug-rare-input.md)
-- [More of Debezium's values were misread](bug-misread-values.md)
-- [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
-- [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
-- [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
+- [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
+- [Events that could mean two things were taken to mean one](bug-unclear-events.md)
+- [A table with another key than its source's kept old rows, and deleted a wrong one](bug-other-key.md)
+- [An insertion lost to a deletion from another partition, or from an earlier build](bug-moved-topic-keys.md)
+- [A table stores the double -0 as 0](bug-negative-zero.md)
+- [Four small differences from PostgreSQL](bug-small-differences.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
-- [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
-- [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
-- [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)
-- [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
+- [A critical shared view had input refused for rows that nobody selected](bug-critical-shared-view.md)
 - [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
-- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
-- [One producer can have every other's requests refused, or held up](bug-unfinished-uploads.md)
+- [Many connections could fill a gateway's memory, or keep it from other users](bug-held-memory.md)
+- [A shared view's rows cost its owner every other view](bug-quota-of-shared-views.md)
 - [One node that could not read the store held up a recovery](bug-worker-without-store.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [The whole cluster stalls for a second or more, several times a minute](bug-periodic-stalls.md)
@@ -154,6 +151,9 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
+- [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
+- [A client in another zone cannot connect through PgBouncer](bug-session-zone.md)
+- [A few good statements failed with a false reason](bug-refused-spellings.md)
 
 These are fixed:
 
@@ -163,6 +163,7 @@ These are fixed:
 - [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
 - [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
+- [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
 - [The data of a cancelled COPY could be run as a statement](bug-cancelled-copy.md)
 - [A write that said it had failed took effect](bug-cancelled-writes.md)
 - [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
@@ -175,17 +176,22 @@ These are fixed:
 - [A gzip or zstd batch could not be read](bug-compressed-topics.md)
 - [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
 - [A copy of the log made the original answer wrongly](bug-copied-log.md)
+- [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
+- [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [COPY drops what follows a binary file's end](bug-copy-ends.md)
 - [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
 - [COPY wrote output that could not be read back](bug-copy-separators.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [The reads of one string ignored `default_transaction_isolation`](bug-default-isolation.md)
 - [A drop that was delayed on its way to the log was not checked again in full](bug-delayed-drop.md)
+- [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
 - [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
 - [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
 - [Subscriptions and kept reads miss a change to an equal value](bug-equal-values.md)
+- [`skewproof.errors` hid a lagging view's errors, and failed beside other views' changes](bug-errors-of-lagging-views.md)
 - [A key that failed on two streams' values was left out silently](bug-failing-key-across.md)
 - [One listed value that failed broke every read](bug-failing-keys.md)
 - [A router that kept dying stopped all checkpoints](bug-failing-router.md)
@@ -194,6 +200,7 @@ These are fixed:
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
 - [An outage during a topic's first compaction could erase its newest messages](bug-first-compaction.md)
+- [postgres_fdw compared texts by another collation than it declared](bug-foreign-collation.md)
 - [A note about another log halted an intact cluster for good](bug-foreign-note.md)
 - [A parameter of a type that is missing is read as another](bug-foreign-parameters.md)
 - [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
@@ -206,7 +213,9 @@ These are fixed:
 - [TRUNCATE of one partition deleted every row](bug-ignored-clauses.md)
 - [INSERT ignores some clauses](bug-ignored-insert-clauses.md)
 - [Kafka's client can acknowledge a record that the broker refused](bug-inferred-acknowledgement.md)
+- [A view kept other rows than its query, when only a subquery had the order](bug-inner-order.md)
 - [An INSERT stored other values than it was given](bug-insert-types.md)
+- [A parameter within an inserted expression was taken for text](bug-inserted-parameters.md)
 - [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
 - [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
 - [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
@@ -217,18 +226,21 @@ These are fixed:
 - [A late drop removed somebody else's view](bug-late-drop.md)
 - [A guard that was paused could elect a copy that was behind](bug-late-election.md)
 - [A test went on before its node had stopped](bug-late-pause.md)
+- [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)
 - [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
 - [A view that a critical view reads was suspended for its memory limit](bug-limit-above-critical.md)
 - [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
 - [A long `IN` stalled every view](bug-long-list.md)
-- [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
 - [After the store was emptied, input was never trimmed again](bug-lost-origin.md)
 - [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
+- [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
 - [A deleted row stayed, because Debezium made up its version](bug-made-up-version.md)
 - [A store that was out of date for a moment cost every view](bug-misleading-store.md)
 - [Some of Debezium's events are misread](bug-misread-changes.md)
 - [Rare forms of upserts were misread](bug-misread-upserts.md)
+- [More of Debezium's values were misread](bug-misread-values.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
+- [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
 - [A read of a shared view could get another copy's error](bug-neighbours-error.md)
@@ -239,6 +251,8 @@ These are fixed:
 - [A view that reads others could be suspended for a large statement](bug-outrun-by-a-statement.md)
 - [A constant with very many zeros at its end is refused](bug-padded-constant.md)
 - [A panic in taking a read's request ended the worker](bug-panic-in-request.md)
+- [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
+- [A view that had not grown was suspended for the memory of its own migration or resync](bug-passing-memory.md)
 - [A password in an S3 endpoint reached the logs](bug-password-in-endpoint.md)
 - [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
 - [An owner could supply the inner view of another user's view](bug-planted-inner-view.md)
@@ -248,6 +262,8 @@ These are fixed:
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
 - [A stream missed messages after a restore that it did not notice](bug-quick-restore.md)
 - [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
+- [Three rare forms of input were misread](bug-rare-input.md)
+- [The readers of a suspended view could keep it suspended, or fail with it](bug-readers-of-suspended-views.md)
 - [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
 - [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
 - [The Python producer took a redirect for success](bug-redirected-producer.md)
@@ -256,17 +272,20 @@ These are fixed:
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)
+- [A replacement was not held to its owner's quota](bug-replacement-beyond-quota.md)
 - [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
 - [One broker's bad disk erased the two good copies](bug-returning-disk.md)
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)
 - [Rewriting a view's subquery changed its rows](bug-rewritten-subqueries.md)
 - [Two keys of a ROLLUP that had the same value were taken for one](bug-rollup-keys.md)
 - [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
+- [A bare name meant `public`, whatever the `search_path`](bug-search-path.md)
 - [A session could run what PostgreSQL would have refused](bug-session-leftovers.md)
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
 - [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
 - [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
+- [`SHOW` ended with the tag of a `SELECT`](bug-show-tag.md)
 - [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
 - [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
 - [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
@@ -276,6 +295,7 @@ These are fixed:
 - [Readers starved a recovery](bug-starved-recovery.md)
 - [A large statement was seen in parts](bug-statement-in-parts.md)
 - [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
+- [A parameter that was declared as a text took its neighbour's type](bug-string-parameters.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
 - [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
 - [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
@@ -287,7 +307,9 @@ These are fixed:
 - [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
 - [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
+- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
 - [Views were given up in an unfinished copy of the store](bug-unfinished-copy.md)
+- [One producer could have every other's requests refused, or held up](bug-unfinished-uploads.md)
 - [A disk that was not mounted for a few seconds cost the archives](bug-unmounted-archives.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
