@@ -29,7 +29,8 @@ These should run, or fail with `0A000`. None gives a wrong answer.
 | `ROLLUP((a + 1) / 10)`, and `CUBE` | `42601` | The parser takes the first bracket for a list. | `ROLLUP(((a + 1) / 10))` |
 | `FETCH FIRST (2) ROWS ONLY` | `42601` | The parser wants a bare value. | `LIMIT 2` |
 | `FROM ONLY t` | `42P01` | The parser takes `ONLY` for a table's name. | `FROM t` |
+| `FETCH c` | `42601` | The parser wants a direction. | `FETCH NEXT FROM c` |
 | `SELECT k, a FROM t GROUP BY k`, where `k` is the primary key | `42803` | A key does not cover the other columns. | `GROUP BY k, a` |
 
-No fix was built. The first three are in rules of the parser that our dialect does not hook, and a logged definition may read a relation that is named `only`. The last would be a new feature.
+No fix was built. The first four are in rules of the parser that our dialect does not hook, and a logged definition may read a relation that is named `only`. The last would be a new feature.
 Their test is in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).

@@ -35,6 +35,11 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     misread.check_captured(cluster, kafka, *UNCLEAR[case], form="upsert" if "flattened" in case else "debezium")
 
 
+@known_issue("an array of doubles that is set to null looks like a large one that has not changed")
+def test_an_array_of_doubles_can_be_set_to_null(cluster, kafka):
+    assert not misread.check_captured(cluster, kafka, "JSONB", "", [misread.put([0.5]), misread.put(None, "u")], [(None,)])
+
+
 @known_issue("without a schema, a copier that has met no array in a column trusts its nulls")
 def test_an_unchanged_array_from_before_the_copier_started_is_kept(cluster, kafka):
     topic = Topic(kafka, partitions=1)

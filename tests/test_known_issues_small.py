@@ -27,6 +27,7 @@ def test_a_table_keeps_the_sign_of_zero(tables):
         "SELECT k FROM t ORDER BY k FETCH FIRST (2) ROWS ONLY",
         "SELECT k FROM ONLY t",
         "SELECT k, f FROM t GROUP BY k",
+        "BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH c",
     ],
 )
 def test_a_good_statement_runs_or_is_refused_by_name(tables, query):
