@@ -14,6 +14,9 @@ Views leave a shared view when it is suspended. A critical one is never suspende
 When a shared view has input refused for memory, the coordinator logs `LagChange::Unshare`. [Each of its views](../crates/cluster/control/src/sharing.rs) is then built by itself from the log, and is not shared again.
 The shared view answers until they are ready. Logs without that entry replay as before.
 
+A tester broke the first form. Joins with the same condition on one side, and views with equal constants, each got a copy of the same rows, so that input stayed refused even with more workers.
+Now only views of one relation leave, and only if no two have the same constants.
+
 ## The test
 
 [`test_critical_sharing.py`](../tests/test_critical_sharing.py).
@@ -25,6 +28,6 @@ The log has a new kind of decision, which earlier builds cannot read, so the for
 
 ## What remains
 
-Views that each keep some input whole stay shared. A copy of that input for each could be many times the shared view, and nothing would drop those copies, since they are critical.
-So leaving was not tried for them. Giving each a `memory_limit` takes it out of the shared view.
+Joins, and views with equal constants, stay shared. A copy of the common rows for each could be many times the shared view, and nothing would drop those copies, since they are critical.
+Giving each a `memory_limit` takes it out of the shared view.
 The test is in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).

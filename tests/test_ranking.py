@@ -5,6 +5,7 @@ SKEWPROOF_SEEDS=0-50 runs that many batches of random views.
 
 import os
 import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -65,6 +66,7 @@ def test_random_views_agree_with_postgresql_through_changes_of_plan(shuffling_cl
                 created = run(ours, f"CREATE MATERIALIZED VIEW {name} AS {views[name].ours}")
                 # Over a sorted subquery, PostgreSQL breaks ties by that order, so the view must say otherwise.
                 if not isinstance(created, Answer) and "no ORDER BY of its own" in created.message:
+                    assert re.search(r"FROM \(SELECT .* ORDER BY .*\) s\b", views[name].ours), views[name].ours
                     rng.setstate(before)
                     views[name] = rankings.view(rng, spells_out_ties=True)
                     created = run(ours, f"CREATE MATERIALIZED VIEW {name} AS {views[name].ours}")

@@ -159,6 +159,10 @@ def test_a_lagging_view_is_not_said_to_have_no_errors(tmp_path):
         cluster.sql("CREATE STREAM s (k INT, z INT); INSERT INTO s VALUES (1, 0)")
         cluster.sql("CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT count(*) FROM s a, s b WHERE 1 / a.z > 0 AND (a.k + b.k) % 7 = 0")
         cluster.produce("s", "p", 0, ndjson({"k": k, "z": 1} for k in range(200_000)))
+        # One of these reads begins before the view is said to lag, and must not wait for it for a minute.
+        with cluster.connect() as connection:
+            connection.execute("SET statement_timeout = '45 s'")
+            eventually(lambda: connection.execute("SELECT unit FROM skewproof.errors").fetchall() != [("record",)])
         cluster.await_rows("SELECT state FROM skewproof.views", [("lagging",)])
         assert cluster.sql("SELECT view, unit, count FROM skewproof.errors") == [("v", "view", None)]
 

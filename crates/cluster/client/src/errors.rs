@@ -32,7 +32,8 @@ impl Snapshot {
     /// The errors of `view` from one source. A view that has no cells yet, or any more, has none.
     /// It fails at once for one that is lagging, which would hold up the report of the others.
     pub async fn errors(&self, view: &Arc<View>, source: ErrorSource) -> Result<Errors, SqlError> {
-        self.with_retries(|| self.try_errors(view, source)).await
+        let reading = self.with_retries(|| self.try_errors(view, source));
+        self.client.unless_lagging(view, reading).await
     }
 
     /// The same, without trying again after a fault.

@@ -177,13 +177,20 @@ impl ControlState {
         Some(())
     }
 
-    /// Whether `id` is a shared view that has input refused, and whose views may be far smaller.
-    /// That is not so if each would keep some input whole.
+    /// Whether `id` is a shared view that has input refused, and whose views would each hold rows that
+    /// no other does. In a join, or with equal constants, they could hold many times as much together.
     pub fn should_unshare(&self, id: ViewId) -> bool {
-        let would_gain = |(view, it): (&ViewId, &Instance)| {
-            it.wanted == id && *view != id && !it.template.has_unfiltered_input()
-        };
-        self.backpressure.contains_key(&id) && self.sharing.0.iter().any(would_gain)
+        let has_one_input = |it: &Deployment| it.view.aliases.len() == 1;
+        if !self.backpressure.contains_key(&id)
+            || !self.layout.views.get(&id).is_some_and(has_one_input)
+        {
+            return false;
+        }
+        let members = (self.sharing.0.iter()).filter(|(view, it)| it.wanted == id && **view != id);
+        let mut seen = BTreeSet::new();
+        let mut members = members.map(|(_, it)| it);
+        members.all(|it| !it.template.has_unfiltered_input() && seen.insert(&it.constants))
+            && !seen.is_empty()
     }
 
     /// Has each view of a shared view built by itself, and never shared again.
