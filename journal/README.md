@@ -90,6 +90,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the list again](checking-the-list-again.md): random faults found nothing, and reading the code found sixteen more bugs.
 - [Checking the list a third time](checking-the-list-a-third-time.md): a misbehaving bucket, 7,400 interrupted writes, and eight more bugs found by reading.
 - [Checking the list a fourth time](checking-the-list-a-fourth-time.md): random faults found no loss, and reading and following the operator's pages found about forty bugs.
+- [Checking the list a fifth time](checking-the-list-a-fifth-time.md): the last build's histories, the outside reproductions, and what the last fixes cost.
 - [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
 - [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
@@ -141,6 +142,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Many connections could fill a gateway's memory, or keep it from other users](bug-held-memory.md)
 - [A shared view's rows cost its owner every other view](bug-quota-of-shared-views.md)
 - [One node that could not read the store held up a recovery](bug-worker-without-store.md)
+- [A node does not start while a file stands in its store's place](bug-file-for-a-store.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [The whole cluster stalls for a second or more, several times a minute](bug-periodic-stalls.md)
 - [A view that had fallen behind a table did not catch up, and was suspended](bug-slow-catching-up.md)

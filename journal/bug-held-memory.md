@@ -59,7 +59,7 @@ No format has changed.
 - Many different subscriptions that begin together on a view with a large `COUNT(DISTINCT)` and no `GROUP BY` get their first answers in turn, a million values to a version.
 - While one of a user's large statements waits, each later one can be delayed by a second.
 - With three or more users at a full pool, an honest one that holds the most can lose a `COPY`, a subscription or a connection.
-- Each statement is scanned once more, and takes a lock a few times. That has not been timed.
+- Each statement is scanned once more, and takes a lock a few times. With the other fixes of that time, [the gateways took 2% more CPU time](checking-the-list-a-fifth-time.md#what-the-fixes-cost) at full size.
 
 ## What is left
 

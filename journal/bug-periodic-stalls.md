@@ -53,6 +53,7 @@ One for a value whose rows are costly keeps the low price. Without that exceptio
 **The test.** `a_job_that_is_only_warm_does_not_get_large_cells_rebuilt_at_once`, in [`planner.rs`](../crates/engine/hypercube/tests/planner.rs).
 
 **The cost.** A large view's busiest cell can stay up to half again as loaded as it need be, for longer. No format changed.
+[A short run at full size](checking-the-list-a-fifth-time.md#what-the-fixes-cost) showed neither a cost nor a gain, since it has only two migrations.
 
 ## What is left
 

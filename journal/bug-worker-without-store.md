@@ -24,6 +24,7 @@ After a relapse the node stays out, and the error stays, for at least a minute o
 
 **The fix.** Once a read has taken 3 s, or is failing, the node [asks for the marker](../crates/cluster/transfer/src/checkpoint/blobs.rs) every second until it has read any object at all. After 5 s of that it reports failures, even when its work has gone. It stays out for as long as it does.
 A tester of this fix held two workers' requests for 12 s. They stayed out for a minute, in which a view that did not fit on the others was suspended. So the first time, a node now returns 5 s after its last failure.
+Another tester saw a worker whose mount was empty for 13 s stay out for a minute all the same. One fault may count as two there, which we have not traced.
 
 **The tests.** The last in [`test_store_access.py`](../tests/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
 
