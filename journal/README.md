@@ -289,6 +289,7 @@ These are fixed:
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
 - [`SHOW` ended with the tag of a `SELECT`](bug-show-tag.md)
 - [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
+- [The test of a slow view raced its backlog against its size](bug-slow-and-large.md)
 - [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
 - [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
 - [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)

@@ -149,7 +149,8 @@ def test_a_view_that_is_too_slow_by_itself_is_not_excused_by_a_suspended_source(
 
     def is_suspended():
         first = next(firsts)
-        cluster.produce("e", "p", first, ndjson({"k": 1, "x": x, "t": f"{x:01000}"} for x in range(first, first + 1000)))
+        # The texts recur, so that the view is only too slow, and never too large as well.
+        cluster.produce("e", "p", first, ndjson({"k": 1, "x": x, "t": f"{x % 1000:01000}"} for x in range(first, first + 1000)))
         return state(cluster, "hog") == "suspended"
 
     eventually(is_suspended)

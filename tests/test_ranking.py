@@ -43,7 +43,7 @@ def answer(connection, query):
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_random_views_agree_with_postgresql_through_changes_of_plan(shuffling_cluster, postgres, seed):
-    rng, views, spelt_out = random.Random(seed), {}, []
+    rng, views = random.Random(seed), {}
 
     def read(name):
         with shuffling_cluster.connect() as connection:
@@ -67,8 +67,7 @@ def test_random_views_agree_with_postgresql_through_changes_of_plan(shuffling_cl
                 # Over a sorted subquery, PostgreSQL breaks ties by that order, so the view must say otherwise.
                 if not isinstance(created, Answer) and "no ORDER BY of its own" in created.message:
                     assert re.search(r"FROM \(SELECT .* ORDER BY .*\) s\b", views[name].ours), views[name].ours
-                    spelt_out.append(name)
-                    assert seed != 0 or len(spelt_out) == 1, "only one of the first batch relies on an inner order"
+                    assert seed != 0 or name == "ranking_0_9", "only one of the first batch relies on an inner order"
                     rng.setstate(before)
                     views[name] = rankings.view(rng, spells_out_ties=True)
                     created = run(ours, f"CREATE MATERIALIZED VIEW {name} AS {views[name].ours}")
