@@ -5,7 +5,7 @@ A definition whose wait met a fault gave 57P03 or XX001, and a large `COPY` with
 
 **The cause.** Interrupting a statement dropped its future, and with it the knowledge that it had appended.
 
-**The fix.** A [`Submission`](../crates/cluster/client/src/submission.rs) outlives the future, and is marked before the first append. From then on, an interruption or a fault
+**The fix.** A [`Submission`](../crates/cluster/gateway/src/submission.rs) outlives the future, and is marked before the first append. From then on, an interruption or a fault
 gives 08007, and `ROLLBACK` warns. A refusal that the log itself confirms keeps its code. So does the `CREATE` of a view that is suspended while it is built, which
 [drops the view again](bug-suspended-create-stays.md).
 

@@ -4,7 +4,7 @@
 
 **The cause.** A plain view is written out when the subscription begins, and nothing recorded that it had been.
 
-**The fix.** The subscription [is tied](../crates/cluster/client/src/lib.rs) to the ids of those views, and ends with `42P01` when one is gone.
+**The fix.** The subscription [is tied](../crates/cluster/gateway/src/lib.rs) to the ids of those views, and ends with `42P01` when one is gone.
 
 **The test.** `test_a_subscription_to_a_plain_view_ends_when_that_is_replaced` in [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
 

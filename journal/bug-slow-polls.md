@@ -9,7 +9,7 @@
 **The cause.** A [kept read](kept-reads.md) is a subscription of the gateway, and it shared its view's lane with clients' subscriptions. Each is cheap enough to stay in that lane, but there may be
 thousands, and a round ends only when the cells have done the work of them all.
 
-**The fix.** Kept reads have [a second set of lanes](../crates/cluster/client/src/lanes.rs), on other tasks of the gateway. Workers give lanes their slices in turn.
+**The fix.** Kept reads have [a second set of lanes](../crates/cluster/gateway/src/lanes.rs), on other tasks of the gateway. Workers give lanes their slices in turn.
 
 **The test.** In [`test_polls_beside_subscribers.py`](../tests/test_polls_beside_subscribers.py), 60 reads are kept and 150,000 rows change. The cluster used 4.8 s of CPU before a subscriber heard of its one row, and now uses 0.15 s.
 The benchmark was not run again at its full size, so other causes may remain there, such as workers that share too few cores. At 100,000 events/s on four workers, with 400 dashboards, subscribers' p99 was under 0.2 s both before and after.

@@ -23,7 +23,7 @@ use anyhow::{Context, Result, anyhow};
 use futures::future::try_join_all;
 use rdkafka::Message as _;
 use rdkafka::consumer::Consumer;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_input::{Producer, Progress, Records};
 use skewproof_net::{CopyProgress, Copying};
 use skewproof_query::{Catalog, Row, Stream, Topic, Value, View};

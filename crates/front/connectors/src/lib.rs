@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use copier::{Copier, Running};
 use futures::FutureExt;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_net::{NodeStatus, Status};
 use skewproof_query::SqlError;
 use tokio::task::JoinError;

@@ -20,7 +20,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use serde_json::json;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_query::{Row, Type, Value};
 use skewproof_serve::{Cursor, Subscription};
 

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_input::{
     DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
 };

@@ -30,7 +30,7 @@ use futures::FutureExt;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;
 pub use rejection::Rejection;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_security::{ConnectionLimits, Gate, Listener, Place};
 use tokio::net::TcpListener;
 use tower::{ServiceExt, service_fn};

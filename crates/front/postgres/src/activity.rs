@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use skewproof_client::{Client, ConnectionList};
+use skewproof_gateway::{Client, ConnectionList};
 use skewproof_net::{Activity, ConnectionState, Signal};
 use skewproof_query::Type::{BigInt, Double, Int, Text, TimestampTz};
 use skewproof_query::{Column, Row, SqlError, Type, Value, ast};

@@ -1,6 +1,6 @@
 //! EXPLAIN: how a view is spread over the workers, or how a query would be if it became one.
 
-use skewproof_client::{Client, Read, SharedBy};
+use skewproof_gateway::{Client, Read, SharedBy};
 use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
 use skewproof_net::Status;

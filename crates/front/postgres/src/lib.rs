@@ -1,4 +1,4 @@
-//! PostgreSQL's wire protocol over a cluster [`Client`](skewproof_client::Client).
+//! PostgreSQL's wire protocol over a cluster [`Client`](skewproof_gateway::Client).
 //!
 //! `wire` turns bytes into statements and results into bytes, and `session` runs the statements.
 //! A plain read of one view goes straight to the workers; any other query is run on the gateway,
@@ -31,8 +31,8 @@ mod write;
 
 pub use engine::QUERY_THREAD;
 pub use queries::Queries;
-use skewproof_client::ReadMemory;
 use skewproof_execute::Held;
+use skewproof_gateway::ReadMemory;
 use skewproof_query::{Column, Row};
 pub use subscribe::subscribe;
 pub use wire::serve;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_query::{Column, Row, SqlError, ast};
 use tokio::sync::OnceCell;
 

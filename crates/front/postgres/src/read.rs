@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use skewproof_client::{Asker, Client, Fetched, Marker, Read, Snapshot};
 use skewproof_execute::Held;
+use skewproof_gateway::{Asker, Client, Fetched, Marker, Read, Snapshot};
 use skewproof_query::plan::{Query, Source};
 use skewproof_query::{Column, Row, SqlError, Type, ast};
 use skewproof_serve::is_light;

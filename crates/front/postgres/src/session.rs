@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use skewproof_client::{Client, OUTCOME_UNKNOWN, Owner, Submission};
+use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Owner, Submission};
 use skewproof_query::ast::{self, TransactionAccessMode, TransactionMode};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;

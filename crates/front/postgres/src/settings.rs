@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skewproof_client::{Asker, KEEP_ABOVE};
+use skewproof_gateway::{Asker, KEEP_ABOVE};
 use skewproof_query::SqlError;
 use skewproof_query::ast::TransactionIsolationLevel;
 

@@ -1,6 +1,6 @@
 //! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
 
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_query::{Column, Selection, SqlError, Statement, ast};
 use skewproof_serve::Subscription;
 

@@ -1,6 +1,6 @@
 //! The tables of the `skewproof` schema: their columns and their rows.
 
-use skewproof_client::{ErrorSource, KeptRead, Snapshot, StreamHealth};
+use skewproof_gateway::{ErrorSource, KeptRead, Snapshot, StreamHealth};
 use skewproof_net::{Activity, Status};
 use skewproof_query::Type::{BigInt, Boolean, Double, Text, Timestamp};
 

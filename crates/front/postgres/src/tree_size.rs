@@ -3,7 +3,7 @@
 //! That is mostly its tokens and its syntax tree, so it follows the number of tokens: a megabyte of
 //! short values takes hundreds of megabytes, and one string of that length takes a few.
 
-use skewproof_client::{Client, MAX_TREE_BYTES};
+use skewproof_gateway::{Client, MAX_TREE_BYTES};
 use skewproof_query::SqlError;
 
 /// A word or a bracket may begin a table, a call, a subquery or a list, which are the large nodes.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skewproof_client::{Client, Submission, Writer};
+use skewproof_gateway::{Client, Submission, Writer};
 use skewproof_query::{SqlError, Stream, Type, Write, ast, copy_target, insert_rows};
 
 use crate::command::{CopyFormat, CopyFrom};

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use skewproof_client::Client;
 use skewproof_control::Role;
+use skewproof_gateway::Client;
 use tokio::time::{sleep, timeout};
 
 use crate::clients::Clients;

@@ -1,7 +1,7 @@
 //! Eight workers join a cluster of eight. Then any eight are drained and stopped.
 
-use skewproof_client::Client;
 use skewproof_control::Role;
+use skewproof_gateway::Client;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::random::Random;

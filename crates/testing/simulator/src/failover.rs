@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clients::{Clients, bind_unchecked};

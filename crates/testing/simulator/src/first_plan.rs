@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use futures::future::{join_all, join3};
-use skewproof_client::Client;
 use skewproof_control::{Migration, Role};
+use skewproof_gateway::Client;
 use skewproof_input::Records;
 use tokio::time::sleep;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use skewproof_client::Client;
 use skewproof_control::Role;
+use skewproof_gateway::Client;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::clients::Clients;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
 use futures::future::join_all;
-use skewproof_client::Client;
 use skewproof_control::{Role, Version};
+use skewproof_gateway::Client;
 use skewproof_input::Records;
 use skewproof_query::{SqlError, Value};
 use tokio::task::spawn_local;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
 use futures::future::join;
-use skewproof_client::Client;
 use skewproof_control::Role;
+use skewproof_gateway::Client;
 use skewproof_input::Records;
 use skewproof_log::{Partition, Topic};
 use skewproof_query::Value;

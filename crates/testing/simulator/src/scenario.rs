@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use skewproof_client::Client;
 use skewproof_control::Role;
+use skewproof_gateway::Client;
 use skewproof_hypercube::{ByTraffic, Partitioning};
 use skewproof_log::Partition;
 use tokio::task::{JoinHandle, spawn_local};

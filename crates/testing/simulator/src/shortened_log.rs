@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use skewproof_client::Client;
 use skewproof_control::{Audit, Role};
+use skewproof_gateway::Client;
 use skewproof_log::Partition;
 use skewproof_net::Host;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};

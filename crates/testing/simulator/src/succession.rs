@@ -2,7 +2,7 @@
 //! the nodes of each send to those of the other.
 
 use futures::future::join_all;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use tokio::time::sleep;
 
 use crate::oracle::model::{Model, STREAMS, stream_sql};

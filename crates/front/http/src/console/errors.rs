@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use skewproof_client::{Client, ErrorSource};
+use skewproof_gateway::{Client, ErrorSource};
 use skewproof_serve::Errors;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};

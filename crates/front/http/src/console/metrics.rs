@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use skewproof_client::{SourceState, StreamHealth, ViewSummary};
 use skewproof_control::{Migration, ViewState};
+use skewproof_gateway::{SourceState, StreamHealth, ViewSummary};
 use skewproof_input::Meter;
 use skewproof_net::{Admission, CheckpointStatus, NodeStatus, WorkerStatus};
 use skewproof_query::OnError;

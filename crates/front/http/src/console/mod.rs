@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::json;
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_postgres::Queries;
 use skewproof_query::{Row, Value};
 

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use skewproof_client::{Client, ClusterSummary, ErrorSource, StreamHealth, ViewSummary};
 use skewproof_control::Migration;
+use skewproof_gateway::{Client, ClusterSummary, ErrorSource, StreamHealth, ViewSummary};
 use skewproof_net::{PlanStatus, Status, ViewStatus};
 use tokio::sync::Mutex;
 

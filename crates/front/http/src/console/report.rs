@@ -1,8 +1,8 @@
 //! The JSON of `GET /v1/status`: all that the console draws, except the views' rows.
 
 use serde::Serialize;
-use skewproof_client::{StreamHealth, ViewSummary};
 use skewproof_control::Migration;
+use skewproof_gateway::{StreamHealth, ViewSummary};
 use skewproof_net::{NodeStatus, ViewStatus, WorkerStatus};
 use skewproof_query::{Shape, Type, View};
 

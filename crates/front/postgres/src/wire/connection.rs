@@ -11,7 +11,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use skewproof_client::{Client, Registration};
+use skewproof_gateway::{Client, Registration};
 use skewproof_query::{Column, Row, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};

@@ -11,7 +11,7 @@ use pgwire::messages::extendedquery::{
     BindComplete, CloseComplete, ParseComplete, PortalSuspended,
 };
 use pgwire::messages::response::CommandComplete;
-use skewproof_client::MAX_TREE_BYTES;
+use skewproof_gateway::MAX_TREE_BYTES;
 use skewproof_query::{Column, SqlError, ast};
 use skewproof_serve::Claim;
 

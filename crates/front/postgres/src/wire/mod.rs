@@ -19,7 +19,7 @@ mod values;
 
 use std::io;
 
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_query::SqlError;
 use skewproof_security::{Accepted, ConnectionLimits, Gate, Listener};
 use tokio::net::TcpListener;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use skewproof_client::{Client, Registration};
+use skewproof_gateway::{Client, Registration};
 use skewproof_net::{Activity, ConnectionState};
 
 use crate::environment::micros_since_epoch;

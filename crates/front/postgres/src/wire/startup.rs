@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion};
-use skewproof_client::Client;
+use skewproof_gateway::Client;
 use skewproof_query::SqlError;
 use skewproof_security::{Gate, Place, User};
 

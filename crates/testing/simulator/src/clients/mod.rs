@@ -8,8 +8,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use skewproof_client::Client;
 use skewproof_control::Version;
+use skewproof_gateway::Client;
 use skewproof_query::{Catalog, Row, Selection, SqlError, Statement, parse};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};

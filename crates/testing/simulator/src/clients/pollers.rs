@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use skewproof_client::{Asker, Client, Read};
+use skewproof_gateway::{Asker, Client, Read};
 use skewproof_query::plan::{Query, Source};
 use skewproof_query::{Catalog, SqlError, Statement, parse};
 use tokio::task::spawn_local;

@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use skewproof_client::Client;
 use skewproof_control::Version;
+use skewproof_gateway::Client;
 use skewproof_query::{Catalog, Row, Selection, SqlError, Statement, parse};
 use skewproof_serve::Update;
 use tokio::time::sleep;

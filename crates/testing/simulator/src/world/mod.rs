@@ -14,10 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use skewproof_client::Client;
 use skewproof_control::{Node, Role};
 use skewproof_coordinator as coordinator;
 use skewproof_coordinator::Policy;
+use skewproof_gateway::Client;
 use skewproof_net::Endpoint;
 use skewproof_router as router;
 use skewproof_worker as worker;
