@@ -12,7 +12,7 @@ import tempfile
 import time
 from collections import Counter
 
-from harness import CSV, Cluster
+from support.harness import CSV, Cluster
 
 WORKERS, SEED = (int(argument) for argument in (sys.argv[1:] + ["64", "1"][len(sys.argv) - 1 :]))
 KEYS, TEAMS, SIZES, HOT_SHARE = 200_000, 1000, 1000, 0.3

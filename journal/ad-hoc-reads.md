@@ -4,7 +4,7 @@
 small executor runs it over rows. DataFusion no longer answers any client. It remains in the benchmark's
 reference, where being someone else's code is its purpose.
 
-Of the 2,000 drawn reads and the written ones in `tests/test_reads.py`, every one now gives
+Of the 2,000 drawn reads and the written ones in `tests/sql/test_reads.py`, every one now gives
 PostgreSQL 15's names, types and rows, or its SQLSTATE. Reads of views take about as long as before, because
 fetching the rows dominates. Pure computation is 8 to 24 times slower, and there are about 4,100 more lines.
 

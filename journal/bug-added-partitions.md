@@ -17,7 +17,7 @@ Gateways and coordinators use that. Extra partitions of either topic are ignored
 
 ## The test
 
-`test_partitions_that_are_added_to_the_log_change_nothing` in `tests/test_kafka_changes.py`.
+`test_partitions_that_are_added_to_the_log_change_nothing` in `tests/kafka_log/test_kafka_changes.py`.
 
 ## The cost
 

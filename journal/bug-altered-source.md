@@ -12,7 +12,7 @@ worker only later, from a coordinator. In between, the gateway asked and the wor
 A one-off read does not ask a grid that the gateway knows to be interrupted, and tries again as after a worker's refusal. Subscriptions did so already.
 
 ## The test
-`tests/test_altered_sources.py`, which pauses the coordinator.
+`tests/views/test_altered_sources.py`, which pauses the coordinator.
 
 ## The cost
 None. The workers would have refused the same reads a moment later.

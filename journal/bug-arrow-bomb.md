@@ -8,7 +8,7 @@ and 64,000 buffers can all name the same frame.
 **The fix.** [`lz4.rs`](../crates/front/http/src/decode/ipc/lz4.rs) expands each block straight into a buffer of the claimed length, so a longer block fails at once.
 Under either codec, a buffer is charged its compressed length if that is greater, and at least 128 bytes.
 
-**The test.** [`test_compressed_arrow.py`](../tests/test_compressed_arrow.py) posts a buffer that holds more than it claims, which was accepted before. The module's own
+**The test.** [`test_compressed_arrow.py`](../tests/ingest/test_compressed_arrow.py) posts a buffer that holds more than it claims, which was accepted before. The module's own
 test reads every kind of frame. With the four bodies, the other producer is no longer kept waiting.
 
 **The cost.** Such a buffer now gets 400, as it did under zstd, and so does LZ4's legacy format, which Arrow does not allow. A body of over half a million compressed buffers gets 413.

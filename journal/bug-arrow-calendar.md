@@ -6,6 +6,6 @@
 
 **The fix.** Such a value gets 400.
 
-**The test.** `test_an_arrow_time_beyond_the_calendar_is_refused` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_an_arrow_time_beyond_the_calendar_is_refused` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** The least and the greatest value of each column of times are found.

@@ -10,7 +10,7 @@ gateways may hold 64 versions, and a reader that is further behind is detached, 
 A tester of the fix found that with twelve such readers none held enough to be blamed, and a worker reached ten times its limit. What counts as much now falls with the number of views.
 It also took a migration's second copy for undo records, and set back a reader that was only a little late. So workers now report those records apart.
 
-**The tests.** [`test_old_versions.py`](../tests/test_old_versions.py), and one in `old_versions.rs`.
+**The tests.** [`test_old_versions.py`](../tests/isolation/test_old_versions.py), and one in `old_versions.rs`.
 
 **The cost.** A worker can pass its `--memory-limit-mib` by the undo records of 64 versions, or reach about twice the limit if it has many late readers. On a full worker, subscriptions of a gateway that falls further behind must start again from a newer version.
 A reader that is late only for want of CPU time can be set back too, where its source used to be suspended. Undo records count against no quota, so without a limit on the workers only the 1,024 versions bound them.

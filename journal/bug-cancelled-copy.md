@@ -6,6 +6,6 @@
 
 **The fix.** Nothing leaves the buffer until the whole message is there. The rest of the data is then passed over, as in PostgreSQL.
 
-**The test.** The last in [`test_wire.py`](../tests/test_wire.py).
+**The test.** The last in [`test_wire.py`](../tests/clients/test_wire.py).
 
 **The cost.** None.

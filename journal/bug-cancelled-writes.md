@@ -14,6 +14,6 @@ message, since most drivers hide warnings. Such strings are not refused, because
 
 An `INSERT` that reported success after 15 s, unseen, was already cured: `Client::until_visible` has no time limit, and `wait=visible` gives 503 at its own.
 
-**The test.** `tests/test_interrupted_writes.py`. One test interrupts writes while no version can be cut, and another checks 1,000 replies under drawn cancels and timeouts.
+**The test.** `tests/tables/test_interrupted_writes.py`. One test interrupts writes while no version can be cut, and another checks 1,000 replies under drawn cancels and timeouts.
 
 **The cost.** Clients see 08007 in place of those other codes. Some pools close a connection on any code of class 08.

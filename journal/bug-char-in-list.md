@@ -14,7 +14,7 @@ of dates with quoted times. The binder now notes whether an item names a column 
 **Names.** A `name` is a `TEXT` here, so `c IN ('ab '::name, 'x')` was true, where PostgreSQL compares names and says false. Only a bare cast was refused. Now a list that mixes `CHAR` and
 `TEXT` is refused once its statement has read a catalog, or has had a text from a cast to `name` or from a function of the session or the catalog.
 
-**The test.** The first two in [`test_corners.py`](../tests/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
-[`test_borrowed_types.py`](../tests/test_borrowed_types.py) does so for subqueries, enclosing queries and names.
+**The test.** The first two in [`test_corners.py`](../tests/sql/test_corners.py) compare a view, and every short list of such items, with PostgreSQL.
+[`test_borrowed_types.py`](../tests/sql/test_borrowed_types.py) does so for subqueries, enclosing queries and names.
 
 **The cost.** A rewritten view with a list of more than literals is bound once more when it is defined. Some lists that hold no `name` are refused. A view that was already defined with such a list changes its meaning or is refused, so create it again.

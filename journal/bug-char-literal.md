@@ -6,6 +6,6 @@
 
 **The fix.** Such a literal is refused by name.
 
-**The test.** `test_a_char_literal_keeps_its_length` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_a_char_literal_keeps_its_length` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** That refusal. Write `'abc'::char(3)`.

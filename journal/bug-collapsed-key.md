@@ -21,7 +21,7 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
   starts again under an emptier plan. If the view is suspended, `RESUME` builds it under a plan that suits the samples.
 - A worker at twice its limit took no history at all, so no migration could have relieved it. The cells that a migration replaces [no longer count](../crates/cluster/worker/src/limits.rs) for that rule.
 
-**The tests.** [`test_stored_rows.py`](../tests/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a new view take one worker to twice its limit,
+**The tests.** [`test_stored_rows.py`](../tests/operations/test_stored_rows.py) adds workers beside a quiet key, adds them to a full worker under new coordinators, has a new view take one worker to twice its limit,
 and resumes a view that such a key had suspended.
 The planner's [own tests](../crates/engine/hypercube/tests/stored.rs) also count the moves, and check that a hot key is still spread near the limit, and soon after a move for memory.
 
@@ -40,7 +40,7 @@ so such a view may copy more of its traffic than before.
 That holds for old views too, and at most three times in ten minutes. A cell cannot be sampled during a task. So a worker that is under 32 MiB over its limit waits up to a second for a cell's first sample,
 and the leader waits as long for it to arrive.
 
-**The tests.** [`test_overflows.py`](../tests/test_overflows.py) has such a view, and one that fits under no plan.
+**The tests.** [`test_overfull_workers.py`](../tests/isolation/test_overfull_workers.py) has such a view, and one that fits under no plan.
 
 **The cost.** A view that is too large may be built up to four times before it is suspended, and the suspension may come 2 s later. While a view that has been live is built again, it is lagging,
 so its streams' input is refused if they have no other view. No format has changed.

@@ -33,10 +33,10 @@ and any that has led alone since (`InSync.java`). The furthest of those is elect
 
 ## The tests
 
-`tests/test_kafka_epoch_starts.py` forces the old disk, and keeps a follower from saving a note to see that nothing is committed meanwhile.
-`test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage`, in `tests/test_kafka_elections.py`, covers the earlier fix.
+`tests/kafka_log/test_kafka_epoch_starts.py` forces the old disk, and keeps a follower from saving a note to see that nothing is committed meanwhile.
+`test_entries_committed_in_a_later_epoch_than_their_own_outlive_an_outage`, in `tests/kafka_log/test_kafka_elections.py`, covers the earlier fix.
 
-`tests/test_kafka_election_model.py` tries the rule on every history of four epochs and two entries, with one disk put back to any earlier
+`tests/kafka_log/test_kafka_election_model.py` tries the rule on every history of four epochs and two entries, with one disk put back to any earlier
 state. It finds a loss without notes, and also with a note on the leader's disk alone, but none with the rule as built.
 
 ## The cost

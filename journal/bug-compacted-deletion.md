@@ -9,6 +9,6 @@ Deleting at the row's own version would be wrong there: if the tombstone is a re
 
 Another tester found that this also applied the tombstone that follows each deletion, whose key need not be the table's. That one is now passed over in every table, also by a copier that starts between the two, since it reads the deletion again.
 
-**The test.** `test_a_tombstone_whose_deletion_was_compacted_away_deletes_or_is_rejected` in [`test_captured_versions.py`](../tests/test_captured_versions.py).
+**The test.** `test_a_tombstone_whose_deletion_was_compacted_away_deletes_or_is_rejected` in [`test_captured_versions.py`](../tests/topics/test_captured_versions.py).
 
 **The cost.** With a version of the source's own, such a row must be deleted by hand. A lone tombstone is listed in the rejects even if it has no row, and so is one at which a copier happens to resume. No format changes.

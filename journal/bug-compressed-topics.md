@@ -14,7 +14,7 @@ It is built with both, from the sources in the `libz-sys` and `zstd-sys` crates.
 
 ## The test
 
-`test_every_codec_is_read_from_a_topic` and `test_the_brokers_may_compress_the_log` in `tests/test_kafka_changes.py`.
+`test_every_codec_is_read_from_a_topic` and `test_the_brokers_may_compress_the_log` in `tests/kafka_log/test_kafka_changes.py`.
 
 ## The cost
 

@@ -22,6 +22,6 @@ in `kafka_controllers.rs`.
 **The fix.** That snapshot must now name another controller's disk, or another controller must hold the same bytes. The second covers three disks that are replaced in turn,
 each of which is sent the snapshot that its predecessor was. Otherwise it is set aside with its log, and the node fetches the metadata again.
 
-**The test.** `test_a_strange_snapshot_in_the_place_of_one_that_the_leader_sent_is_not_believed` in `tests/test_kafka_former_cluster.py`.
+**The test.** `test_a_strange_snapshot_in_the_place_of_one_that_the_leader_sent_is_not_believed` in `tests/kafka_log/test_kafka_former_cluster.py`.
 
 **The cost.** One more request between guards, `GET /snapshot/NAME`. If all three disks are replaced between two snapshots, a sound one may be set aside, and is fetched again.

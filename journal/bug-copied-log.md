@@ -15,7 +15,7 @@ lacked, in silence. They would have taken its routers' frames too.
   (`coordinator/src/histories.rs`). So the copy reads nothing from the original's workers, and workers that outlive a return to a backup are not believed.
 
 ## The test
-`crates/cluster/worker/tests/strangers.rs`, and in `tests/test_identity.py`, `test_a_copy_that_runs_beside_its_original_disturbs_neither` and
+`crates/cluster/worker/tests/strangers.rs`, and in `tests/recovery/test_identity.py`, `test_a_copy_that_runs_beside_its_original_disturbs_neither` and
 `test_workers_that_outlive_a_return_to_a_backup_are_not_believed`.
 
 ## The cost

@@ -6,6 +6,6 @@
 
 **The fix.** Data after a binary file's end is an error, and an escaped carriage return is kept.
 
-**The test.** `test_copy_drops_none_of_its_data` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_copy_drops_none_of_its_data` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** None.

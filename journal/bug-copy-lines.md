@@ -7,6 +7,6 @@ newlines as they were, so that a reader split its line in the wrong places.
 
 **The fix.** A bare carriage return [is refused](../crates/front/postgres/src/wire/copy_rows.rs), unless it is quoted or escaped. Arrays are escaped, and a value that is spelled like the chosen `NULL` is quoted.
 
-**The tests.** The last two in [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
+**The tests.** The last two in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 
 **The cost.** Such a file must be converted first.

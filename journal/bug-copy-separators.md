@@ -6,6 +6,6 @@
 
 **The fix.** What PostgreSQL refuses is refused, with 22023.
 
-**The test.** [`test_separators_and_encodings.py`](../tests/test_separators_and_encodings.py).
+**The test.** [`test_separators_and_encodings.py`](../tests/ingest/test_separators_and_encodings.py).
 
 **The cost.** `COPY FROM` refuses them too, as in PostgreSQL.

@@ -23,7 +23,7 @@ A gateway takes the definitions of users who are not administrators one at a tim
 
 ## The test
 
-The first tests of [`test_hostile_statements.py`](../tests/test_hostile_statements.py), and `test_an_owners_definitions_do_not_queue_up_in_the_log` in [`test_hostile_owners.py`](../tests/test_hostile_owners.py).
+The first tests of [`test_hostile_statements.py`](../tests/security/test_hostile_statements.py), and `test_an_owners_definitions_do_not_queue_up_in_the_log` in [`test_hostile_owners.py`](../tests/security/test_hostile_owners.py).
 
 ## The cost
 
@@ -33,4 +33,4 @@ Some very large definitions are refused with `54001`. Owners' definitions wait f
 
 An accepted definition still delays versions while each node compiles it, and so can one more from each further gateway. Beside 16 connections that kept sending costly ones, on a host with
 ten times more work than cores, an `INSERT` waited for 13.6 s before the fix, and for 3.1 and 7.7 s after it. It has not been measured on a quiet host. A lower limit would refuse wide views that work.
-A cure would compile beside the thread that follows the log. The test is in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py). It is marked as expected to fail, but sends one definition, and passes unless the host is very busy.
+A cure would compile beside the thread that follows the log. The test is in [`test_known_issues_sessions.py`](../tests/known_issues/test_known_issues_sessions.py). It is marked as expected to fail, but sends one definition, and passes unless the host is very busy.

@@ -19,7 +19,7 @@ Now only views of one relation leave, and only if no two have the same constants
 
 ## The test
 
-[`test_critical_sharing.py`](../tests/test_critical_sharing.py).
+[`test_critical_sharing.py`](../tests/views/test_critical_sharing.py).
 
 ## The cost
 
@@ -30,4 +30,4 @@ The log has a new kind of decision, which earlier builds cannot read, so the for
 
 Joins, and views with equal constants, stay shared. A copy of the common rows for each could be many times the shared view, and nothing would drop those copies, since they are critical.
 Giving each a `memory_limit` takes it out of the shared view.
-The test is in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).
+The test is in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).

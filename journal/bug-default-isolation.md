@@ -6,6 +6,6 @@
 
 **The fix.** Under that default, or `serializable`, the reads [share a version](../crates/front/postgres/src/session.rs) until the string or pipeline ends, or does something other than read.
 
-**The test.** [`test_default_isolation.py`](../tests/test_default_isolation.py).
+**The test.** [`test_default_isolation.py`](../tests/clients/test_default_isolation.py).
 
 **The cost.** Under those defaults a lone read is a transaction too, so it gets `40001` in a fault where it used to move on to a later version.

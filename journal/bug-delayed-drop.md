@@ -14,7 +14,7 @@ The gateway [finds out the first](bug-ranged-drop.md) and [knows the second](bug
   and the origin must not have moved. Otherwise the gateway checks again and logs it anew.
 - A clean-up names the suspension or failure that kept the view from being read: its own, or that of a view which it reads. If that has been lifted since, the view stays, and the `CREATE` gives 08007.
 
-**The tests.** [`test_late_drops.py`](../tests/test_late_drops.py) has both cases, the first both with and without an answer from a router. [`premises.rs`](../crates/cluster/control/tests/premises.rs) shows that the bytes of earlier drops mean what they did, and pins the new encoding.
+**The tests.** [`test_late_drops.py`](../tests/views/test_late_drops.py) has both cases, the first both with and without an answer from a router. [`premises.rs`](../crates/cluster/control/tests/premises.rs) shows that the bytes of earlier drops mean what they did, and pins the new encoding.
 
 **The cost.** The stored format is still 25: the new kind comes after all the others, and snapshots are as they were, so existing logs are read as before. But **an earlier build cannot read the new entry**, which is logged by every `DROP` of a view and
 by the clean-up of a failed `CREATE`. Its node stops with "control entry N: it is malformed", and the log stays readable by this build. That message does not name the real cause, so this build's says that a later one may have written the entry.

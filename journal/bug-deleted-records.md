@@ -12,7 +12,7 @@ Skewproof's own log takes no harm. It is trimmed only of entries that nobody nee
 **The fix.** The [guard](../deploy/kafka/guard/Disk.java) keeps another topic's start offset if the copy's list of epochs starts at the same offset. Kafka moves both at each
 deletion, so one damaged file cannot raise it. Brokers save it every 2 s, and not every minute.
 
-**The test.** [`test_kafka_deleted_records.py`](../tests/test_kafka_deleted_records.py). It also plants a false start offset for another topic, which must stay whole.
+**The test.** [`test_kafka_deleted_records.py`](../tests/topics/test_kafka_deleted_records.py). It also plants a false start offset for another topic, which must stay whole.
 
 **The cost.** Each broker writes one small file every 2 s.
 
@@ -26,7 +26,7 @@ A table applied them after the later changes, so a row went back to an older sta
 further on, with the same offset, epoch and checksum, the message is *bygone*: its number is marked as taken, and it gives no record. A lost tail that comes back, or a restore, replaces those later
 messages, so it is copied as before. Both messages are looked up again before anything is saved, in case a deposed leader gave the answer.
 
-**The tests.** [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py), and the made-up histories in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
+**The tests.** [`test_kafka_broker_faults.py`](../tests/topics/test_kafka_broker_faults.py), and the made-up histories in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
 
 **The cost.** After a partition's history has changed, up to two lookups for each later epoch that was copied. There are none otherwise, and no format changes.
 
@@ -37,7 +37,7 @@ messages, so it is copied as before. Both messages are looked up again before an
 **The fix.** A message between those two now stands in for them, if it has their epoch, and nothing else is where they were. A restored partition could have such a message too, but its new messages are written later.
 So neither the stand-in nor the message that has come back may have a later timestamp than all that was copied from that epoch. Since this is weaker proof than a checksum, a row in the rejects says from which offset messages were passed over.
 
-**The tests.** `test_a_deleted_change_that_comes_back_to_a_compacted_topic_does_not_replace_a_later_one` in [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py), and one in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
+**The tests.** `test_a_deleted_change_that_comes_back_to_a_compacted_topic_does_not_replace_a_later_one` in [`test_kafka_broker_faults.py`](../tests/topics/test_kafka_broker_faults.py), and one in [`bygone.rs`](../crates/front/connectors/src/stretch/tests/bygone.rs).
 
 **The cost.** Up to two more lookups for each later epoch, after a partition's history has changed. A restored and compacted partition whose new messages have old timestamps can be passed over, with that row in the rejects.
 

@@ -17,7 +17,7 @@ Rewriting the view as a count over an inner `SELECT DISTINCT` would have been sh
 
 In the case above the subscriber now gets 624 versions in 25 s, and the gateway stays at the 145 MB that it had before.
 
-**The tests.** The two cost tests of [`test_distinct_subscriptions.py`](../tests/test_distinct_subscriptions.py) took over 2 s of CPU for four records without the fix, against a limit of 1 s.
+**The tests.** The two cost tests of [`test_distinct_subscriptions.py`](../tests/reads/test_distinct_subscriptions.py) took over 2 s of CPU for four records without the fix, against a limit of 1 s.
 [`distinct.rs`](../crates/engine/serve/tests/reads/distinct.rs) limits the bytes that cells send. [`random.rs`](../crates/engine/serve/tests/reads/random.rs) checks every version
 against a model under deletions, expiry, heavy keys, failing expressions, migrations and lost messages, with even the smallest groups kept.
 
@@ -35,6 +35,6 @@ Each now counts as the values that it goes through, and at least one ([`merger_t
 **What is left.**
 
 - Values that may lie in several cells are held twice by the gateway, at about 160 bytes each, for each different subscription. Only an exchange among workers would avoid that.
-  Their sum [has a limit](bug-held-memory.md), which is checked once a round's answers have come. The expected failure is in [`test_known_issues_distinct.py`](../tests/test_known_issues_distinct.py).
+  Their sum [has a limit](bug-held-memory.md), which is checked once a round's answers have come. The expected failure is in [`test_known_issues_distinct.py`](../tests/known_issues/test_known_issues_distinct.py).
 - Each different subscription keeps its own shares. One lane has room in each cell for 64 MiB of them, or for at least two subscriptions to every group if that is more. Beyond it a group is gathered again as before.
 - A new subscription, and one whose cells are replaced, reads those cells' values once.

@@ -10,7 +10,7 @@ longer takes, and the worker reports that wait as the view's.
 
 **The fix.** A cell drops the queued versions that it no longer takes, except one that it is already applying.
 
-**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held`, in [test_undeserved_suspension.py](../tests/test_undeserved_suspension.py).
+**The test.** `test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held`, in [test_undeserved_suspension.py](../tests/isolation/test_undeserved_suspension.py).
 The fault depends on timing: without the fix the test failed in two runs of three on a very busy host, and in none of nine on a quieter one.
 So the unit test in [hosted.rs](../crates/cluster/worker/src/hosted.rs) forces it, and always fails without the fix.
 

@@ -14,7 +14,7 @@ the earlier `PREFIX-checkpoints`. That build kept its checkpoints in the log, so
 and a trimmed log of another format is no longer reported as shortened.
 
 ## The test
-`crates/cluster/follower/tests/earlier_format.rs`, and the three tests of an earlier build in `tests/test_identity.py`. By hand, the earlier build read its
+`crates/cluster/follower/tests/earlier_format.rs`, and the three tests of an earlier build in `tests/recovery/test_identity.py`. By hand, the earlier build read its
 records again after this one had refused them, on both logs.
 
 ## The cost

@@ -11,7 +11,7 @@ The replay then asked the store for the origin's duplicate filter, which it did 
 The test compares the offsets themselves. A router, too, waits for the store only if its own partition has been trimmed.
 
 ## The test
-`test_a_table_that_was_saved_while_empty_is_built_from_the_whole_log` in `tests/test_misleading_store.py`.
+`test_a_table_that_was_saved_while_empty_is_built_from_the_whole_log` in `tests/storage/test_misleading_store.py`.
 
 ## The cost
 None.

@@ -18,7 +18,7 @@ Failing the record would have been simpler. But it would change the answers of v
 
 ## The test
 
-`test_one_endless_call_in_a_view_stalls_no_other` and the two tests after it, in [`test_hostile_statements.py`](../tests/test_hostile_statements.py).
+`test_one_endless_call_in_a_view_stalls_no_other` and the two tests after it, in [`test_hostile_statements.py`](../tests/security/test_hostile_statements.py).
 
 ## The cost
 

@@ -9,6 +9,6 @@ Up to half of the table's reads also failed with `40001` while some other view w
 A view that has been dropped or suspended since the version was chosen [has no rows](../crates/cluster/gateway/src/errors.rs).
 A tester of the fix found that a read which began just before the view was said to lag still waited for a minute. It now gives up after 20 s, as other reads do.
 
-**The tests.** The last two in [`test_view_errors.py`](../tests/test_view_errors.py).
+**The tests.** The last two in [`test_view_errors.py`](../tests/views/test_view_errors.py).
 
 **The cost.** The table can have a row whose `unit` is `view`, which an alert on `count(*)` will count.

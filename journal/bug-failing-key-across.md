@@ -7,6 +7,6 @@ or a view with such a `HAVING`, answered without that combination and without an
 
 **The fix.** [Any key whose own expression can fail](../crates/engine/serve/src/gateway/compile.rs) counts too.
 
-**The test.** `test_a_key_that_fails_on_two_tables_values_is_not_left_out` in [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
+**The test.** `test_a_key_that_fails_on_two_tables_values_is_not_left_out` in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 
 **The cost.** A lookup by such a key visits one more slice.

@@ -22,9 +22,9 @@ a kept read meets the failure as a plain one does, so those views are compiled i
 
 ## The test
 
-`test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/test_true_answers.py`](../tests/test_true_answers.py), and
-[`tests/test_failing_keys.py`](../tests/test_failing_keys.py) for filters and subscriptions. Views of one table or one view, and kept reads, are in
-[`tests/test_failing_derived_keys.py`](../tests/test_failing_derived_keys.py).
+`test_a_value_that_fails_spoils_its_own_group_and_no_other` in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py), and
+[`tests/views/test_failing_keys.py`](../tests/views/test_failing_keys.py) for filters and subscriptions. Views of one table or one view, and kept reads, are in
+[`tests/views/test_failing_derived_keys.py`](../tests/views/test_failing_derived_keys.py).
 
 The fix also hid time buckets from the code that finds a record's bucket by comparison, which that code's unit test caught in a full run. It now looks through the wrapping.
 

@@ -7,6 +7,6 @@
 **The fix.** The attempt is given up only if the worker had a cell when it began, or has one by now. No other worker has a part in it.
 The other workers, which stopped saving at any eviction, now do so only when it has lost a cell.
 
-**The test.** [`test_failing_worker.py`](../tests/test_failing_worker.py), which then also recovers a cell. Before, no checkpoint completed in two minutes.
+**The test.** [`test_failing_worker.py`](../tests/recovery/test_failing_worker.py), which then also recovers a cell. Before, no checkpoint completed in two minutes.
 
 **The cost.** None in speed or formats. A worker that lives just long enough to be given cells each time, and [a router that keeps dying](bug-failing-router.md), can still cancel every attempt.

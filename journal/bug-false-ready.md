@@ -8,7 +8,7 @@ suspending a view that another view reads made every gateway answer 503, so that
 **The fix.** A gateway is not ready while an input partition has no router, or once it has seen no new version for 15 s. Even an idle cluster cuts several a second.
 Views that read a suspended one are left out. The metric `skewproof_ready` and its alert follow.
 
-**The test.** The three cases of [`test_readiness.py`](../tests/test_readiness.py).
+**The test.** The three cases of [`test_readiness.py`](../tests/operations/test_readiness.py).
 
 **The cost.** A dead log is reported only after those 15 s. Without any coordinator, gateways are not ready after 15 s either, though they can still read the last version.
 A `--cut-interval-ms` above 15,000 makes them unready between cuts.

@@ -8,4 +8,4 @@
 
 **What was tried.** Nothing, since it was found after the last fix. The node could start, and report the store as down. The units that `deploy` writes start it again meanwhile.
 
-**The test.** The last in [`test_known_issues_store_access.py`](../tests/test_known_issues_store_access.py) is expected to fail.
+**The test.** The last in [`test_known_issues_store_access.py`](../tests/known_issues/test_known_issues_store_access.py) is expected to fail.

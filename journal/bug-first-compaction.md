@@ -11,7 +11,7 @@ can take minutes. A follower that has copied a compacted leader also has gaps be
 **The fix.** [`Compaction.java`](../deploy/kafka/guard/Compaction.java) saves an empty file, `compacted`, in the copy's folder before the cleaner replaces a segment, and before a
 follower of a compacted topic skips an offset. A copy with that file is treated like one with Kafka's note.
 
-**The test.** [`test_kafka_first_compaction.py`](../tests/test_kafka_first_compaction.py) has the real cleaner run, and takes its note away.
+**The test.** [`test_kafka_first_compaction.py`](../tests/kafka_log/test_kafka_first_compaction.py) has the real cleaner run, and takes its note away.
 
 **The cost.** One more file, and two fsyncs, in the life of each compacted copy. A fetch of one of Skewproof's partitions looks for that file. An older guard refuses a handover that includes it,
 so [two last leaders](bug-two-last-leaders.md) of a compacted topic may wait until both have been updated.

@@ -8,6 +8,6 @@
 The tester's queries still follow the bytes, which is now right for those columns, and `COLLATE "default"` gives the English answers. No declared collation would keep every comparison local.
 The types have the same collation, so `\d` and other tools show nothing new.
 
-**The test.** The second of postgres_fdw in [`test_tools.py`](../tests/test_tools.py).
+**The test.** The second of postgres_fdw in [`test_tools.py`](../tests/clients/test_tools.py).
 
 **The cost.** Foreign tables that were imported earlier must be imported again. A server cannot change what they declare.

@@ -20,7 +20,7 @@ A note from a copy of the same log, or from before a return to a backup, is no d
 `--lift-halt NUMBER` ends it.
 
 ## The test
-In `tests/test_identity.py`: `test_a_node_with_another_clusters_disk_refuses_and_the_others_carry_on`,
+In `tests/recovery/test_identity.py`: `test_a_node_with_another_clusters_disk_refuses_and_the_others_carry_on`,
 `test_an_unused_log_is_halted_only_while_a_node_remembers_another`, `test_a_start_without_the_logs_volume_does_no_harm` and
 `test_an_operator_lifts_a_halt_that_a_forgotten_disk_has_caused`.
 

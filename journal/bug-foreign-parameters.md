@@ -7,6 +7,6 @@ and an array of `REAL`s is read as doubles. Binary parameters of these types are
 
 **The fix.** Such a parameter is refused by name, unless it is NULL, or of a type that reads as a quoted constant does.
 
-**The test.** `test_a_parameter_keeps_its_declared_type` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_a_parameter_keeps_its_declared_type` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** A client that declared one of those types, and happened to get the right answer, must now send text.

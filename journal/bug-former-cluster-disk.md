@@ -15,11 +15,11 @@ its log goes, and sets its log aside if they agree on other bytes for that epoch
 Two more have no mark: the disk of a cluster that ran unguarded or before the marks, and a snapshot that is copied alone. But formatting gives each disk a
 random id, which its broker's registration puts in the metadata. So an unmarked disk is held if its metadata names itself and neither marked controller's
 disk. A latest snapshot that does not name its disk is set aside, unless the log starts where it ends, as after the leader has sent one.
-`tests/test_kafka_former_cluster.py` forces both, and each lost the records without this.
+`tests/kafka_log/test_kafka_former_cluster.py` forces both, and each lost the records without this.
 
 **The tests.** `a_disk_from_an_earlier_cluster_on_the_same_addresses_is_refused`, beside two serving nodes and after an outage, and
 `a_longer_segment_from_another_cluster_does_not_replace_the_metadata`, in `kafka_controllers.rs`. The case that first showed the
-foreign segment is in `tests/test_kafka_elections.py`.
+foreign segment is in `tests/kafka_log/test_kafka_elections.py`.
 
 **The cost.** One small file, `GET /lineage` and `GET /disk`. A node checks its disk only once another controller has answered. After an outage, the other two wait
 until the foreign disk is replaced, or `recover` is run. An existing cluster gets its mark at its next start. An unmarked backup from before both other disks were replaced is held too.

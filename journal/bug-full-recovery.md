@@ -8,6 +8,6 @@ But a sample gives the room that its cell has beside the worker's other cells, a
 **The fix.** If a view overflows while it lacks a cell, has more cells than there are workers, or has two on the full worker, the [leader](../crates/cluster/coordinator/src/controller.rs) has it built again
 under a plan for the workers that are left. That counts among its [three attempts](bug-collapsed-key.md).
 
-**The test.** [`test_full_recovery.py`](../tests/test_full_recovery.py).
+**The test.** [`test_full_recovery.py`](../tests/recovery/test_full_recovery.py).
 
 **The cost.** The view cannot be read until all its cells have been built again. One that is too large for the workers that are left is built once more before it is suspended. No format or message changes.

@@ -14,7 +14,7 @@ bounded their steps by records alone. And every view adds its own copy of the ro
 - A step of a replay, and a batch of a deferred view, end at 8 MiB. Large deliveries of deferred rows go two at a time, and are given longer to be confirmed.
 - Once a version's frames hold 128 MiB, the views that add to them are deferred, and get their rows in messages of their own.
 
-**The test.** [`test_wide_records.py`](../tests/test_wide_records.py). Before, 640 MiB took 2 versions, a replay of 1,000 MiB took the router to 1,226 MiB, and the 54 views never answered.
+**The test.** [`test_wide_records.py`](../tests/ingest/test_wide_records.py). Before, 640 MiB took 2 versions, a replay of 1,000 MiB took the router to 1,226 MiB, and the 54 views never answered.
 Both first cases now end with every record counted.
 
 **The cost.** No format or protocol changed. A router parses an entry's column headers once or twice more. A backlog takes more versions, as

@@ -4,6 +4,6 @@
 
 **The cause and the fix.** Every pinned version was kept at any cost. They now have [a budget](connections.md), and the oldest go first.
 
-**The test.** `test_idle_transactions_fail_oldest_first_and_input_goes_on` in [`test_connections.py`](../tests/test_connections.py).
+**The test.** `test_idle_transactions_fail_oldest_first_and_input_goes_on` in [`test_connections.py`](../tests/clients/test_connections.py).
 
 **Checked again.** With 90 of them open, no write was refused.

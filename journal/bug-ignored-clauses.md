@@ -6,6 +6,6 @@
 
 **The fix.** [Each is refused](../crates/language/query/src/write/change.rs).
 
-**The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
+**The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 
 **The cost.** None.

@@ -6,6 +6,6 @@
 
 **The fix.** `PARTITION` and other dialects' clauses are refused. `VALUES` with a `WITH` or an `ORDER BY` runs as a query, which checks them.
 
-**The test.** `test_an_insert_refuses_a_clause_that_it_would_ignore` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_an_insert_refuses_a_clause_that_it_would_ignore` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** None.

@@ -7,6 +7,6 @@ With `now()` or a subquery anywhere in `VALUES`, 9007199254740993 was stored as 
 
 **The fix.** [The columns of each `*` are counted](../crates/language/query/src/write/insert.rs), and each row's value is converted for its column by itself.
 
-**The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
+**The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 
 **The cost.** After a `*` over a system table, or over a subquery that has a parameter, a quoted constant or a NULL for a column that is not a text needs a cast.

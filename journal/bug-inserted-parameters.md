@@ -7,6 +7,6 @@ A binary integer that was sent without a type, and whose four bytes were all dig
 
 **The fix.** The values that are computed from parameters [are bound as a query](../crates/front/postgres/src/parameter.rs). As in PostgreSQL, a column types only a parameter that has no type yet.
 
-**The test.** [`test_inserted_parameters.py`](../tests/test_inserted_parameters.py).
+**The test.** [`test_inserted_parameters.py`](../tests/sql/test_inserted_parameters.py).
 
 **The cost.** Preparing such a statement binds it once more. A driver that sent a string for `$1::int` must now send a number, as it must to PostgreSQL.

@@ -15,8 +15,8 @@ kind, which no name can reach.
 
 ## The test
 
-`test_a_refused_setting_is_not_quoted` in `tests/test_kafka_security.py`, and `test_no_client_can_use_up_the_offsets_of_a_topic` in
-`tests/test_stream_health.py`.
+`test_a_refused_setting_is_not_quoted` in `tests/security/test_kafka_security.py`, and `test_no_client_can_use_up_the_offsets_of_a_topic` in
+`tests/ingest/test_stream_health.py`.
 
 ## The cost
 

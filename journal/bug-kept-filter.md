@@ -7,6 +7,6 @@ The same happens to an interval, since a month equals 30 days.
 
 **The fix.** A condition on a `NUMERIC`, an interval, a double or an array stays in the hidden view, unless it only compares the key.
 
-**The test.** `test_a_kept_aggregate_filters_rows_and_not_groups` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_a_kept_aggregate_filters_rows_and_not_groups` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** Reads that differ in such a condition no longer share a hidden view.

@@ -6,6 +6,6 @@
 
 **The fix.** An aggregate is not kept if its view skips errors and has a sum or an average that it does not read.
 
-**The test.** `test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_a_kept_aggregate_leaves_out_a_group_that_its_view_skips` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** Polls of that kind scan their view each time.

@@ -7,7 +7,7 @@
 **The fix.** A snapshot of over 2 MiB is [logged in pieces](../crates/cluster/control/src/snapshots.rs), and the log is trimmed only after the last. A node that starts joins them.
 Refusing the definition that makes the state too large would have changed what existing logs mean.
 
-**The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_housekeeping.py`](../tests/test_housekeeping.py) waits for the trim, and then restarts every node.
+**The test.** `test_the_control_log_is_trimmed_however_long_the_definitions_are` in [`test_housekeeping.py`](../tests/storage/test_housekeeping.py) waits for the trim, and then restarts every node.
 
 **The cost.** The control log has a new kind of entry. The stored format is 25. Every node that follows the log reads every snapshot, however large.
 

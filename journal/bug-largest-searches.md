@@ -17,7 +17,7 @@ More classes would not have helped, since anyone can choose the class to fill. M
 
 ## The test
 
-`test_endless_searches_do_not_hold_up_a_quick_one_whose_worst_case_is_as_long`, in [`test_hostile_waits.py`](../tests/test_hostile_waits.py). A test in `stepwise.rs` compares both ways on drawn patterns and texts.
+`test_endless_searches_do_not_hold_up_a_quick_one_whose_worst_case_is_as_long`, in [`test_hostile_waits.py`](../tests/security/test_hostile_waits.py). A test in `stepwise.rs` compares both ways on drawn patterns and texts.
 
 ## The cost
 

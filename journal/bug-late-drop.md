@@ -8,6 +8,6 @@ Likewise, a `DROP` without `FORCE` that was delayed on its way to the log remove
 **The fix.** Cleaning up logs `Discard` with the view's id. It does nothing unless that very view is still broken or failed, and nobody is replacing it. If the view has to stay,
 the `CREATE` answers 08007. The need for `FORCE` is checked again when the log applies a `DROP`.
 
-**The test.** The last two in `tests/test_late_gateways.py`.
+**The test.** The last two in `tests/recovery/test_late_gateways.py`.
 
 **The cost.** The control log has a new command, and so a new format number.

@@ -19,7 +19,7 @@ copy of another.
 
 ## The test
 
-`test_a_late_request_for_an_election_does_not_elect_a_copy_that_is_behind`, in `tests/test_kafka_lagging_copies.py`, sends the late request itself.
+`test_a_late_request_for_an_election_does_not_elect_a_copy_that_is_behind`, in `tests/kafka_log/test_kafka_lagging_copies.py`, sends the late request itself.
 It fails without the fix.
 
 ## The cost

@@ -6,6 +6,6 @@
 
 **The fix.** It leaves out the partitions that the brokers describe as having no leader. The stream says `failing` meanwhile, and names one of them. When one has a leader again, the copier starts afresh with it.
 
-**The test.** [`test_kafka_leaderless.py`](../tests/test_kafka_leaderless.py).
+**The test.** [`test_kafka_leaderless.py`](../tests/topics/test_kafka_leaderless.py).
 
 **The cost.** The rest of the share pauses for that fresh start. The next gateway copies the same share meanwhile, as for any that says it fails. A leader that Kafka still names must answer, as before.

@@ -6,6 +6,6 @@
 
 **The fix.** These two now do so as well. A tester then found that such a view still counted towards its owner's quota, so that all the owner's other views were suspended in its place. It no longer counts.
 
-**The test.** The last in [`test_undeserved_suspension.py`](../tests/test_undeserved_suspension.py). It does not try the quota.
+**The test.** The last in [`test_undeserved_suspension.py`](../tests/isolation/test_undeserved_suspension.py). It does not try the quota.
 
 **The cost.** An administrator who makes a critical view of a user's view lifts that view's limits. Only the workers' own limits then bound it.

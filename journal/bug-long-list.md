@@ -7,6 +7,6 @@ router was evicted again and again. The view was not built in 75 s.
 
 **The fix.** With 64 constants or more, the batch's rows are [looked up in a set](../crates/language/query/src/expr/membership.rs).
 
-**The test.** [`test_long_lists.py`](../tests/test_long_lists.py) bounds the CPU time of that view, and compares long lists with short ones on six types and NULL.
+**The test.** [`test_long_lists.py`](../tests/sql/test_long_lists.py) bounds the CPU time of that view, and compares long lists with short ones on six types and NULL.
 
 **The cost.** The set is made again for each batch. A long list that has an item which is not a constant is still compared item by item, and so is a list that is evaluated a row at a time.

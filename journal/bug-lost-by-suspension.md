@@ -13,7 +13,7 @@ A tester of the core found these in plain use, with no fault.
 A tester of these fixes found two gaps in the second, which are closed. The time ran from the view's last checkpoint, which is old on an idle cluster, and a stream that was created after the suspension was overlooked.
 The third was mended again too. It had missed a source that was not yet logged as lagging, and had excused a view for ever below a suspended one. The first of those two has no test of its own yet.
 
-**The tests.** [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py), and for the lost router [`lag_tests.rs`](../crates/cluster/coordinator/src/lag_tests.rs).
+**The tests.** [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py), and for the lost router [`lag_tests.rs`](../crates/cluster/coordinator/src/lag_tests.rs).
 
 ## Two kinds of suspension kept no input
 
@@ -23,12 +23,12 @@ The third was mended again too. It had missed a source that was not yet logged a
 
 **The fix.** A quota's suspension gets the same hold. And the leader [tries a decision out](../crates/cluster/control/src/lag.rs) while some view that reads others has been detached. If that suspends the view, it adds the suspension to the decision, with its hold. Old logs replay as they did.
 
-**The tests.** The third in [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py), and [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs).
+**The tests.** The third in [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py), and [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs).
 
 **The cost.** The log can be an hour longer for these views too. Meanwhile the leader applies each decision twice. No format has changed.
 
 ## What remains
 
-A view that stays suspended for longer than its streams' shortest retention, or than an hour, cannot be resumed once the log is trimmed. [`test_known_issues_suspension.py`](../tests/test_known_issues_suspension.py) shows it, and is expected to fail.
+A view that stays suspended for longer than its streams' shortest retention, or than an hour, cannot be resumed once the log is trimmed. [`test_known_issues_suspension.py`](../tests/known_issues/test_known_issues_suspension.py) shows it, and is expected to fail.
 Exactness needs every record since its checkpoint. To keep those without limit would let one forgotten view fill the log's disks, and would keep records past their retention, which [is promised](../docs/sql.md#retention) not to happen.
 Past the hour, a view with a longer retention could be built from its checkpoint and the archives. That was not tried: a replay can start only at the log's origin or after it.

@@ -8,6 +8,6 @@ The log and the store grew without end, even after the archived stream was dropp
 **The fix.** If those numbers are lost, the streams that were to be archived are marked as damaged, as they are when an archive's index is lost, and the origin moves on. No view could have read those records,
 since repeats cannot be told from new ones without the numbers. A new view of such a stream is refused, and the existing views are not affected.
 
-**The test.** The last in [`test_moved_store.py`](../tests/test_moved_store.py).
+**The test.** The last in [`test_moved_store.py`](../tests/storage/test_moved_store.py).
 
 **The cost.** None.

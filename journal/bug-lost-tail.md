@@ -18,7 +18,7 @@ That was not enough for [brokers that are restored from a backup](bug-restored-t
 
 ## The test
 
-`test_records_written_at_the_offsets_of_a_lost_tail_count_once` in `tests/test_kafka_changes.py`.
+`test_records_written_at_the_offsets_of_a_lost_tail_count_once` in `tests/kafka_log/test_kafka_changes.py`.
 
 ## The cost
 

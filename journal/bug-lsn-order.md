@@ -19,7 +19,7 @@ which is saved in a note with the records. A topic that is made again goes on ab
 That comparison [now sees remembered deletions too](bug-moved-topic-keys.md). Changes that were lost before do not come back.
 To be sure of such a table, make it again, without a version column. A table that is versioned by another of Debezium's fields keeps its rows, but is no longer fed, and `skewproof.streams` says why.
 
-**The tests.** [`test_captured_versions.py`](../tests/test_captured_versions.py).
+**The tests.** [`test_captured_versions.py`](../tests/topics/test_captured_versions.py).
 
 **The cost.** The LSN no longer keeps a repeated event from being applied, so a row can go back for a moment, as in a table without a version column. No field of an event tells a repeat from a late commit for sure.
 The column can hold a greater number than the event's LSN: a snapshot's rows count up from theirs. A copier reads the table's highest version whenever it starts, and until a partition has passed that, each fetch waits for the one before it and reads its rows.

@@ -8,7 +8,7 @@
 **The fix.** No event says which kind it is, but its row does. The copier [looks up the version](../crates/front/connectors/src/deletions.rs) of each row that such a deletion names, and rejects the deletion, with the remedy, only if it would lose.
 Deleting the row whatever its version was considered, and would be wrong: when Debezium repeats events, an old deletion would remove a newer row for good.
 
-**The tests.** The case `default` and `test_only_a_captured_deletion_that_would_leave_its_row_is_rejected`, in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The tests.** The case `default` and `test_only_a_captured_deletion_that_would_leave_its_row_is_rejected`, in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** A fetch that has such a deletion waits until the one before it is visible, and reads one row for each. It waits while the table cannot be read. A deletion that Debezium repeats after its row has been written again
 is listed in the rejects, though nothing is wrong. Tables with no version column are not affected. No format changes.

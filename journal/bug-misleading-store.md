@@ -16,7 +16,7 @@ A blob counted as lost if two of its objects were missing or wrong in two reads,
 - The same two objects must be lost in nine reads, between two reads of the marker.
 
 ## The test
-`tests/test_misleading_store.py`, and `crates/storage/checkpoint/tests/doubt.rs`.
+`tests/storage/test_misleading_store.py`, and `crates/storage/checkpoint/tests/doubt.rs`.
 
 ## The cost
 The marker is written again after each checkpoint. An earlier build's marker is still read. If an old snapshot is all that is left, recoveries that need trimmed input

@@ -13,7 +13,7 @@ Two more differences came with and without schemas, and seem to arise before the
 
 **The fix.** Each of the four is rejected, with the remedy where there is one. Without a schema, nothing but its size tells a time's unit.
 
-**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 A unit test had expected 1500 to be read as microseconds. It now expects that of a present-day time, and a rejection of 1500.
 

@@ -10,6 +10,6 @@
 
 The changes are in [`changes/mod.rs`](../crates/front/connectors/src/changes/mod.rs). A bare text key that is itself a JSON string is still read as JSON, which [the documents](../docs/tables.md#following-a-database) now say: the bytes are the same either way.
 
-**The test.** `test_a_message_that_could_be_read_in_two_ways` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_a_message_that_could_be_read_in_two_ways` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** The unclear messages above are rejected. No format changes.

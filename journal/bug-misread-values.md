@@ -8,7 +8,7 @@
 | A large array of UUIDs that an update leaves unchanged | Debezium's placeholder | That placeholder was not known. Nor was that of an array of `BYTEA`. | Rejected |
 | A column `_deleted` that is true | No row | It was taken for the mark of a deletion. | Ignored: only `op` deletes |
 
-**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_a_table_equals_its_source_or_rejects_the_event` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** Without a schema, true times between December 1961 and January 1978 are rejected, where it was 1966 to 1973. No format changes.
 

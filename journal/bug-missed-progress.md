@@ -14,7 +14,7 @@ The duplicate filter, which is the only user of imbl, compares its maps entry by
 
 ## The test
 
-`test_a_subscriber_sees_every_change_among_many_gaps` in [`tests/test_true_answers.py`](../tests/test_true_answers.py).
+`test_a_subscriber_sees_every_change_among_many_gaps` in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py).
 
 ## The cost
 

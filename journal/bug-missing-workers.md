@@ -24,7 +24,7 @@ Another tester broke the first form of this in four ways, which are mended too. 
 
 We did not simply leave such a view detached, because it would be built again without a pause, and each time fill the workers that the other views need.
 
-**The tests.** [`test_missing_workers.py`](../tests/test_missing_workers.py).
+**The tests.** [`test_missing_workers.py`](../tests/recovery/test_missing_workers.py).
 
 **The cost.** The log grows while a view awaits workers, until it has been built or is dropped. That holds too if it has meanwhile outgrown all the workers: it is then tried every ten minutes. A reshaping that no longer waits is wasted if the worker returns within the minute. There is a new kind of decision in the control log, which an older build cannot read.
 
@@ -36,7 +36,7 @@ We did not simply leave such a view detached, because it would be built again wi
 
 **The fix.** The control state [counts the evictions](../crates/cluster/control/src/lost_workers.rs) of the last hour that no admission has made up for. That follows from entries which the log already had, and changes nothing else that they do.
 
-**The tests.** The last in [`test_missing_workers.py`](../tests/test_missing_workers.py), and those in `lost_workers.rs` for restarts and snapshots.
+**The tests.** The last in [`test_missing_workers.py`](../tests/recovery/test_missing_workers.py), and those in `lost_workers.rs` for restarts and snapshots.
 
 **The cost.** A snapshot that is taken while workers are missing is a new kind of entry, which an older build cannot read. A loss from before an older build's snapshot is not known.
 After an hour the cluster counts as smaller for good, and a view that outgrows it is [suspended like any other](bug-lost-by-suspension.md#what-remains).

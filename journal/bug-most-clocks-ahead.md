@@ -9,4 +9,4 @@ retained input is trimmed, and neither returns when the clocks are put right.
 Its logs, its disks and every time of day are the same in both, and a steady clock does not outlive a reboot. Yet the first must expire a day's records.
 Likewise, a clock that jumps ahead and stays there reads exactly as a slow one that has been corrected. Waiting longer only moves the limit, and makes versions late by as much after every real outage.
 
-**The test.** `tests/test_known_issues_clocks.py`, expected to fail.
+**The test.** `tests/known_issues/test_known_issues_clocks.py`, expected to fail.

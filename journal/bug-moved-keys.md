@@ -8,6 +8,6 @@ a row that moved to a key whose deletion had a greater version vanished. So did 
 **The fix.** New keys are compared as they will be stored. If two are equal, or one belongs to a row that the statement does not change, it fails with 23505
 and saves nothing. A key that is deleted but remembered cannot be read, so a table with a version column refuses a change of key, with 0A000.
 
-**The test.** [test_moved_keys.py](../tests/test_moved_keys.py), which compares with PostgreSQL.
+**The test.** [test_moved_keys.py](../tests/tables/test_moved_keys.py), which compares with PostgreSQL.
 
 **The cost.** An `UPDATE` that moves a row to a new key reads all the table's keys. As before, nothing is locked, so a row that is inserted at the same moment can still be replaced.

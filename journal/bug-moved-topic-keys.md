@@ -13,7 +13,7 @@ and the first 8,192 events of each partition whenever a copier starts, as it doe
 | Start a partition that has no note above the others' notes | Rejected. Keys move between old partitions too. An old partition that is copied late would outrank the newer changes, and two gateways that copy at once would give different versions. |
 | Stop the table when its topic grows | Rejected. Nearly always no change is lost, and a topic can have grown before the table was made. |
 
-**The tests.** The last two in [`test_captured_versions.py`](../tests/test_captured_versions.py).
+**The tests.** The last two in [`test_captured_versions.py`](../tests/topics/test_captured_versions.py).
 
 **The cost.** For those first events, each fetch waits for the one before it and reads its rows. A deletion that would lose to another deletion is rejected too, though nothing is lost. No format changes.
 
@@ -21,4 +21,4 @@ and the first 8,192 events of each partition whenever a copier starts, as it doe
 
 A topic has no order between its partitions. If a key's old partition is copied later than its new one, the older change is applied last. It wins in a table without a version column, and in one that is versioned by LSN if its version was raised far enough.
 Nothing in a row says which partition it came from, and timestamps are the producer's own, so the change looks like any other. A change can also lose unnoticed after those first 8,192 events, to a version that was unknown when the copier started.
-[`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows both, and is expected to fail. Add partitions only while Debezium is stopped and the table has caught up.
+[`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows both, and is expected to fail. Add partitions only while Debezium is stopped and the table has caught up.

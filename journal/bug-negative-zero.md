@@ -1,6 +1,6 @@
 # A table stores the double -0 as 0
 
-This bug is open. Its test is in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).
+This bug is open. Its test is in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).
 
 ## How it showed
 

@@ -6,6 +6,6 @@
 
 **The fix.** Only the first constant for each key counts, and that is the view's own.
 
-**The test.** The second in [`test_renamed_and_shared.py`](../tests/test_renamed_and_shared.py).
+**The test.** The second in [`test_renamed_and_shared.py`](../tests/views/test_renamed_and_shared.py).
 
 **The cost.** None. The `example` in `skewproof.errors` still names a shared view's failing group by its constants, as in `group (owner = 'a')` for `total`. That is true, and only worded otherwise.

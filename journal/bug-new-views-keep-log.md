@@ -4,7 +4,7 @@
 
 **The cause and the fix.** Trimming waited until every view had checkpoints, and some view was always new. A move of the origin now [waits only for the views that there were](../crates/cluster/control/src/retention.rs) when it began.
 
-**The test.** `test_views_that_keep_being_created_do_not_hold_back_trimming` in [`test_isolation.py`](../tests/test_isolation.py).
+**The test.** `test_views_that_keep_being_created_do_not_hold_back_trimming` in [`test_isolation.py`](../tests/isolation/test_isolation.py).
 
 **Checked again.** Trimming went on, but new views had a grace of four checkpoints. At the default interval nothing was trimmed in the first 77 s, and at 1.2 MB a second the log held up to 103 MB.
 The grace now also ends after 10 s. The unit test `rare_checkpoints_give_new_views_no_longer_grace` in `retention.rs` covers that.

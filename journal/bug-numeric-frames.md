@@ -8,4 +8,4 @@ Also, `ntile(k)` is NULL for a whole partition if `k` is NULL in its first row. 
 
 **The fix.** The limit is computed as a `NUMERIC`. An `ntile` whose argument is NULL in the first row and not in another is refused by name. There is no other cost.
 
-**The test.** `test_a_window_has_postgresqls_rows` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_a_window_has_postgresqls_rows` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).

@@ -26,7 +26,7 @@ hole, and leads or goes as far, the copy is cut at the hole. Two such replicas w
 
 ## The tests
 
-`tests/test_kafka_source_disks.py` forces the old disk for a plain and a compacted topic, and makes holes, one of which must be left alone.
+`tests/topics/test_kafka_source_disks.py` forces the old disk for a plain and a compacted topic, and makes holes, one of which must be left alone.
 
 ## The cost
 

@@ -9,7 +9,7 @@ as most hosts agree ([clock.rs](../crates/cluster/coordinator/src/clock.rs)). It
 that the log names abstain for 30 s if they are missing, so the first to return does not decide alone. A jump of most clocks together is followed only after 10 s.
 A coordinator that starts within those 10 s learns of the jump from the nodes that saw it ([jumps.rs](../crates/cluster/net/src/jumps.rs)).
 
-**The test.** `tests/test_wrong_clocks.py` starts a leader a day ahead and a day behind, moves its clock while it runs, starts one just after every clock has jumped, and restarts a cluster a day later.
+**The test.** `tests/recovery/test_wrong_clocks.py` starts a leader a day ahead and a day behind, moves its clock while it runs, starts one just after every clock has jumped, and restarts a cluster a day later.
 The unit tests of `clock.rs` cover two and three hosts.
 
 **The cost.** Heartbeats have two new fields. After a whole cluster's machine has been suspended, version times take 10 s to catch up. After an outage from which

@@ -10,7 +10,7 @@ A deletion removed the row whose key was 0, and left its own. Nothing was reject
 - An update whose `before` has another value of the table's key than its `after`.
 - A deletion that takes a column of the table's key from outside the message's key, if it finds no row, or if all such columns are zeros and could name another row. It is trusted if the last update came with its old row.
 
-**The test.** `test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_event` in [`test_misread_input.py`](../tests/test_misread_input.py).
+**The test.** `test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_event` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** Until a copier has met an update with its old row, a fetch with such a deletion waits for the one before it and reads its rows. A repeated deletion is then rejected, and so is a true one in which all those columns are zeros. No format changes.
 
@@ -20,5 +20,5 @@ Debezium makes up all the columns or none, so all must be zeros now. The test is
 ## What remains
 
 An update without `before` does not say what the table's key was, so one that changes it still leaves the old row. Rejecting every such update would stop the many tables whose key never changes,
-and rejecting those that find no row would lose the rows of a compacted topic. [`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows it, and is expected to fail.
+and rejecting those that find no row would lose the rows of a compacted topic. [`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows it, and is expected to fail.
 A made-up key that has a column's default, and not only zeros, also still deletes the row that has that very key, as another test there shows. Give the table its source's primary key.

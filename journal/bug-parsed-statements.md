@@ -15,7 +15,7 @@ and is parsed again when it is used. Refusing it instead would have hit drivers 
 
 ## The test
 
-[`test_prepared_memory.py`](../tests/test_prepared_memory.py).
+[`test_prepared_memory.py`](../tests/isolation/test_prepared_memory.py).
 
 ## The cost
 

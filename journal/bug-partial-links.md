@@ -26,7 +26,7 @@ its links have worked for 2 s. That doubles with each failure, up to 64 s.
 
 An idle cluster also cuts versions quickly for a moment after a draining worker's cells have moved. Releasing them took over 3 s, which made the `drain` case take 11 s.
 
-**The test.** The cases of [`test_partial_links.py`](../tests/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
+**The test.** The cases of [`test_partial_links.py`](../tests/recovery/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
 [`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs) for the nodes that must *not* be left out.
 The test in `tcp.rs` sends a message slowly.
 
@@ -43,7 +43,7 @@ lost like a dead one: its cells are rebuilt on the others, which need the memory
 If they fit only when the large views are spread over the remaining workers, it detaches those views in the same entry as the eviction, so they are built again under a plan for fewer workers.
 No second worker goes for a link until they have caught up, since their size is not known meanwhile.
 
-**The test.** The case `half_full` of [`test_partial_links.py`](../tests/test_partial_links.py), which also reads the large view afterwards, and `links_tests.rs`.
+**The test.** The case `half_full` of [`test_partial_links.py`](../tests/recovery/test_partial_links.py), which also reads the large view afterwards, and `links_tests.rs`.
 
 **The cost.** All of such a view's cells are built again, and it cannot be read meanwhile. A heartbeat has the limit in place of a flag.
 
@@ -67,7 +67,7 @@ Two other ways were rejected:
 - A broker could stand aside when no client talks to it. But it cannot tell that from leading only idle partitions, nor find out when to come back.
 - Another broker could move the leaders by reordering replicas. But the guard's [elections](../deploy/kafka/guard/Elections.java) rely on that order, and a late reordering could elect a copy that is behind.
 
-**The test.** [`test_kafka_complaints.py`](../tests/test_kafka_complaints.py) cuts the links of the first broker, and of the one that leads the control partition. It also accuses every broker falsely, and kills one meanwhile.
+**The test.** [`test_kafka_complaints.py`](../tests/kafka_log/test_kafka_complaints.py) cuts the links of the first broker, and of the one that leads the control partition. It also accuses every broker falsely, and kills one meanwhile.
 
 **The cost.** The cluster stalls for about 6 s, and again if the links are still cut when the broker next leads. One node's bad link, or [anybody who may write to a log](bug-strangers-complaints.md), can keep one broker out of service.
 New entries are then on two disks, and if another broker fails, appends wait for that one to return. Each guard asks each other for complaints four times a second.
@@ -75,7 +75,7 @@ New entries are then on two disks, and if another broker fails, appends wait for
 ## What remains
 
 **A broker stays** while another is down or behind, or if it holds a partition of any topic with fewer than three replicas, which would stop without it
-(see [`test_known_issues_links.py`](../tests/test_known_issues_links.py)). Mend the link or stop that broker.
+(see [`test_known_issues_links.py`](../tests/known_issues/test_known_issues_links.py)). Mend the link or stop that broker.
 
 **Without a spare,** the cluster waits. If the only router or gateway loses most workers, it is shown as `cut off`, and the workers stay. It also waits if only a worker could go and its cells might not fit.
 That includes a large view whose plan copies rows between cells, or splits a hot key, since its size under another plan is not predicted. The same file of tests shows that. It also includes a large view with second copies whose input has been trimmed. A link that loses most packets but lets a message through every few seconds counts as working.

@@ -9,7 +9,7 @@ an old worker's last report still had it. And what a resync holds while it compa
 **The fixes.** While a view has both old and new cells, [the coordinator](../crates/cluster/coordinator/src/lag.rs) counts half of the sum. It ignores sizes that were reported under an earlier layout.
 A resync's rows [count against no limit](../crates/cluster/worker/src/hosted.rs), like a migration's copy.
 
-**The tests.** [`test_passing_memory.py`](../tests/test_passing_memory.py).
+**The tests.** [`test_passing_memory.py`](../tests/isolation/test_passing_memory.py).
 
 **The cost.** A view that really grows during a build can reach twice its `memory_limit` or its owner's quota, until the build ends. During a resync a worker can pass its own limit by the size of the rows that
 the view reads from other views. Operators were already told to leave that much room. No format changed.

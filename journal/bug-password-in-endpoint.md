@@ -6,6 +6,6 @@
 
 **The fix.** A node refuses such an endpoint when it starts, without quoting it.
 
-**The test.** `test_a_password_in_an_s3_endpoint_is_refused_unquoted` in [`test_hostile_owners.py`](../tests/test_hostile_owners.py).
+**The test.** `test_a_password_in_an_s3_endpoint_is_refused_unquoted` in [`test_hostile_owners.py`](../tests/security/test_hostile_owners.py).
 
 **The cost.** Such a setting must be changed before an upgrade.

@@ -58,4 +58,4 @@ One for a value whose rows are costly keeps the low price. Without that exceptio
 ## What is left
 
 The moves that remain stall as before. The four for a new hot job reached 0.4, 0.9, 1.1 and 4.3 s, the last of them 5 s after another migration.
-[The full-size test](../tests/test_known_issues_full_size.py) is still expected to fail.
+[The full-size test](../tests/known_issues/test_known_issues_full_size.py) is still expected to fail.

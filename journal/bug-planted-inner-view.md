@@ -15,7 +15,7 @@ A gateway refuses a materialized view with `#` in its name from anyone but an ad
 
 ## The test
 
-`test_an_owner_cannot_supply_the_inner_view_of_anothers_view` in [`test_hostile_owners.py`](../tests/test_hostile_owners.py).
+`test_an_owner_cannot_supply_the_inner_view_of_anothers_view` in [`test_hostile_owners.py`](../tests/security/test_hostile_owners.py).
 
 ## The cost
 

@@ -12,7 +12,7 @@ A default folder, for a node's files or for checkpoints, must be the account's o
 note and the lock file are opened without following a link, and a note that belongs to a stranger is refused. The node then does not start.
 
 ## The test
-In `tests/test_identity.py`: `test_a_default_folder_that_another_account_could_have_made_is_refused` and
+In `tests/recovery/test_identity.py`: `test_a_default_folder_that_another_account_could_have_made_is_refused` and
 `test_no_link_is_followed_and_no_note_of_an_earlier_build_is_overwritten`.
 
 ## The cost

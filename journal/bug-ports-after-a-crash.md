@@ -13,7 +13,7 @@ A cluster that has had ports before tries one that is in use again, for up to 5 
 The tests' `Cluster.crash` also waits for every thread of every node to end, and neither it nor `kill` signals a process id that another process has taken.
 
 ## The test
-`tests/test_ports.py`.
+`tests/operations/test_ports.py`.
 
 ## The cost
 `up` starts 5 s later if another program has taken one of its ports for good.

@@ -34,7 +34,7 @@ refused when it is printed. A primary key's index has its name too.
 
 ## The test
 
-[`tests/test_corners.py`](../tests/test_corners.py) compares each of these with PostgreSQL, and [`tests/test_borrowed_types.py`](../tests/test_borrowed_types.py) a `regclass` that is passed on.
+[`tests/sql/test_corners.py`](../tests/sql/test_corners.py) compares each of these with PostgreSQL, and [`tests/sql/test_borrowed_types.py`](../tests/sql/test_borrowed_types.py) a `regclass` that is passed on.
 
 ## The cost
 

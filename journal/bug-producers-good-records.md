@@ -17,7 +17,7 @@ the producer sees it, which no producer can tell.
 ## The test
 
 [`awkward_records.rs`](../crates/front/producer/tests/awkward_records.rs), and `test_the_python_producer_keeps_nan_and_splits_a_batch_of_wide_records` in
-[`tests/test_true_answers.py`](../tests/test_true_answers.py).
+[`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py).
 
 ## The cost
 

@@ -11,11 +11,11 @@ since a view whose input may be trimmed is never shared. Each is charged for its
 A tester broke the first form. A user with a small quota joined another's shared view and had it split, and the other's ten views then each held a copy of a large table, and passed their quota.
 So only a shared view that serves one user is split.
 
-**The tests.** Two in [`test_owners.py`](../tests/test_owners.py).
+**The tests.** Two in [`test_owners.py`](../tests/security/test_owners.py).
 
 **The cost.** The views wait while they are built apart, may then take more memory, and are not shared again. No format changed.
 
 ## What remains
 
 A user can stay over its quota by its parts of a view that others share. Moving only that user's views out of it needs a new kind of decision in the control log, and was not tried.
-The expected failure is in [`test_known_issues_suspension.py`](../tests/test_known_issues_suspension.py).
+The expected failure is in [`test_known_issues_suspension.py`](../tests/known_issues/test_known_issues_suspension.py).

@@ -11,7 +11,7 @@ So a ranged view needs `FORCE` when a build would be refused for a trimmed recor
 
 The leader uses the old check too, to [suspend a slow shared view early](../crates/cluster/coordinator/src/lag.rs). The mistake cannot reach it there: no view of a stream with a retention is shared, and a retention cannot be changed.
 
-**The test.** [`test_dropping.py`](../tests/test_dropping.py) drops one ranged view of a trimmed stream without `FORCE`, and is refused another once a record from the future has been trimmed.
+**The test.** [`test_dropping.py`](../tests/views/test_dropping.py) drops one ranged view of a trimmed stream without `FORCE`, and is refused another once a record from the future has been trimmed.
 
 **The cost.** The format of messages is 17; nothing stored has changed. Such a `DROP` needs a router and the checkpoint store. Without them it fails with 57P03 after 30 to 40 s. `FORCE` needs neither.
 

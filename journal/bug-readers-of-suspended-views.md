@@ -9,6 +9,6 @@ A `RESUME` that lacked input failed the view, and with it every reader that coul
 **The fixes.** A grid below a suspended view [is evened out](../crates/cluster/coordinator/src/controller.rs) like any other, and stays interrupted. A refused `RESUME`
 [suspends the view again](../crates/cluster/coordinator/src/builds.rs) if any reader has been built.
 
-**The tests.** Two in [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py).
+**The tests.** Two in [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py).
 
 **The cost.** Readers keep their cells after a refused `RESUME`. No format changed.

@@ -11,7 +11,7 @@ A deletion is forgotten when the fifth era after its own begins. Routers mark re
 A cell that lacks history [sets aside](../crates/engine/join/src/deletions.rs) the rows of a key that are of different eras, and applies them in order once all have come.
 The rows that a cell gains in a migration are treated in the same way.
 
-**The tests.** `tests/test_forgotten_deletions.py` has the case above. It also sends random late puts and deletions, and compares the rows before and after the loss of a worker and a restart.
+**The tests.** `tests/tables/test_forgotten_deletions.py` has the case above. It also sends random late puts and deletions, and compares the rows before and after the loss of a worker and a restart.
 
 **The cost.**
 
@@ -30,7 +30,7 @@ The rows that a cell gains in a migration are treated in the same way.
 **The fix.** No era is dropped while the log holds all the table's records. To keep the control state small, eras double in length once 1,024 are kept, and again after every 512 more.
 Keeping old eras in the checkpoint store would not do, since they are needed just when that is lost.
 
-**The tests.** `tests/test_old_eras.py`, and the unit test in `eras.rs` for the bound.
+**The tests.** `tests/tables/test_old_eras.py`, and the unit test in `eras.rs` for the bound.
 
 **The cost.** No format has changed. A table that is written to for a year, in a log that is never trimmed, keeps about 3,500 eras with the default of an hour, and under 11,000 with any setting.
 Such a table remembers a deletion for up to 1% of its age if that is longer than `remember_deletions`, and so uses more memory. With the default, that begins after ten days. It ends when the log is trimmed.

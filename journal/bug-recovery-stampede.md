@@ -16,7 +16,7 @@ over a second closes its reader and queues again. The same restart now takes 7 s
 
 ## The test
 
-`tests/test_kafka_recovery.py` counts the router's Kafka clients after 40 views have recovered.
+`tests/kafka_log/test_kafka_recovery.py` counts the router's Kafka clients after 40 views have recovered.
 
 ## The cost
 

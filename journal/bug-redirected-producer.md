@@ -6,6 +6,6 @@
 
 **The fix.** A redirect is an error, as it is for the Rust producer. Both still believe a proxy that answers the POST itself with 200.
 
-**The test.** The last in [`test_producers.py`](../tests/test_producers.py).
+**The test.** The last in [`test_producers.py`](../tests/ingest/test_producers.py).
 
 **The cost.** None.

@@ -24,7 +24,7 @@ And an old `ALTER VIEW ... RENAME` was replayed by the new rule. A plain view wh
 **The fix.** A gateway logs each definition but a drop under the [premise](../crates/cluster/control/src/premises.rs) `Valid`. Such an entry is applied under all the rules, so the later of the two statements fails with its usual error.
 Any other entry is applied under the old ones, which now include the old rename. The entry alone decides, so a replay and a snapshot agree.
 
-**The tests.** [`test_delayed_replacement.py`](../tests/test_delayed_replacement.py), and the last two of [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
+**The tests.** [`test_delayed_replacement.py`](../tests/views/test_delayed_replacement.py), and the last two of [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
 
 **The cost.** The stored format is still 25, and snapshots are as they were. An earlier build cannot read a log to which this one has added any definition, as was already so for [drops](bug-delayed-drop.md).
 A plain view that an old rename left with the old name keeps it, as it did before the upgrade. Create that view again.

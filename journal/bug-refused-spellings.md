@@ -14,7 +14,7 @@ A view's tree is printed and parsed again, and `- -a` printed as the comment `--
 
 ## The test
 
-[`test_signs.py`](../tests/test_signs.py).
+[`test_signs.py`](../tests/sql/test_signs.py).
 
 ## The cost
 
@@ -34,4 +34,4 @@ These should run, or fail with `0A000`. None gives a wrong answer.
 | `SELECT k, a FROM t GROUP BY k`, where `k` is the primary key | `42803` | A key does not cover the other columns. | `GROUP BY k, a` |
 
 No fix was built. The first four are in rules of the parser that our dialect does not hook, and a logged definition may read a relation that is named `only`. The last would be a new feature.
-Their test is in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).
+Their test is in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).

@@ -6,6 +6,6 @@
 
 **The fix.** The dependent's query, with its plain views written out, must be the same as before. Otherwise the replacement is refused, as it already was if `d` read only `p`. Definitions in old logs keep the old rule.
 
-**The test.** The first in [`test_renamed_and_shared.py`](../tests/test_renamed_and_shared.py).
+**The test.** The first in [`test_renamed_and_shared.py`](../tests/views/test_renamed_and_shared.py).
 
 **The cost.** Such a dependent has to be dropped and created again.

@@ -16,7 +16,7 @@ Every text passes through `tokens.rs`. It turns such a string into an equal `E'.
 
 ## The test
 
-`test_a_name_that_would_be_misprinted_is_refused`, and the last two cases of `test_a_view_agrees_with_postgresql`, in [`tests/test_true_answers.py`](../tests/test_true_answers.py).
+`test_a_name_that_would_be_misprinted_is_refused`, and the last two cases of `test_a_view_agrees_with_postgresql`, in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py).
 
 ## The cost
 

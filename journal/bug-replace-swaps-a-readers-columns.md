@@ -10,6 +10,6 @@ A second look found the same swap in plain views, whose own column names hid it 
 an enclosing query's column with the same name. Both are now refused, for materialized and plain views alike. A plain view that is created while a replacement
 is being built, and that would be changed by it, cancels the replacement.
 
-**The test.** [test_replaced_columns.py](../tests/test_replaced_columns.py).
+**The test.** [test_replaced_columns.py](../tests/views/test_replaced_columns.py).
 
 **The cost.** Some harmless replacements are refused too, such as one whose reader has `*` only inside `EXISTS`, or has a name of its own that equals a new column's.

@@ -6,6 +6,6 @@
 
 **The fix.** The policy comes from the view's deployment, which stays until no version needs it.
 
-**The test.** The last in [`test_renamed_and_shared.py`](../tests/test_renamed_and_shared.py).
+**The test.** The last in [`test_renamed_and_shared.py`](../tests/views/test_renamed_and_shared.py).
 
 **The cost.** None.

@@ -6,6 +6,6 @@
 
 **The fix.** A replacement [is charged in place of](../crates/cluster/coordinator/src/lag.rs) the view that it replaces. Suspending it fails the statement, and the old view stays.
 
-**The test.** The last in [`test_owners.py`](../tests/test_owners.py).
+**The test.** The last in [`test_owners.py`](../tests/security/test_owners.py).
 
 **The cost.** While it is being replaced, the old view is charged to nobody. Sizes are reviewed a few times a second, so a replacement that is built sooner than that can still take over first.

@@ -28,14 +28,14 @@ is later than all that were copied, or at the last copied offset, and a row in t
 
 Within an epoch, new messages before that fork are missed if their timestamps are no later than the old ones. That takes brokers that have
 no epochs, or that resume from an image of their memory. Fingerprints at a few offsets only narrow down where the histories part. One for
-every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/test_known_issues_topics.py` shows it.
+every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/known_issues/test_known_issues_topics.py` shows it.
 
 If a restored partition's retention has
 deleted the fingerprinted offsets before any copier returns, what is left of that epoch is taken for the old one.
 
 ## The test
 
-`test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup` in `tests/test_kafka_rewritten_topics.py`, and
+`test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup` in `tests/topics/test_kafka_rewritten_topics.py`, and
 `test_later_records_count_after_a_rewrite_that_changes_no_epoch` beside it. `stretch/tests.rs` also covers streams that an earlier build had copied.
 
 ## The cost

@@ -21,8 +21,8 @@ Epochs that an earlier build had left behind are still marked as wholly copied. 
 
 ## The test
 
-`test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back` in `tests/test_kafka_rewritten_topics.py`, the end of
-`test_records_written_at_the_offsets_of_a_lost_tail_count_once` in `tests/test_kafka_changes.py`, and the drawn histories in `stretch/tests.rs`.
+`test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back` in `tests/topics/test_kafka_rewritten_topics.py`, the end of
+`test_records_written_at_the_offsets_of_a_lost_tail_count_once` in `tests/kafka_log/test_kafka_changes.py`, and the drawn histories in `stretch/tests.rs`.
 
 ## The cost
 

@@ -23,15 +23,15 @@ copy that fails is moved to `set-aside`. [docs/kafka.md](../docs/kafka.md#a-retu
 The hard part is the opposite mistake. A copy that starts later than both others may be the only whole one: it was trimmed, one of the
 others is behind, and the third is the bad disk. So a start that nobody confirms condemns a copy only if its own list of epochs starts
 earlier, or if another node leads, or has all that it has in a copy with no sign of a lost or foreign segment. (Without that last
-condition the good copy gave way to the damaged one, which was set aside next: `tests/test_kafka_elections.py` forces it.) A copy that was trimmed to its end has no epoch to compare, so one that ends
+condition the good copy gave way to the damaged one, which was set aside next: `tests/kafka_log/test_kafka_elections.py` forces it.) A copy that was trimmed to its end has no epoch to compare, so one that ends
 before it now counts as behind.
 
 ## The test
 
-`tests/test_kafka_disks.py` does eleven kinds of harm after a crash, a clean stop and an outage. Without the fix 13 of the 33 fail.
-A test in `tests/test_kafka_lagging_copies.py` brings trimmed copies with different starts through two outages, and nothing may be set aside.
+`tests/kafka_log/test_kafka_disks.py` does eleven kinds of harm after a crash, a clean stop and an outage. Without the fix 13 of the 33 fail.
+A test in `tests/kafka_log/test_kafka_lagging_copies.py` brings trimmed copies with different starts through two outages, and nothing may be set aside.
 
-`tests/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. Seeds 1 to 12, or 132 harms, were run again once the guard had notes for every topic, the search
+`tests/kafka_log/test_kafka_drawn_damage.py` draws eleven harms for each seed. Seeds 1 to 16 passed, and CI runs three. Seeds 1 to 12, or 132 harms, were run again once the guard had notes for every topic, the search
 for holes and complaints. All passed at the first attempt, in six minutes for two at a time, and again once it [marked compacted copies](bug-first-compaction.md). A node may refuse to start
 without its `meta.properties` or a controller's file; that loses nothing.
 

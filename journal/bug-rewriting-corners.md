@@ -12,6 +12,6 @@
 | `x IN ((SELECT ...), 1)` | The parser took the subquery for the whole list, and gave a syntax error. | It is a list. |
 | an `INSERT` of 10,000 rows with `now()` | [Converting each value by itself](bug-insert-types.md) made it too complex. | A constant or a cast whose type can spoil nothing is left as it is. |
 
-**The test.** [`test_rewriting_corners.py`](../tests/test_rewriting_corners.py).
+**The test.** [`test_rewriting_corners.py`](../tests/sql/test_rewriting_corners.py).
 
 **The cost.** The three refusals. With grouping sets, each subquery in an expression is bound once more.

@@ -14,6 +14,6 @@
 A subquery whose own join reads the outer row in `ON` failed with an inner name, and is now refused by its own.
 The parser also took `NOT EXISTS (...)` for one operand, so that an `IS NULL` after it applied to the `NOT` too. That affected reads as well.
 
-**The test.** [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py) compares each with PostgreSQL.
+**The test.** [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py) compares each with PostgreSQL.
 
 **The cost.** Three forms are refused. Such a subquery on a `NUMERIC` or an interval stores one more key. A logged definition can now mean something else, so the stored format is 25.

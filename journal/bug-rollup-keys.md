@@ -7,6 +7,6 @@
 
 **The fix.** [Columns are compared](../crates/language/query/src/bind/query/grouping_sets.rs) by their relation and name, and expressions by what they compute from those. A constant as a key that only some sets have is refused.
 
-**The test.** [`test_rewritten_queries.py`](../tests/test_rewritten_queries.py).
+**The test.** [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 
 **The cost.** That refusal.

@@ -6,13 +6,13 @@
 
 **The fix.** A [part's mean](../crates/engine/serve/src/protocol/search.rs) is widened by a hair, as that of doubles already was.
 
-**The test.** The last in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** The last in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** Groups whose means agree with the threshold to 13 digits are looked at too, and so is every group whose mean has over 38 digits.
 A tester timed a top 3 of 150,000 spread groups with one mean at 3.3 to 4.8 s, against 0.13 s before.
 
 **Exact means are no longer widened**, if they have at most 13 digits. A group's true mean is no better than that of its best part, and rounding it to 16 digits or more cannot carry it past a number that has fewer.
-So the keys break such ties again. [`test_tied_means.py`](../tests/test_tied_means.py) has the tester's case.
+So the keys break such ties again. [`test_tied_means.py`](../tests/sql/test_tied_means.py) has the tester's case.
 
 **What remains.** Ties on a mean that is rounded, such as a third, are still all fetched. We looked for a tighter bound, but a part does not know its group's sum and count, which decide the scale. Of two groups whose
-parts are alike, one can really have more digits, and so rank first. [`test_known_issues_answers.py`](../tests/test_known_issues_answers.py) shows that, and is expected to fail.
+parts are alike, one can really have more digits, and so rank first. [`test_known_issues_answers.py`](../tests/known_issues/test_known_issues_answers.py) shows that, and is expected to fail.

@@ -12,7 +12,7 @@ A leader sends a layout only to workers whose heartbeats it has heard. The origi
 The copy itself still needs addresses of its own, since what is sent to its nodes reaches the original's.
 
 ## The test
-`tests/test_same_addresses.py`.
+`tests/recovery/test_same_addresses.py`.
 
 ## The cost
 A member that a leader has not heard yet gets the layout in answer to a later heartbeat.

@@ -10,6 +10,6 @@ Writes, subscriptions and definitions are refused by name where the path would g
 
 A path that does not name `pg_catalog` still searches it last, and not first. Otherwise a user's view with a catalog's name could no longer be read by the name that definitions know it by.
 
-**The tests.** The last three in [`test_declared_strings.py`](../tests/test_declared_strings.py).
+**The tests.** The last three in [`test_declared_strings.py`](../tests/sql/test_declared_strings.py).
 
 **The cost.** A client that sets a path without `public` must qualify its names, as in PostgreSQL. It can define nothing, and cannot use `COPY FROM`, even with qualified names.

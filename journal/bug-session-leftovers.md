@@ -17,6 +17,6 @@
 Two other differences stay, since neither gives an untrue answer. A portal reads the version of its first Execute, which may be later than that of its Bind.
 And `SET default_transaction_read_only = off` applies to the rest of its own string, because each statement outside `BEGIN` is its own transaction here.
 
-**The tests.** [`test_wire.py`](../tests/test_wire.py).
+**The tests.** [`test_wire.py`](../tests/clients/test_wire.py).
 
 **The cost.** A client that connects with only a schema that does not exist, as JDBC's `currentSchema` can, is now refused.

@@ -17,7 +17,7 @@ An HTTP subscription with a repeated name gets 400.
 
 ## The test
 
-`test_a_setting_lasts_as_long_as_in_postgresql`, `test_startup_options_are_obeyed_or_refused` and `test_events_never_repeat_a_key`, in [`tests/test_true_answers.py`](../tests/test_true_answers.py).
+`test_a_setting_lasts_as_long_as_in_postgresql`, `test_startup_options_are_obeyed_or_refused` and `test_events_never_repeat_a_key`, in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py).
 
 ## The cost
 

@@ -9,4 +9,4 @@
 **What was tried.** We considered accepting that `SET` with a warning. A server cannot tell it from a user's own, whose casts, `date_trunc` and printed times would then be wrong. A real cure gives every such expression the session's zone,
 and must decide what it means in a view that other sessions read. That was not attempted. Give the client the zone UTC.
 
-**The test.** The second in [`test_known_issues_answers.py`](../tests/test_known_issues_answers.py) is expected to fail.
+**The test.** The second in [`test_known_issues_answers.py`](../tests/known_issues/test_known_issues_answers.py) is expected to fail.

@@ -9,7 +9,7 @@ cause. Such a view could not be read by a new view, and `ALTER ... SET (priority
 **The fix.** A view is shared only if each of its streams has no retention, or is read through a range that lies within the retention. Never
 suspending such a shared view was the other choice. That would let rows that nobody selects stop a stream's input, and cures neither smaller fault.
 
-**The tests.** The last three in [test_undeserved_suspension.py](../tests/test_undeserved_suspension.py). In [test_sharing.py](../tests/test_sharing.py), the test that
+**The tests.** The last three in [test_undeserved_suspension.py](../tests/isolation/test_undeserved_suspension.py). In [test_sharing.py](../tests/views/test_sharing.py), the test that
 shared views over trimmed input relied on the bug. It is now two: one shares views with a range, and one checks unshared views after trimming.
 
 **The cost.** Many similar views over all the history of a stream with a retention each take their own memory and time, and one more is

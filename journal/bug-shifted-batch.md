@@ -33,8 +33,8 @@ And once an entry has seemed unapplied for a second or so, those beyond the end 
 
 ## The test
 
-`test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing` in `tests/test_kafka_rewritten_topics.py`, and
-`crates/storage/log/tests/kafka_wire.rs`. `tests/test_kafka_acknowledgements.py` raises and lowers acknowledged offsets.
+`test_a_bit_that_flips_in_an_offset_on_the_way_from_a_topic_changes_nothing` in `tests/topics/test_kafka_rewritten_topics.py`, and
+`crates/storage/log/tests/kafka_wire.rs`. `tests/kafka_log/test_kafka_acknowledgements.py` raises and lowers acknowledged offsets.
 
 ## The cost
 

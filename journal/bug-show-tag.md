@@ -6,6 +6,6 @@
 
 **The fix.** It has [an outcome of its own](../crates/front/postgres/src/wire/connection.rs).
 
-**The test.** [`test_wire.py`](../tests/test_wire.py), which no longer masks anything.
+**The test.** [`test_wire.py`](../tests/clients/test_wire.py), which no longer masks anything.
 
 **The cost.** None.

@@ -10,7 +10,7 @@ stalled for as long as that lasted. If it led only input partitions, `/readyz` s
 A gateway is not ready while a broker that it has missed for 10 s still leads one of the log's partitions. It goes on trying the broker by itself, so it
 becomes ready again even if a load balancer sends it nothing.
 
-**The test.** [`test_kafka_silent_broker.py`](../tests/test_kafka_silent_broker.py) drops one broker's answers, first while it is needed and then while it is not.
+**The test.** [`test_kafka_silent_broker.py`](../tests/kafka_log/test_kafka_silent_broker.py) drops one broker's answers, first while it is needed and then while it is not.
 
 **The cost.** A broker that is so overloaded that it answers nothing within a second, for two seconds on end and while the others do, now stands aside for a while.
 A gateway that is not ready for this reason may still serve reads, and writes to other partitions.
@@ -20,7 +20,7 @@ this one request and no other passes for sound.
 
 One stall lasts until the link is mended. It loses no record.
 
-- **A silent broker while another is down,** which [`test_known_issues_brokers.py`](../tests/test_known_issues_brokers.py) shows. If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
+- **A silent broker while another is down,** which [`test_known_issues_brokers.py`](../tests/known_issues/test_known_issues_brokers.py) shows. If it stood aside, one copy would be in sync, and no append would be taken. It would have to stay as a follower and give up
   only the lead, which needs the reordering of replicas that [was rejected](bug-partial-links.md#a-broker) as a risk to records. Start the broker that is down.
 
 ## A broker that hangs up
@@ -29,7 +29,7 @@ One stall lasts until the link is mended. It loses no record.
 
 **The cause.** Hanging up counted as an answer, for the sake of TLS.
 
-**The fix.** A node insists on one byte, unless its `security.protocol` names TLS. The test is in [`test_kafka_broker_faults.py`](../tests/test_kafka_broker_faults.py).
+**The fix.** A node insists on one byte, unless its `security.protocol` names TLS. The test is in [`test_kafka_broker_faults.py`](../tests/topics/test_kafka_broker_faults.py).
 
 **The cost.** A broker that drops a node's new connections for being over `max.connections.per.ip` is now treated like one that refuses them.
 

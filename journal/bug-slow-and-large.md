@@ -7,6 +7,6 @@ How long that takes varies, and we saw from 41 to 204 batches. The release befor
 
 **The fix.** A thousand texts of the same length now recur, so the view was never seen above 21 MiB. The records' number and size, the join, the limits and the assertion are as they were.
 
-**The test** is in [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py). It passed 40 times of 40. A reviewer put back the bug that it guards against, and saw it fail.
+**The test** is in [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py). It passed 40 times of 40. A reviewer put back the bug that it guards against, and saw it fail.
 
 **The cost.** None. The engine did not change.

@@ -7,9 +7,9 @@ A resync would take a second, but comes only at 1,024 versions, and the limit of
 
 **The fix.** At that limit, a view that reads others is [built again](../crates/cluster/coordinator/src/lag.rs) from their newest version. It is suspended only if it reaches the limit again.
 
-**The test.** In [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py).
+**The test.** In [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py).
 
 **The cost.** Such a view that really is too slow is suspended later, after a wasted build. With a limit of 6 s, a tester saw that take about 24 s more.
 
 **What remains.** The view is stale for that minute, and a critical one until it catches up or is 1,024 versions behind. Building it again sooner would be wrong for a view whose build takes longer than catching up, and we cannot yet tell which that is.
-The last test in [`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py) shows it, and is expected to fail.
+The last test in [`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py) shows it, and is expected to fail.

@@ -11,7 +11,7 @@ thousands, and a round ends only when the cells have done the work of them all.
 
 **The fix.** Kept reads have [a second set of lanes](../crates/cluster/gateway/src/lanes.rs), on other tasks of the gateway. Workers give lanes their slices in turn.
 
-**The test.** In [`test_polls_beside_subscribers.py`](../tests/test_polls_beside_subscribers.py), 60 reads are kept and 150,000 rows change. The cluster used 4.8 s of CPU before a subscriber heard of its one row, and now uses 0.15 s.
+**The test.** In [`test_polls_beside_subscribers.py`](../tests/reads/test_polls_beside_subscribers.py), 60 reads are kept and 150,000 rows change. The cluster used 4.8 s of CPU before a subscriber heard of its one row, and now uses 0.15 s.
 The benchmark was not run again at its full size, so other causes may remain there, such as workers that share too few cores. At 100,000 events/s on four workers, with 400 dashboards, subscribers' p99 was under 0.2 s both before and after.
 
 **The cost.** A view that is both polled and subscribed to takes one more call to each of its workers at each version. A kept read no longer shares its work with an equal subscription of a client.
@@ -21,5 +21,5 @@ The benchmark was not run again at its full size, so other causes may remain the
 **The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
 ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. They would have to share one scan, or be refused, and neither has been tried.
 
-**The test.** `test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber` in [`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py), which is expected to fail.
+**The test.** `test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber` in [`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py), which is expected to fail.
 Its pollers waited up to 11.5 s on a busy host, while its subscriber stayed fresh.

@@ -13,6 +13,6 @@ Both consumers must still agree, and the rules for judging a message are unchang
 With 200 partitions of 10,000 messages, from starting the cluster until a new message of every partition was counted, it took 1.8 s in place of 3.8 s. With the first messages deleted,
 the wait after the cluster was ready fell from 5.5 s to under 0.1 s. These are single runs on a busy machine.
 
-**The test.** [`test_kafka_many_partitions.py`](../tests/test_kafka_many_partitions.py) restarts a copier of 120 partitions behind a link with a round trip of 0.2 s. Without the fix it had not finished after 120 s. The whole test now takes 8 s.
+**The test.** [`test_kafka_many_partitions.py`](../tests/topics/test_kafka_many_partitions.py) restarts a copier of 120 partitions behind a link with a round trip of 0.2 s. Without the fix it had not finished after 120 s. The whole test now takes 8 s.
 
 **The cost.** None is known. A partition that changed its leader within its last 16 offsets, and was compacted there, still takes lookups of its own.

@@ -1,6 +1,6 @@
 # Four small differences from PostgreSQL
 
-A tester who compared answers with PostgreSQL's found these. All are open. Their tests are in [`test_known_issues_small.py`](../tests/test_known_issues_small.py).
+A tester who compared answers with PostgreSQL's found these. All are open. Their tests are in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).
 
 | Case | Here | PostgreSQL 15 | Cause |
 |---|---|---|---|

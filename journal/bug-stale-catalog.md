@@ -9,6 +9,6 @@ and every name that matches only in lower case waits for a marker first.
 
 A third form, in which a new view was read by the wrong evaluator, was already cured: a SQL statement is bound to its marker's catalog (`Reading::bind`).
 
-**The test.** The first three in `tests/test_late_gateways.py`. The third is for the form that was already cured.
+**The test.** The first three in `tests/recovery/test_late_gateways.py`. The third is for the form that was already cured.
 
 **The cost.** Those requests take one more round trip through the control log, and get 503 while it is out of reach.

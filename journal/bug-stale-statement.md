@@ -17,7 +17,7 @@ A client that describes only portals learns the new columns each time, and is no
 
 ## The test
 
-`test_a_prepared_statement_is_refused_once_its_columns_are_swapped` and the two tests after it, in [`tests/test_true_answers.py`](../tests/test_true_answers.py).
+`test_a_prepared_statement_is_refused_once_its_columns_are_swapped` and the two tests after it, in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py).
 
 ## The cost
 

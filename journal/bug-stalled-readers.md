@@ -11,7 +11,7 @@ for five versions may take 64 MiB, and all together 1 GiB. Past either, the subs
 **Checked again.** That limit also ended healthy subscribers: two of three that read a first version of 400,000 rows, at 25,000 a second. A full socket takes nothing for a third of a second
 at that rate, which is many versions. So a reader whose backlog is mostly the update that it is writing out counts as stopped only after 30 s.
 
-**The test.** [`test_slow_readers.py`](../tests/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, nor those that pause in a large first version, and that every version which any is sent is exact.
+**The test.** [`test_slow_readers.py`](../tests/reads/test_slow_readers.py), for both protocols. It also checks that a few readers that stop are not ended, nor those that pause in a large first version, and that every version which any is sent is exact.
 
 **Checked a third time.** With default settings, 80 stalled readers still grew a gateway by 164 to 279 MiB, where the test allows 256. There were two causes.
 

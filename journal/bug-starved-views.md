@@ -24,4 +24,4 @@ The fan-out needs hash tables that grow a little at a time, and a list of change
 
 **The cost.** Changes to merged groups are routed in batches of 512, in place of 2,048. In single runs, the ranking took 22% more time and the fan-out 16% less, which may be noise. No format or message changes.
 
-**The tests.** [`merger_tests.rs`](../crates/engine/derive/src/merger_tests.rs) checks the size of the steps. The three in [`test_known_issues_starved.py`](../tests/test_known_issues_starved.py) are still expected to fail, though the ranking mostly passes. They pause the nodes with signals, and so take no CPU from other tests.
+**The tests.** [`merger_tests.rs`](../crates/engine/derive/src/merger_tests.rs) checks the size of the steps. The three in [`test_known_issues_starved.py`](../tests/known_issues/test_known_issues_starved.py) are still expected to fail, though the ranking mostly passes. They pause the nodes with signals, and so take no CPU from other tests.

@@ -23,7 +23,7 @@ Three `COPY`s of 195 MB, 3 s apart, suspended two of six self-joins, and with a 
 
 An HTTP request was always one entry, and one that is too large gets 413. That now has a test.
 
-**The tests.** [`test_large_statements.py`](../tests/test_large_statements.py), and [`pieces.rs`](../crates/storage/input/tests/pieces.rs). A test in `test_interrupted_writes.py` expected a `COPY` that fails
+**The tests.** [`test_large_statements.py`](../tests/tables/test_large_statements.py), and [`pieces.rs`](../crates/storage/input/tests/pieces.rs). A test in `test_interrupted_writes.py` expected a `COPY` that fails
 after 250 MB to admit that some rows were saved. It now requires that none is.
 
 **The cost.**

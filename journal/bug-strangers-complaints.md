@@ -8,6 +8,6 @@
 **The fix.** [`Accusers.java`](../deploy/kafka/guard/Accusers.java). If any of the broker's listeners asks for a login, the client must have logged in. If there is an authorizer,
 it must be allowed to write to a log's topic. The controller's port hears no complaints. On brokers with neither, anybody is still heard, but may as well delete the topics.
 
-**The test.** [`test_kafka_accusers.py`](../tests/test_kafka_accusers.py) has a stranger, another tenant and the log's own user each accuse a broker.
+**The test.** [`test_kafka_accusers.py`](../tests/security/test_kafka_accusers.py) has a stranger, another tenant and the log's own user each accuse a broker.
 
 **The cost.** Nodes that use a listener without a login are not heard if the brokers have another with one. A broker that they cannot reach then stalls them until the link is mended.

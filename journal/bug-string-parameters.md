@@ -8,7 +8,7 @@
 **The fix.** A declared string [keeps its type](../crates/front/postgres/src/string_parameters.rs) in those places. Typing it everywhere would have made `c = $1` compare texts, which cannot be looked up among a `CHAR`'s keys.
 A set operation now decides the types of its bare parameters.
 
-**The tests.** [`test_declared_strings.py`](../tests/test_declared_strings.py) sends the same parameters to PostgreSQL.
+**The tests.** [`test_declared_strings.py`](../tests/sql/test_declared_strings.py) sends the same parameters to PostgreSQL.
 
 **The cost.** In those places a declared string is no longer accepted as a number or a date, as it is not in PostgreSQL. One that is joined to a `JSONB` or an array by `||` is refused, as any text is.
 So is one that follows a `CHAR` in a `UNION` or a `VALUES`, or that is the `ELSE` of a `CHAR`. A cast cures each.

@@ -28,8 +28,8 @@ But a lower figure would also give up shared views that are only taking in an or
 Building the views' own cells *beside* the shared view would make a wrong guess harmless, but needs a new kind of control entry. And with a long log, any build takes more than 2 s. The cure is for the shared view to
 set aside the rows of constants that no view selects, and to join them only when a view asks for them. Neither was tried.
 
-**The tests.** [`test_stuck_shared_view.py`](../tests/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, that a large statement unshares nothing, and that the rule of 10 s still applies.
+**The tests.** [`test_stuck_shared_view.py`](../tests/views/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, that a large statement unshares nothing, and that the rule of 10 s still applies.
 [`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing. `test_a_view_of_a_long_log_stays_fresh_when_its_shared_view_is_stuck` in
-[`test_known_issues_staleness.py`](../tests/test_known_issues_staleness.py) is expected to fail.
+[`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py) is expected to fail.
 
 **Until then,** create the view with a `memory_limit`, which keeps it out of any shared view.

@@ -12,7 +12,7 @@ its sources were live. It suspends the view only once that time, too, has reache
 coordinator, does not count either. The sum is never more than the present wait. Without that, a view that had been two seconds behind for a minute
 had used up its time, and the next outage still suspended it.
 
-**The test.** `test_views_that_read_others_are_not_suspended_because_the_router_was_away`, in [test_undeserved_suspension.py](../tests/test_undeserved_suspension.py), and
-[test_outage_after_lag.py](../tests/test_outage_after_lag.py).
+**The test.** `test_views_that_read_others_are_not_suspended_because_the_router_was_away`, in [test_undeserved_suspension.py](../tests/isolation/test_undeserved_suspension.py), and
+[test_outage_after_lag.py](../tests/isolation/test_outage_after_lag.py).
 
 **The cost.** A view that really is too slow is suspended later by the length of any such fault, and a new leader starts its count again.

@@ -8,7 +8,7 @@ so running the statement again gave 42P07. In PostgreSQL a failed statement leav
 **The fix.** The gateway drops it by its id, as it already did a view whose input is trimmed, and only then gives the error. If it cannot, because the log does not answer, or because
 someone has resumed the view or built on it, the error is 08007. A `CREATE ... IF NOT EXISTS` that was waiting for that view fails too, and one that finds an older suspended view leaves it alone.
 
-**The test.** [`tests/test_failed_statements.py`](../tests/test_failed_statements.py).
+**The test.** [`tests/tables/test_failed_statements.py`](../tests/tables/test_failed_statements.py).
 
 **The cost.** After such a failure, run `CREATE` again with a higher limit, and not `ALTER` and `RESUME`. The reason is in the error, and no longer in `skewproof.views`. No format has changed.
 
@@ -21,7 +21,7 @@ someone has resumed the view or built on it, the error is 08007. A `CREATE ... I
 **The fix.** The follower sees every entry, and now [notes which views have been built](../crates/cluster/follower/src/new_views.rs). If the new view ever was, its `CREATE` succeeds.
 If the follower has had to skip to a snapshot, and so cannot tell, the view stays and the error is 08007.
 
-**The test.** [`test_dropping.py`](../tests/test_dropping.py) holds back the log's replies to the gateway.
+**The test.** [`test_dropping.py`](../tests/views/test_dropping.py) holds back the log's replies to the gateway.
 
 **The cost.** Each follower keeps the ids of the views that it has seen created. No format has changed.
 

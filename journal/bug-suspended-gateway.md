@@ -7,7 +7,7 @@
 **The fix.** The lease is gone. Every save is confirmed by a marker that is appended after the records came, at the same time as they are saved.
 Requests that wait together share one marker. HTTP, SQL and the topic copiers all save this way.
 
-**The test.** `test_a_gateway_that_was_suspended_acknowledges_nothing_into_a_dropped_stream` in `tests/test_wrong_clocks.py`, and the simulator's `redefinition`.
+**The test.** `test_a_gateway_that_was_suspended_acknowledges_nothing_into_a_dropped_stream` in `tests/recovery/test_wrong_clocks.py`, and the simulator's `redefinition`.
 
 **The cost.** A busy gateway appends up to 100 markers a second for ingest, where it appended 4. An acknowledgement may wait 10 ms longer, plus a round trip through
 the control log. `CREATE STREAM` no longer waits 275 ms after a drop.

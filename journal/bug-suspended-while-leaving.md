@@ -6,6 +6,6 @@
 
 **The fix.** It restarts the view's own cells too. A `RESUME` in an old log keeps its meaning. The view is still listed as `live` meanwhile, since it answers exactly, and the error of a view that needs its cells says that it is suspended.
 
-**The test.** The last in [`test_kept_for_resuming.py`](../tests/test_kept_for_resuming.py).
+**The test.** The last in [`test_kept_for_resuming.py`](../tests/isolation/test_kept_for_resuming.py).
 
 **The cost.** None.

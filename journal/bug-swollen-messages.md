@@ -9,7 +9,7 @@ and the next attempt gathered the same batch. If no single column was too large,
 **The fix.** The [copier](../crates/front/connectors/src/copier.rs) counts each message at [the room that it may take](../crates/front/http/src/decode/mod.rs). Padding is known from the columns. A message that may hold an exponent for a
 `NUMERIC` or a `JSONB` is decoded by itself and measured. One that takes over 16 MiB goes to the rejects.
 
-**The test.** [`test_kafka_swollen_messages.py`](../tests/test_kafka_swollen_messages.py).
+**The test.** [`test_kafka_swollen_messages.py`](../tests/topics/test_kafka_swollen_messages.py).
 
 **The cost.** In a stream with such a column, a message with a digit before an `e`, or with a `\u`, is decoded twice. That was not timed. A message that took between 16 and 24 MiB used to be accepted, if it came nearly alone.
 
@@ -28,4 +28,4 @@ The test is in the same file.
 
 A batch of over 512 MiB still stops the stream, and one of over 170 MiB may if it does not state its size.
 The client's error does not say where the batch ends, and good messages in it would be lost with it, so we do not pass over it. A higher `receive.message.max.bytes` in `--source-kafka-settings` should get past it, but as a default that would let one message fill the gateway's memory.
-[`test_known_issues_topics.py`](../tests/test_known_issues_topics.py) shows it, and is expected to fail.
+[`test_known_issues_topics.py`](../tests/known_issues/test_known_issues_topics.py) shows it, and is expected to fail.

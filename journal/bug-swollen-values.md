@@ -16,7 +16,7 @@ operator is given (`query/src/expr/cost.rs`), and fails with `54001` past 128 Mi
 
 ## The test
 
-In [`tests/test_costly_sql.py`](../tests/test_costly_sql.py): `test_a_costly_statement_is_refused`, above all its cases "many arguments", "doubling on a worker" and
+In [`tests/isolation/test_costly_sql.py`](../tests/isolation/test_costly_sql.py): `test_a_costly_statement_is_refused`, above all its cases "many arguments", "doubling on a worker" and
 "LIKE in an INSERT", and `test_each_use_of_a_parameter_counts`.
 
 ## The cost

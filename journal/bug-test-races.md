@@ -15,6 +15,6 @@
 
 No limit was changed. `scripts/test` now goes on past a failure, and ends with each failed test's message and the last lines of its nodes' logs.
 
-**The test.** [test_failures.py](../tests/test_failures.py) checks that summary.
+**The test.** [test_failure_summary.py](../tests/project/test_failure_summary.py) checks that summary.
 
 **The cost.** The tests that run alone add about two minutes.

@@ -30,10 +30,10 @@ values in `query/src/input`, and by the checks in `http/src/decode/table.rs`. So
 
 ## The test
 
-`test_a_time_parameter_keeps_its_zone_and_has_one_type` in [`tests/test_true_answers.py`](../tests/test_true_answers.py). The earlier faults are covered there by
+`test_a_time_parameter_keeps_its_zone_and_has_one_type` in [`tests/sql/test_values_parameters_and_settings.py`](../tests/sql/test_values_parameters_and_settings.py). The earlier faults are covered there by
 `test_a_time_with_an_offset_is_saved_as_that_instant`, `test_a_view_agrees_with_postgresql` and `test_nan_hides_no_extreme`.
-The order is covered by `test_a_repeated_parameter_takes_its_type_from_the_select_list` in [`tests/test_corners.py`](../tests/test_corners.py).
-The last three tests in [`tests/test_borrowed_types.py`](../tests/test_borrowed_types.py) cover strings, and items that need a value.
+The order is covered by `test_a_repeated_parameter_takes_its_type_from_the_select_list` in [`tests/sql/test_corners.py`](../tests/sql/test_corners.py).
+The last three tests in [`tests/sql/test_borrowed_types.py`](../tests/sql/test_borrowed_types.py) cover strings, and items that need a value.
 
 ## The cost
 

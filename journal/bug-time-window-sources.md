@@ -11,6 +11,6 @@
 
 **The fix.** Renaming writes the windows out first, and the check of a replacement knows their aliases. The ignored clauses are refused.
 
-**The test.** `test_a_window_of_time_follows_its_renamed_view`, `test_a_replacement_keeps_the_columns_of_a_window_of_time`, `test_a_window_of_time_does_not_ignore_a_sample` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_a_window_of_time_follows_its_renamed_view`, `test_a_replacement_keeps_the_columns_of_a_window_of_time`, `test_a_window_of_time_does_not_ignore_a_sample` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** A plain view's text shows its windows written out once a view that it reads has been renamed.

@@ -22,6 +22,6 @@ The work is still in proportion to the crowd. We rejected two cures on paper. A 
 Sending only the scores of a crowd's parts needs a second kind of following in the protocol. That is the next thing to try.
 
 **The tests.** Two tests in [`crowds.rs`](../crates/engine/serve/tests/reads/crowds.rs) count the round trips and check that no version is skipped. Both fail without the fix. No test measures the cache misses.
-[`test_known_issues_full_size.py`](../tests/test_known_issues_full_size.py) is the whole run, and is still expected to fail. It is too large for `scripts/test`, which skips it.
+[`test_known_issues_full_size.py`](../tests/known_issues/test_known_issues_full_size.py) is the whole run, and is still expected to fail. It is too large for `scripts/test`, which skips it.
 
 **The cost.** A search that follows over 512 groups may follow up to twice as many before a tighter threshold clears them. No format or message changed.

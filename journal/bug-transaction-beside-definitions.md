@@ -9,4 +9,4 @@ A later one saw the same for single statements that are ad hoc or name `current_
 
 **What was tried.** Nothing yet. A first read could move on as a plain statement does, if it did not use the version for anything else. A resync would have to keep the old rows beside the new.
 
-**The tests.** The last two in [`test_known_issues_sessions.py`](../tests/test_known_issues_sessions.py) are expected to fail.
+**The tests.** The last two in [`test_known_issues_sessions.py`](../tests/known_issues/test_known_issues_sessions.py) are expected to fail.

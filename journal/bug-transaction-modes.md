@@ -12,8 +12,8 @@ The two settings are not among [those that change answers](../crates/front/postg
 
 **The fix.** Every statement of a transaction has its start for `now()`. A change of mode that would let go of a version fails with 25001, and `SET TRANSACTION` of a stricter mode without `BEGIN` with 25P01.
 The two settings are refused. An encoding that is asked for in the greeting is still answered with UTF8, which clients then use.
-An encoding's punctuation is ignored, as in PostgreSQL, since PgBouncer passes on the quotes that asyncpg sends ([test](../tests/test_separators_and_encodings.py)).
+An encoding's punctuation is ignored, as in PostgreSQL, since PgBouncer passes on the quotes that asyncpg sends ([test](../tests/ingest/test_separators_and_encodings.py)).
 
-**The test.** `test_now_is_the_start_of_the_transaction`, `test_a_transaction_keeps_to_its_mode`, `test_a_setting_that_changes_answers_is_obeyed_or_refused` in [`test_rare_answers.py`](../tests/test_rare_answers.py).
+**The test.** `test_now_is_the_start_of_the_transaction`, `test_a_transaction_keeps_to_its_mode`, `test_a_setting_that_changes_answers_is_obeyed_or_refused` in [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py).
 
 **The cost.** PostgreSQL only warns of a `SET TRANSACTION` that comes alone.

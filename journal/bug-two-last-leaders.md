@@ -19,7 +19,7 @@ count in that choice, since one line of one file is all that shows it. `recover`
 
 ## The test
 
-`tests/test_kafka_two_last_leaders.py`. Without the fix the brokers never start.
+`tests/kafka_log/test_kafka_two_last_leaders.py`. Without the fix the brokers never start.
 
 ## The cost
 

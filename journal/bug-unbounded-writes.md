@@ -17,9 +17,9 @@ At first one producer's unfinished copies could hold all of it, and everybody's 
 ## The test
 
 `test_the_columns_that_a_write_leaves_out_do_not_fill_the_memory`, `test_a_line_of_delimiters_does_not_fill_the_memory` and `test_unfinished_copies_share_one_limit`, in
-[`test_hostile_statements.py`](../tests/test_hostile_statements.py).
+[`test_hostile_statements.py`](../tests/security/test_hostile_statements.py).
 
-[`test_write_shares.py`](../tests/test_write_shares.py) has the shares.
+[`test_write_shares.py`](../tests/tables/test_write_shares.py) has the shares.
 
 ## The cost
 

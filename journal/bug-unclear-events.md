@@ -13,7 +13,7 @@
 | A JSON document or a decimal, in a flattened event without a schema | A JSON string, or another number | Read as in any event of Debezium's, if `__deleted` or `__op` marks it as one. A decimal that could be digits is read so until the column has had a clear one. |
 | The plain key `"a"`, with its quotes | The key `a` | Rejected, if at least as many keys have been plain as in quotes |
 
-**The tests.** [`test_misread_input.py`](../tests/test_misread_input.py).
+**The tests.** [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 
 **The cost.** Some sound events are rejected: an array of nothing but NULLs, and, without `REPLICA IDENTITY FULL`, an update that sets an array of a type without a placeholder to NULL and the row's later updates that leave it so.
 A fetch with an update whose null may be such an array waits for the one before it, and reads its rows. No format changes.
@@ -30,7 +30,7 @@ The tests are `test_a_sound_event_is_not_rejected` and `test_a_null_is_not_doubt
 
 ## What remains
 
-For each of these, another source gives the very same topic, and is far more common. Rejecting the event would reject that source's ordinary rows. [`test_known_issues_input.py`](../tests/test_known_issues_input.py) shows each, and is expected to fail.
+For each of these, another source gives the very same topic, and is far more common. Rejecting the event would reject that source's ordinary rows. [`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows each, and is expected to fail.
 
 | What the source has | Its topic is the same as for | What to do |
 |---|---|---|

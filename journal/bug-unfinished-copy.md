@@ -10,7 +10,7 @@ and the error asks whether the copy is unfinished. The leader writes a new marke
 
 We did not keep a lost view's last checkpoint instead. The producers' numbers and the archives are given up by the same rule, and would each have needed a way back.
 
-**The test.** The first in [`test_moved_store.py`](../tests/test_moved_store.py).
+**The test.** The first in [`test_moved_store.py`](../tests/storage/test_moved_store.py).
 
 **The cost.** If a store is moved while it has damage beyond repair, the operator must accept that loss by deleting the marker's second line. Nodes that reach the store by different paths or endpoints
 leave it to the leader to declare a loss. An older build takes the new marker for a damaged one, and replaces it.
@@ -24,7 +24,7 @@ leave it to the leader to declare a loss. An older build takes the new marker fo
 **The fix.** A marker has a [stamp](../crates/storage/checkpoint/src/stamp.rs) that no copy keeps true: when its file was created, or when the bucket took it. With any other it counts as written elsewhere.
 A node believes no marker from after the newest version that it knows. A leader that starts on such a marker deletes it, before the log can catch up with it.
 
-**The test.** The last in [`test_moved_store.py`](../tests/test_moved_store.py), for a folder, a bucket, and a restore over later checkpoints.
+**The test.** The last in [`test_moved_store.py`](../tests/storage/test_moved_store.py), for a folder, a bucket, and a restore over later checkpoints.
 
 **The cost.** A bucket's marker takes two more requests after each checkpoint. An older build takes a stamped marker for a copy. If a restored store has damage beyond repair, or only the log is set back, the operator may have to [accept the loss](../docs/checkpoints.md#when-the-store-fails).
 

@@ -18,7 +18,7 @@ Small bodies have threads and turns of their own. At first they shared those of 
 
 ## The test
 
-[`test_http_neighbours.py`](../tests/test_http_neighbours.py).
+[`test_http_neighbours.py`](../tests/ingest/test_http_neighbours.py).
 
 ## The cost
 

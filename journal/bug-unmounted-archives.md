@@ -12,7 +12,7 @@ An archive that is out of reach is an error, so nothing is verified or trimmed. 
 Another tester then found that the origin still moved, to points that had been verified earlier, and on a router's word that it had written the archives. Those could lie under the mount point, or in an unfinished copy that the operator then left.
 So an archiving is now logged only once the janitor has found all that it added, in a store that has its own marker and no error. Otherwise it starts again. The error that is shown is now the latest, and not the first.
 
-**The tests.** The second and third in [`test_moved_store.py`](../tests/test_moved_store.py).
+**The tests.** The second and third in [`test_moved_store.py`](../tests/storage/test_moved_store.py).
 
 **The cost.** Each archiving waits for one more listing of the store, and there is a new kind of decision in the control log. If the store of such a cluster really has been emptied, the log is not trimmed until the operator [creates the marker](../docs/checkpoints.md#when-the-store-fails).
 

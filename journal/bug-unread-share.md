@@ -15,7 +15,7 @@ trying, and the duplicate filter makes any overlap harmless.
 
 ## The test
 
-`test_the_share_of_a_gateway_that_cannot_reach_the_topic_is_copied_by_another` in `tests/test_kafka_changes.py`.
+`test_the_share_of_a_gateway_that_cannot_reach_the_topic_is_copied_by_another` in `tests/kafka_log/test_kafka_changes.py`.
 
 ## The cost
 

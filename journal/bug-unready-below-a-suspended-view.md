@@ -7,6 +7,6 @@ saying that the reader was recovering lost cells, although all else was served. 
 
 **The fix.** Such views do not count.
 
-**The test.** It is in [test_readiness.py](../tests/test_readiness.py).
+**The test.** It is in [test_readiness.py](../tests/operations/test_readiness.py).
 
 **The cost.** None.

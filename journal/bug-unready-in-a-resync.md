@@ -7,6 +7,6 @@ A load balancer would have taken all the gateways out, although everything else 
 
 **The fix.** It asks only whether cells are lost. A source that has lost some still makes the gateways unready by itself.
 
-**The test.** The last in [`test_readiness.py`](../tests/test_readiness.py).
+**The test.** The last in [`test_readiness.py`](../tests/operations/test_readiness.py).
 
 **The cost.** After a fault, a gateway is ready a little before the views below a recovered one can be read. Their reads wait.

@@ -16,7 +16,7 @@ Compaction was checked too. It leaves holes that look like aborted transactions,
 
 ## The test
 
-`test_records_deleted_before_the_first_was_copied_are_reported` in `tests/test_kafka_changes.py`.
+`test_records_deleted_before_the_first_was_copied_are_reported` in `tests/kafka_log/test_kafka_changes.py`.
 
 ## The cost
 

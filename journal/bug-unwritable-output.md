@@ -6,6 +6,6 @@
 
 **The fix.** The logger drops a line that it cannot write, in every role. `up` prints through [`output.rs`](../crates/skewproof/src/output.rs), which does so too.
 
-**The test.** [`test_unwritable_output.py`](../tests/test_unwritable_output.py) starts `up` on `/dev/full`, and kills a worker. Before, `up` aborted at once.
+**The test.** [`test_unwritable_output.py`](../tests/operations/test_unwritable_output.py) starts `up` on `/dev/full`, and kills a worker. Before, `up` aborted at once.
 
 **The cost.** Those lines are lost without a word. An output that blocks, such as a pipe that nobody reads, still blocks its process.

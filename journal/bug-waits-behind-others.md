@@ -19,7 +19,7 @@ Searches are in three classes by their worst cost, each with two places, so a se
 
 ## The test
 
-[`test_hostile_waits.py`](../tests/test_hostile_waits.py). No test covers the turn of a `DROP`.
+[`test_hostile_waits.py`](../tests/security/test_hostile_waits.py). No test covers the turn of a `DROP`.
 
 ## The cost
 

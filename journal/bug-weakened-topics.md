@@ -19,8 +19,8 @@ No more can be done from outside: Kafka has no append that is conditional on a t
 
 ## The tests
 
-`tests/test_kafka_settings.py` tries every setting in every way. It replaces an expected failure that waited for Kafka to delete the records, which it now never does.
-`test_no_record_is_acknowledged_while_the_logs_topics_are_too_weak` in `tests/test_kafka_changes.py` now runs on brokers without the guard, and is otherwise unchanged.
+`tests/kafka_log/test_kafka_settings.py` tries every setting in every way. It replaces an expected failure that waited for Kafka to delete the records, which it now never does.
+`test_no_record_is_acknowledged_while_the_logs_topics_are_too_weak` in `tests/kafka_log/test_kafka_changes.py` now runs on brokers without the guard, and is otherwise unchanged.
 
 ## The cost
 

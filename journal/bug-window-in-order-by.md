@@ -6,6 +6,6 @@
 
 **The fix.** `lower/windows.rs` checks it with the binder of reads, and then removes it. It is still refused if it also makes a call without `OVER`, which might change the rows, or if the query names its windows.
 
-**The test.** [`tests/test_sorted_views.py`](../tests/test_sorted_views.py).
+**The test.** [`tests/sql/test_sorted_views.py`](../tests/sql/test_sorted_views.py).
 
 **The cost.** None.

@@ -11,7 +11,7 @@ The source is not taken over, because a living reader may have delivered straigh
 
 A store that is only slow fails no read, and one that is down for everybody fails the janitor too, so [such a recovery keeps its progress](resumable-recovery.md). So does one that has no other node to use.
 
-**The test.** [`test_store_access.py`](../tests/test_store_access.py), for a worker and for a router.
+**The test.** [`test_store_access.py`](../tests/storage/test_store_access.py), for a worker and for a router.
 
 **The cost.** Heartbeats have two more fields, so the format of messages changed. A build that is given up loses what it had loaded.
 After a relapse the node stays out, and the error stays, for at least a minute or until it is restarted. That time doubles with each further one, up to 16 minutes.
@@ -26,12 +26,12 @@ After a relapse the node stays out, and the error stays, for at least a minute o
 A tester of this fix held two workers' requests for 12 s. They stayed out for a minute, in which a view that did not fit on the others was suspended. So the first time, a node now returns 5 s after its last failure.
 Another tester saw a worker whose mount was empty for 13 s stay out for a minute all the same. One fault may count as two there, which we have not traced.
 
-**The tests.** The last in [`test_store_access.py`](../tests/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
+**The tests.** The last in [`test_store_access.py`](../tests/storage/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
 
 **The cost.** One small request a second from each node that waits for the store. A node that alone gets no answer for 8 s is shut out, and a view that does not fit on the rest waits for its return. No format has changed.
 
 ## What remains
 
 - A node is found out only by a read, which takes 5 to 10 s. A router that can read the marker but not the checkpoints stops its partitions for that long again when its time is up.
-- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble. [`test_known_issues_store_access.py`](../tests/test_known_issues_store_access.py) shows it, and is expected to fail.
+- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble. [`test_known_issues_store_access.py`](../tests/known_issues/test_known_issues_store_access.py) shows it, and is expected to fail.
   To shut nodes out with nobody vouching for the store would cost every recovery its progress in an outage of the store. Other nodes would have to vouch for it in their heartbeats, which was not tried.

@@ -10,7 +10,7 @@ Every node was its own process. The host had 32 cores and a load average of 90 t
 
 | What was recorded | Log | Seed | Records | Faults | Answers compared | Violations |
 |---|---|---|---|---|---|---|
-| [The history checker](../tests/history)'s workload at 100,000 records a second | Kafka | 93101 | 11,709,097 | 5 | 12,605 | p99 staleness was 1.0 s before the faults, and 2.13 s after them. |
+| [The history checker](../tests/support/history)'s workload at 100,000 records a second | Kafka | 93101 | 11,709,097 | 5 | 12,605 | p99 staleness was 1.0 s before the faults, and 2.13 s after them. |
 | Streams, ranges, a topic and subscriptions. Healthy p99 staleness was 1.09 s. | Kafka | 93102 | 419,602 | 6 | 25,730 | None |
 | Tables and their views, with trimmed input and cut links | embedded | 93103 | 11,865 | 16 | 1,292 | None |
 | Tables and their views, with ever-changing plans | Kafka | 93104 | 426 | 3 | 155 | Views were suspended, so it did not converge. Two requests took up to 9 s to be seen, and so missed the first of the last reads. |
@@ -39,7 +39,7 @@ Four in five had a cancel, a timeout or a hang-up at a drawn moment, and nodes w
 | 57014 | 3,094 | None left anything. |
 | 08007, or no reply | 1,813 | 1,490 were saved whole and once, and the rest not at all. |
 
-The checker objected to each of 4 lies. [The project's own test](../tests/test_interrupted_writes.py) draws 1,000 statements, but has no hang-ups, faults, updates or deletions.
+The checker objected to each of 4 lies. [The project's own test](../tests/tables/test_interrupted_writes.py) draws 1,000 statements, but has no hang-ups, faults, updates or deletions.
 
 ## Other engines' tests
 

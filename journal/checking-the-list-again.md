@@ -10,7 +10,7 @@ Every node was its own process. Nodes were killed, paused, drained, cut off, or 
 
 | What was recorded | Log | Seed | Records | Faults | Answers compared | Violations |
 |---|---|---|---|---|---|---|
-| [The history checker](../tests/history)'s workload at 100,000 records a second | Kafka | 52100 | 49,448,350 | 10 | 43,309 | p99 staleness of 4.4 s in its first ten seconds. In its last ten it was 0.73 s. |
+| [The history checker](../tests/support/history)'s workload at 100,000 records a second | Kafka | 52100 | 49,448,350 | 10 | 43,309 | p99 staleness of 4.4 s in its first ten seconds. In its last ten it was 0.73 s. |
 | The same, with every node and broker killed at once | Kafka | 52301 | 10,565,463 | 2 | 1,151 | It did not keep up, even before the first fault: most requests got 429 or no answer, and both measures of staleness failed. |
 | The same at 10,000, with trimmed input | embedded | 52002 | 815,194 | 7 | 20,260 | None |
 | Streams, ranges, a topic and subscriptions | Kafka | 52000 | 334,001 | 6 | 66,765 | None |

@@ -15,7 +15,7 @@ Some had TLS, trimmed input, checkpoints in S3, or plans that changed all the ti
 |---|---|---|---|---|---|---|---|
 | Streams, ranges, a topic and subscriptions | nested loops | 7 | 9101 to 9106, 9300 | 2,654,494 | 66 | 314,661 | 0 |
 | Tables, outer joins, subqueries, views on views, shared views, second copies, kept reads, Arrow, writes in SQL, and views that were replaced or made again | DuckDB | 11 | 2 to 10, 9301, 9310 | 366,683 | 209 | 25,498 | 0 |
-| [The history checker](../tests/history)'s workload | its own | 3 | 9201, 9202, 9302 | 3,064,264 | 24 | 54,256 | 0 |
+| [The history checker](../tests/support/history)'s workload | its own | 3 | 9201, 9202, 9302 | 3,064,264 | 24 | 54,256 | 0 |
 | All | | 21 | | 6,085,441 | 299 | 394,415 | 0 |
 
 Without faults, ten views over changing tables equalled DuckDB's for 11 seeds of 40 rounds, in 555,514 rows. About 3,900 statements on shared views and kept reads agreed with PostgreSQL 15.

@@ -30,7 +30,7 @@ Not checked here: damaged bytes in the log and the end of a halt on real nodes, 
 power loss under the S3 server, since s3s-fs never fsyncs. Views are not yet isolated from each other, and the README says so.
 
 `skewproof.producers` cannot vouch for a write without numbers. So each such write carries a *ticket* of its own, and a view counts the
-records of each ticket (`tests/history/tickets.py`). No scenario had trimmed its input either, so CI has a new one, `trimmed-input`.
+records of each ticket (`tests/support/history/tickets.py`). No scenario had trimmed its input either, so CI has a new one, `trimmed-input`.
 
 ## The runs
 

@@ -155,7 +155,7 @@ The memory limit and a real gateway's affinity header had no test. They now have
 
 Again by someone who had written none of the code, on one 32-core host. `scripts/test` passed in 18.6 minutes, with other checks running
 beside its first two thirds. Its clusters of four workers never make a read wait for a subscription's round, so we added
-[four scenarios of 32](../tests/faults/wide.py), and ran each once on a release build. A debugger, in a separate run, saw reads wait.
+[four scenarios of 32](../tests/support/faults/wide.py), and ran each once on a release build. A debugger, in a separate run, saw reads wait.
 
 | | faults | records acknowledged | answers checked exactly | and between versions | violations | p99 when calm |
 |---|---|---|---|---|---|---|

@@ -22,6 +22,6 @@ that sorts before a space, so those are refused. PostgreSQL's `coalesce(c, 'x')`
 
 ## How it was checked
 
-`tests/test_column_types.py` compares about 100 expressions with PostgreSQL 15, in reads and in views, and the printing of 4,200 random `REAL`s. `UUID` and `JSONB` also joined the pools of `test_differential.py`.
+`tests/sql/test_column_types.py` compares about 100 expressions with PostgreSQL 15, in reads and in views, and the printing of 4,200 random `REAL`s. `UUID` and `JSONB` also joined the pools of `test_differential.py`.
 The first run found no wrong value. It found one missing refusal: `count(DISTINCT j)` of a `JSONB` was answered in a read.
 `skewproof reference` then reported differences that were not there: it read the text of a `REAL` back as a double. It now compares those texts.

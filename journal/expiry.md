@@ -73,7 +73,7 @@ copied every page of that table that it wrote meanwhile. We blamed that, and a c
 The view without a range has the same peak, of about 4 GB or 20 MB for each worker, so it is probably the buffers in which a blob is encoded. We kept the change,
 because the copying that it avoids grows with the state, but no run shows a gain from it.
 
-In `tests/test_ranges.py`, the cells' state fell from peaks of about 200 MiB to a flat 68 MiB, and checkpoints from 140 to 43 MiB. That test passed eight of eleven runs on this
+In `tests/views/test_ranges.py`, the cells' state fell from peaks of about 200 MiB to a flat 68 MiB, and checkpoints from 140 to 43 MiB. That test passed eight of eleven runs on this
 host, at loads of 60 to 220. Two runs, started together, found too few rows in range at one version, which is what happens when the test's own feed falls seconds behind the clock.
 We could not reproduce that, and did not keep the output of the third failure.
 

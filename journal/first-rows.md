@@ -65,13 +65,13 @@ and then the slides of each window would be cheaper for long windows, but needs 
 
 ## What the checks found
 
-The join's model test draws 1,200 ranked views, with deletions, ranges, failing expressions and arbitrary plans. `tests/test_ranking.py` draws nested views and compares them with PostgreSQL
+The join's model test draws 1,200 ranked views, with deletions, ranges, failing expressions and arbitrary plans. `tests/sql/test_ranking.py` draws nested views and compares them with PostgreSQL
 while plans are shuffled. Neither found a wrong answer. A list of odd statements written by hand did find a fault: a rank beside an aggregate over a partition lost its column,
 because two rewrites of one select list used the same placeholder. The generator now draws that too.
 
 ## What is left
 
-- `tests/test_ranking.py` keeps some thirty views moving on four workers. With about a sixth of a core for each node, that cluster fell behind and refused input, and one seed gave up after two minutes.
+- `tests/sql/test_ranking.py` keeps some thirty views moving on four workers. With about a sixth of a core for each node, that cluster fell behind and refused input, and one seed gave up after two minutes.
 - Routers cannot combine the records of a ranked view, so each one reaches a cell, however far it is from the lead.
 - A change among the leaders counts that group's leaders again, in the cell and in the router. That is slow for a limit of many thousands, or for `rank()` with that many ties.
 - A join of streams keeps all its rows, although none can leave, because a star's links point at them.

@@ -77,7 +77,7 @@ a range that never stepped, and 4.1 s with steps: `to_timestamp(ts / 1e6)` is de
 at a time. I blamed the trip through text from decimal to double, and removed it. That took the extra
 only from 0.87 to 0.74 µs a record, between runs under different load.
 
-`tests/test_ranges.py` runs 84 s, with hot-key migrations and a killed worker. Peaks in MiB, for each
+`tests/views/test_ranges.py` runs 84 s, with hot-key migrations and a killed worker. Peaks in MiB, for each
 third of the time after the first 20 s:
 
 | run | cells' state | workers' memory | input log | checkpoints | p99 within 0.3 s of a step |

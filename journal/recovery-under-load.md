@@ -6,7 +6,7 @@ A worker shares its thread by weight among versions, recovery, reads and migrati
 
 | | before | after |
 |---|---|---|
-| `tests/test_recovery.py`: two of five workers die under 16 costly dashboards | no answer in 120 s | passes |
+| `tests/recovery/test_recovery.py`: two of five workers die under 16 costly dashboards | no answer in 120 s | passes |
 | the simulator's `overload`, with the old behaviour planted again | 16 of 16 seeds stall | 600 of 600 pass |
 | `peaks` on `lifecycle`, 2 of 16 workers killed: the longest pause between versions | 5.8 s | 2.2 s |
 | the same run: p99 in the worst second after the kill, and requests refused | 6.9 s, and 10,393 | 3.8 s, and none |

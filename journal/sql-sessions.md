@@ -102,7 +102,7 @@ than one that finished before it.
 
 ## The random test
 
-`tests/test_random_queries.py` draws 1,000 views of one to eight aliases, and runs them on eight
+`tests/sql/test_random_queries.py` draws 1,000 views of one to eight aliases, and runs them on eight
 workers whose plans are replaced by arbitrary ones every 300 ms. It compares plain reads, ad hoc
 aggregates and subscriptions with DuckDB, at versions taken while records still flow.
 

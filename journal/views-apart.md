@@ -65,7 +65,7 @@ Those thirty views were all suspended, although the routers had room for a few o
 
 - A panic in one view's work still ends the node. Containing it would also hide broken invariants from the simulator.
 - The simulator catches a cell that does not wait for deferred rows in 10 seeds of 40. It did not catch a planted bug that lets a slow view set the pace,
-  so that patch was removed. Its slow views probably never fall the 32 versions behind at which cuts stop. `tests/test_isolation.py` has views that do.
+  so that patch was removed. Its slow views probably never fall the 32 versions behind at which cuts stop. `tests/isolation/test_isolation.py` has views that do.
 - A single call of a function cannot be paused.
 - The main job's cost alone was not measured to within 5%, because the host was too busy and offers no instruction counts.
 

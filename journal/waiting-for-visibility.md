@@ -33,6 +33,6 @@ leader may put the end too early. So the gateway appends an empty entry, and wai
 The simulator's producers now wait like this after their last attempt at each request, and its oracle holds every later read to
 what they were told. A planted bug that ends the wait one entry early was caught by the first seed.
 
-`tests/test_readme.py` takes the commands from README.md itself, and fails if the README gains one that it does not run. Against
+`tests/project/test_readme.py` takes the commands from README.md itself, and fails if the README gains one that it does not run. Against
 the old binary, the example failed on the embedded log but passed on Kafka. It is a race, so the test that guards the wait itself
 pauses the only router, and sees that neither a request nor an `INSERT` returns.

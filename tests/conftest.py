@@ -5,8 +5,8 @@ import signal
 
 import pytest
 
-import failures
-from harness import Cluster, Kafka
+from support import failures
+from support.harness import Cluster, Kafka
 
 # A shell's background job ignores Ctrl-C, and so would every program that a test starts and then interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)

@@ -1,4 +1,4 @@
-//! A producer against a gateway that answers from a script. `tests/test_producers.py`, at the top
+//! A producer against a gateway that answers from a script. `tests/ingest/test_producers.py`, at the top
 //! of the repository, runs one against a real cluster.
 
 use std::collections::VecDeque;

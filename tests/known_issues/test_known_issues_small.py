@@ -1,0 +1,68 @@
+"""Small differences from PostgreSQL. See bug-negative-zero.md, bug-refused-spellings.md, bug-small-differences.md and bug-critical-shared-view.md in journal/."""
+
+import psycopg
+import pytest
+
+from support.harness import Cluster, ndjson
+from support.stalls import known_issue
+
+
+@pytest.fixture(scope="module")
+def tables(cluster):
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, f DOUBLE PRECISION); INSERT INTO t VALUES (0, '-0')")
+    cluster.sql("CREATE TABLE d (k DECIMAL(5, 2)); INSERT INTO d VALUES (0)")
+    return cluster
+
+
+@known_issue("the two zeros have one word")
+def test_a_table_keeps_the_sign_of_zero(tables):
+    assert tables.sql("SELECT f::text FROM t") == [("-0",)]
+
+
+@known_issue("the parser or the binder does not know the spelling")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM t GROUP BY ROLLUP((k + 1) / 10)",
+        "SELECT k FROM t ORDER BY k FETCH FIRST (2) ROWS ONLY",
+        "SELECT k FROM ONLY t",
+        "SELECT k, f FROM t GROUP BY k",
+        "CREATE MATERIALIZED VIEW signs AS SELECT - +k AS n FROM t ORDER BY k LIMIT 3",
+        "BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH c",
+    ],
+)
+def test_a_good_statement_runs_or_is_refused_by_name(tables, query):
+    try:
+        tables.sql(query)
+    except psycopg.errors.FeatureNotSupported:
+        pass
+
+
+@known_issue("a change would alter what logged views compute")
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("SELECT '2024-03-31T-00:30'::timestamptz::text", "2024-03-30 23:30:00+00"),
+        ("SELECT ('{\va}'::text[])[1]", "a"),
+        ("SELECT k::text FROM t JOIN d USING (k)", "0"),
+    ],
+)
+def test_a_value_is_as_in_postgresql(tables, query, expected):
+    assert tables.sql(query) == [(expected,)]
+
+
+@known_issue("a change finds its rows by a query that shows the hidden key")
+def test_a_deletion_cannot_name_the_hidden_key(tables):
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        tables.sql("DELETE FROM d WHERE _row < 0")
+
+
+@known_issue("views that each keep some input whole stay in a critical shared view")
+def test_critical_joins_are_not_stopped_by_rows_that_none_selects(tmp_path):
+    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (team INT, k BIGINT); CREATE STREAM u (k BIGINT)")
+        for team in range(3):
+            query = f"SELECT k, count(*) FROM s JOIN u USING (k) WHERE team = {team} GROUP BY k"
+            cluster.sql(f"CREATE MATERIALIZED VIEW t{team} WITH (priority = 'critical') AS {query}")
+        for first in range(0, 1_000_000, 5000):
+            assert cluster.post("s", "p", first, ndjson({"team": 99, "k": first + k} for k in range(5000)))[0] == 200

@@ -1,0 +1,30 @@
+"""Faults with topics' offsets that are not cured yet. Each test states what should hold."""
+
+import pytest
+from confluent_kafka import Producer
+
+from support.harness import Cluster, eventually
+from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, own_kafka  # noqa: F401
+from support.stalls import known_issue
+from support.topics import COUNTS, Topic
+
+
+@pytest.mark.xfail(reason="only a checksum of every message could show where the two histories part", strict=False)
+def test_new_records_count_after_a_rewrite_that_changes_neither_epochs_nor_timestamps(tmp_path, own_kafka):
+    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=0)
+
+
+@known_issue("a gateway will not expand a batch of zstd beyond 512 MiB, and cannot pass over it")
+def test_a_batch_that_is_too_large_to_expand_stops_no_other(tmp_path, kafka):
+    """See journal/bug-swollen-messages.md. The messages are small, so that the brokers need not hold the whole batch."""
+    topic = Topic(kafka, 1)
+    one_batch = {"message.max.bytes": 10**9, "batch.size": 10**9, "linger.ms": 60_000}
+    squeezing = Producer({**topic.connection, **one_batch, "compression.type": "zstd"})
+    squeezing.list_topics(topic.name)
+    topic.write([" " * (1 << 20)] * 520, producer=squeezing)
+    topic.write([1])
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic.read_into(cluster)
+        state = lambda: cluster.sql("SELECT source_state FROM skewproof.streams WHERE stream = 's'")
+        eventually(lambda: state() == [("failing",)] or cluster.sql(COUNTS) == [(1, 1, 1)])
+        assert cluster.sql(COUNTS) == [(1, 1, 1)]

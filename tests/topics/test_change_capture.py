@@ -1,0 +1,150 @@
+"""Tables that read Kafka topics: keyed upserts, and a real PostgreSQL's changes by way of Debezium."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import uuid
+from pathlib import Path
+
+from support.change_events import create
+from support.harness import PATIENCE, ROOT, Cluster, eventually, reserve_port
+from support.postgres import Postgres
+from support.topics import Topic
+
+
+def test_upserts_and_tombstones_apply_in_order_around_bad_records_and_a_crash(tmp_path, kafka):
+    topic, draw, expected, bad = Topic(kafka, partitions=2), random.Random(1), {}, 0
+    with Cluster(tmp_path, "--gateways", 2, "--checkpoint-interval-ms", 300) as cluster:
+        create(cluster, f"CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        for turn in range(4):
+            for _ in range(1000):
+                key, value = draw.randrange(40), draw.choice([None, "bad", *range(5)])
+                body = None if value is None else json.dumps({"v": value})
+                topic.producer.produce(topic.name, body, str(key), partition=key % 2)
+                bad += value == "bad"
+                expected |= {key: value} if value != "bad" else {}
+            assert topic.producer.flush(PATIENCE) == 0
+            if turn == 2:
+                cluster.crash()
+                cluster.start()
+            cluster.await_rows("SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = 't'", [(1000 * (turn + 1),)])
+            cluster.await_rows("SELECT * FROM t ORDER BY k", sorted(row for row in expected.items() if row[1] is not None))
+        cluster.await_rows("SELECT count(*), min(record) FROM t_rejected", [(bad, '{"v": "bad"}')])
+
+
+TABLES = {
+    "customers": "id INT PRIMARY KEY, region TEXT NOT NULL, since DATE, vip BOOLEAN",
+    "orders": "id BIGINT PRIMARY KEY, customer INT, price DECIMAL(10,2), weight DOUBLE PRECISION, at TIMESTAMP, paid TIMESTAMPTZ",
+}
+SALES = """
+SELECT c.region, count(*) AS orders, sum(o.price) AS revenue, max(o.weight) AS heaviest, min(c.since) AS since, max(o.at) AS last
+FROM customers c JOIN orders o ON o.customer = c.id GROUP BY c.region
+"""
+CUSTOMER = "(ARRAY['north', 'süd', 'east'])[1 + floor(random() * 3)], DATE '1965-01-01' + (random() * 20000)::int, random() < 0.5"
+ORDER = """floor(random() * 50), (random() * 2000 - 500)::numeric(10,2), nullif(floor(random() * 80), 0) / 8,
+    TIMESTAMP '2024-01-01' + random() * INTERVAL '300 days', TIMESTAMPTZ '2024-01-01 00:00+05' + random() * INTERVAL '9 days'"""
+CHANGES = [
+    f"INSERT INTO customers SELECT n, {CUSTOMER} FROM generate_series(0, 49) n WHERE random() < 0.8 ON CONFLICT DO NOTHING",
+    f"INSERT INTO orders SELECT nextval('ids'), {ORDER} FROM generate_series(1, 100)",
+    "UPDATE orders SET customer = floor(random() * 50), price = price + 1 WHERE random() < 0.3",
+    "UPDATE orders SET id = nextval('ids') WHERE random() < 0.1",
+    "UPDATE customers SET region = 'west', since = NULL WHERE random() < 0.2",
+    "DELETE FROM orders WHERE random() < 0.2",
+    "DELETE FROM customers WHERE random() < 0.2",
+]
+
+
+def change(server):
+    with server.connect() as connection:
+        connection.execute("SELECT setseed(1.0 / nextval('ids'))")
+        for statement in CHANGES:
+            connection.execute(statement)
+
+
+def await_same_answers(server, cluster):
+    with server.connect() as connection:
+        for table in TABLES:
+            cluster.await_rows(f"SELECT * FROM {table} ORDER BY id", connection.execute(f"SELECT * FROM {table} ORDER BY id").fetchall())
+        cluster.await_rows("SELECT * FROM sales ORDER BY region", connection.execute(f"{SALES} ORDER BY region").fetchall())
+
+
+def stop_unless_writing(process, path):
+    """Debezium rewrites its offsets in place. Killed in the middle of that, it would forget them
+    all, take a new snapshot, and never report the rows that were deleted in the meantime."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+    if path.resolve() not in [file.readlink() for file in Path(f"/proc/{process.pid}/fd").iterdir()]:
+        return True
+    process.send_signal(signal.SIGCONT)
+    return False
+
+
+@contextlib.contextmanager
+def debezium(directory, kafka, server, prefix, schemas):
+    """Runs the engine, and kills it afterwards, so that the next run repeats some events."""
+    settings = {
+        "name": "relay",
+        "connector.class": "io.debezium.connector.postgresql.PostgresConnector",
+        "plugin.name": "pgoutput",
+        "topic.prefix": prefix,
+        "database.hostname": "127.0.0.1",
+        "database.port": server.port,
+        "database.user": "postgres",
+        "database.dbname": "compared",
+        "offset.storage.file.filename": directory / "offsets",
+        "offset.flush.interval.ms": 0,
+        "poll.interval.ms": 50,
+        "converter.schemas.enable": schemas,
+    }
+    command = ["java", "-cp", f"{directory}/jars/*", ROOT / "tests/topics/debezium/Relay.java", kafka.bootstrap]
+    with subprocess.Popen([*command, *(f"{name}={value}" for name, value in settings.items())]) as engine:
+        try:
+            yield
+            eventually(lambda: stop_unless_writing(engine, directory / "offsets"))
+        finally:
+            engine.kill()
+
+
+def is_streaming(server):
+    with server.connect() as connection:
+        return connection.execute("SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'").fetchall()
+
+
+def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_of_both(tmp_path, kafka):
+    copy = ["dependency:copy-dependencies", f"-DoutputDirectory={tmp_path}/jars"]
+    subprocess.run(["mvn", "-q", "-B", "-f", ROOT / "tests/topics/debezium/pom.xml", *copy], check=True)
+    prefix = f"shop-{uuid.uuid4().hex}"
+    with (
+        Postgres("wal_level=logical", port=reserve_port()) as server,
+        Cluster(tmp_path / "cluster", "--gateways", 2, "--checkpoint-interval-ms", 500) as cluster,
+    ):
+        with server.connect() as connection:
+            connection.execute("CREATE SEQUENCE ids")
+            for table, columns in TABLES.items():
+                topic = Topic(kafka, partitions=3, name=f"{prefix}.public.{table}")
+                connection.execute(f"CREATE TABLE {table} ({columns})")
+                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        cluster.sql(f"CREATE MATERIALIZED VIEW sales AS {SALES}")
+
+        change(server)  # These rows arrive in Debezium's first snapshot.
+        with debezium(tmp_path, kafka, server, prefix, schemas="true"):
+            await_same_answers(server, cluster)
+            eventually(lambda: is_streaming(server))
+            for _ in range(3):
+                change(server)
+                await_same_answers(server, cluster)
+            change(server)
+            cluster.crash()
+        change(server)
+        server.crash_and_restart()
+        change(server)
+        with debezium(tmp_path, kafka, server, prefix, schemas="false"):
+            cluster.start()
+            for _ in range(3):
+                change(server)
+                await_same_answers(server, cluster)
+        for table in TABLES:
+            assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
