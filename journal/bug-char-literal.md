@@ -2,7 +2,7 @@
 
 **How it showed.** `SELECT char 'abc'` gives `a`. PostgreSQL gives `abc`: only a cast or a column takes `CHAR` to mean `CHAR(1)`.
 
-**The cause.** [A typed literal is bound as a cast](../crates/language/query/src/bind/forms.rs).
+**The cause.** [A typed literal is bound as a cast](../crates/language/sql/src/bind/forms.rs).
 
 **The fix.** Such a literal is refused by name.
 

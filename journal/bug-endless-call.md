@@ -11,7 +11,7 @@ A view's expressions have no limit on their cost, and its work could pause only 
 
 ## The fix
 
-[`long_calls.rs`](../crates/language/query/src/expr/long_calls.rs). `LIKE` and the trims pause every 65,536 steps, and a pattern of over 256 bytes is no longer given to Arrow's kernel.
+[`long_calls.rs`](../crates/language/expr/src/expr/long_calls.rs). `LIKE` and the trims pause every 65,536 steps, and a pattern of over 256 bytes is no longer given to Arrow's kernel.
 A regular expression cannot be paused, so a search that could be long runs on another thread while its view waits. Such a view then lags alone, as any costly one does.
 
 Failing the record would have been simpler. But it would change the answers of views that exist, and most searches are far quicker than their worst case.

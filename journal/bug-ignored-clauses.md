@@ -4,7 +4,7 @@
 
 **The cause.** The parser accepts other dialects' clauses, and these were not looked at. An `UPDATE` becomes a `SELECT`, where such functions are allowed.
 
-**The fix.** [Each is refused](../crates/language/query/src/write/change.rs).
+**The fix.** [Each is refused](../crates/language/sql/src/write/change.rs).
 
 **The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 

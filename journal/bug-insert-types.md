@@ -5,7 +5,7 @@ With `now()` or a subquery anywhere in `VALUES`, 9007199254740993 was stored as 
 
 **The cause.** A quoted constant after a `*` was given the type of a column counted from the table's end. And such a `VALUES` runs as a query, which brings each column's rows to one type.
 
-**The fix.** [The columns of each `*` are counted](../crates/language/query/src/write/insert.rs), and each row's value is converted for its column by itself.
+**The fix.** [The columns of each `*` are counted](../crates/language/sql/src/write/insert.rs), and each row's value is converted for its column by itself.
 
 **The test.** `test_a_write_stores_what_postgresql_does` in [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 

@@ -3,7 +3,7 @@
 **How it showed.** Over the values 1.0, 1.00 and 1.00, `SELECT count(*) FROM t WHERE scale(n) = 2 GROUP BY n` gives 2 until it is kept, and then no row.
 The same happens to an interval, since a month equals 30 days.
 
-**The cause.** [A kept aggregate](../crates/language/query/src/kept/aggregate.rs) leaves to its reader any condition that reads only its keys. That is right only if equal keys are identical.
+**The cause.** [A kept aggregate](../crates/language/sql/src/kept/aggregate.rs) leaves to its reader any condition that reads only its keys. That is right only if equal keys are identical.
 
 **The fix.** A condition on a `NUMERIC`, an interval, a double or an array stays in the hidden view, unless it only compares the key.
 

@@ -10,7 +10,7 @@ A node runs two long searches of each class, on threads that cannot be stopped. 
 
 ## The fix
 
-A search waits for a thread only while others of its class keep beginning. After half a second without that, it is made [in steps](../crates/language/query/src/expr/stepwise.rs) in its view's own turns,
+A search waits for a thread only while others of its class keep beginning. After half a second without that, it is made [in steps](../crates/language/expr/src/expr/stepwise.rs) in its view's own turns,
 over the automaton that the `regex` crate would use. It then waits for nobody, and ends when its view is dropped.
 
 More classes would not have helped, since anyone can choose the class to fill. Making every long search in steps would have slowed the usual ones.

@@ -5,7 +5,7 @@ router was evicted again and again. The view was not built in 75 s.
 
 **The cause.** Each batch was compared with each item in turn, in one step that could not be paused.
 
-**The fix.** With 64 constants or more, the batch's rows are [looked up in a set](../crates/language/query/src/expr/membership.rs).
+**The fix.** With 64 constants or more, the batch's rows are [looked up in a set](../crates/language/expr/src/expr/membership.rs).
 
 **The test.** [`test_long_lists.py`](../tests/sql/test_long_lists.py) bounds the CPU time of that view, and compares long lists with short ones on six types and NULL.
 

@@ -16,7 +16,7 @@ Such a view, or an old one that is now refused, would have had them discard the 
 
 **The cost.** The refused forms need a cast. A materialized view that an earlier build defined with one of these keeps its old meaning, but a view above it cannot be replaced.
 
-**Plain views.** A tester of upgrades found that a plain view with one of these forms could no longer be read, since its text is bound at each use. A read is never logged, so it [now gives](../crates/language/query/src/logged.rs)
+**Plain views.** A tester of upgrades found that a plain view with one of these forms could no longer be read, since its text is bound at each use. A read is never logged, so it [now gives](../crates/language/sql/src/logged.rs)
 PostgreSQL's answer for the first three forms, and only definitions refuse them. Such a view's answers therefore change to the right ones, and its `nullif(c, x)` is a text although the catalog still lists a `CHAR`.
 [`test_declared_strings.py`](../tests/sql/test_declared_strings.py) compares those reads with PostgreSQL. [Parameters](bug-string-parameters.md) have their own page.
 

@@ -6,7 +6,7 @@ The build that refused those statements started on the same log, and both tables
 **The cause.** A start applies every logged definition again, and each takes the next ids. Only a materialized view keeps [one id](../crates/language/query/src/catalog/broken.rs) when it fails.
 So every later stream had another id than its records.
 
-**The fix.** Old entries are applied [as they were logged](../crates/language/query/src/logged.rs), which leaves out the new refusals. A gateway still makes them before it logs anything.
+**The fix.** Old entries are applied [as they were logged](../crates/language/sql/src/logged.rs), which leaves out the new refusals. A gateway still makes them before it logs anything.
 One of them, of a double as the range of a `NUMERIC`, came with [another fix](bug-numeric-frames.md).
 
 **The test.** [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).

@@ -10,7 +10,7 @@ A view's tree is printed and parsed again, and `- -a` printed as the comment `--
 
 ## The fix
 
-[The dialect](../crates/language/query/src/dialect.rs) puts the inner operand in brackets. Gateways try a definition before they log it, so the views that failed are in no log.
+[The dialect](../crates/language/sql/src/dialect.rs) puts the inner operand in brackets. Gateways try a definition before they log it, so the views that failed are in no log.
 
 ## The test
 

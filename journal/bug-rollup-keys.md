@@ -5,7 +5,7 @@
 
 **The cause.** Keys were compared after the subquery's columns had been replaced by their values. A constant was never taken for a key.
 
-**The fix.** [Columns are compared](../crates/language/query/src/bind/query/grouping_sets.rs) by their relation and name, and expressions by what they compute from those. A constant as a key that only some sets have is refused.
+**The fix.** [Columns are compared](../crates/language/sql/src/bind/query/grouping_sets.rs) by their relation and name, and expressions by what they compute from those. A constant as a key that only some sets have is refused.
 
 **The test.** [`test_rewritten_queries.py`](../tests/sql/test_rewritten_queries.py).
 

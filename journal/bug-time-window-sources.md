@@ -6,8 +6,8 @@
 - A view reads `TABLE(TUMBLE(TABLE v, ...)) w (t, x, y)`. A replacement of `v` that swaps two columns is accepted, and `x` becomes the other one.
 - `TABLESAMPLE` after `TUMBLE(...)` is ignored.
 
-**The cause.** [Renaming](../crates/language/query/src/catalog/rename.rs) and [the check of a replacement](../crates/language/query/src/catalog/meaning.rs) look at the query as it was written, and know only ordinary relations.
-[The expansion](../crates/language/query/src/time_windows.rs) drops the clauses that it does not name.
+**The cause.** [Renaming](../crates/language/sql/src/catalog/rename.rs) and [the check of a replacement](../crates/language/sql/src/catalog/meaning.rs) look at the query as it was written, and know only ordinary relations.
+[The expansion](../crates/language/sql/src/time_windows.rs) drops the clauses that it does not name.
 
 **The fix.** Renaming writes the windows out first, and the check of a replacement knows their aliases. The ignored clauses are refused.
 

@@ -15,7 +15,7 @@ from support.harness import ARROW, PATIENCE, ROOT, Cluster, arrow, is_running, p
 
 FORMS = [
     line
-    for line in (ROOT / "crates/language/query/tests/cases/recursive.txt").read_text().splitlines()
+    for line in (ROOT / "crates/language/sql/tests/cases/recursive.txt").read_text().splitlines()
     if line and not line.startswith("--")
 ]
 DEPTHS = [1, 3, 15, 48, 98, 198, 2_000, 100_000]

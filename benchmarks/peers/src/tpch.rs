@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use skewproof_query::Value::{self, Date, Int};
 use skewproof_query::{Catalog, to_array};
+use skewproof_sql::Define;
 use tpchgen::decimal::TPCHDecimal;
 use tpchgen::generators::{
     CustomerGenerator, LineItemGenerator, NationGenerator, OrderGenerator, RegionGenerator,

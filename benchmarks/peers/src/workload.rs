@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use clap::ValueEnum;
 use skewproof_feed::{Feed, SECOND, Settings, Variant};
 use skewproof_query::{Catalog, View};
+use skewproof_sql::Define;
 
 use crate::columns::{bigints, ints, placed};
 use crate::outcome::name;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use skewproof_hypercube::{Partitioning, Planner, Routes};
 use skewproof_join::{Program, join_graph};
 use skewproof_query::{Catalog, Defined, SqlError, View, contain, contain_definition};
+use skewproof_sql::Define;
 
 use crate::STORED;
 

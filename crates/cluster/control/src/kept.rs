@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Expr, View, ViewOptions, contain};
+use skewproof_sql::Define;
 
 use crate::definitions::try_view;
 use crate::sharing::SHARED_IDS;

@@ -36,7 +36,7 @@ pub enum Premise {
         since: u64,
     },
     /// A definition passes all the checks that its gateway made. It is applied under that gateway's
-    /// rules, whereas any other entry is applied [as the oldest were](skewproof_query::as_logged).
+    /// rules, whereas any other entry is applied [as the oldest were](skewproof_sql::as_logged).
     Valid,
 }
 

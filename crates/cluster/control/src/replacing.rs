@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Replacement, SqlError, Stream, View, quote_identifier};
+use skewproof_sql::EndReplacement;
 
 use crate::state::push_bounded;
 use crate::{ControlState, Cut, Subject, Version, ViewId, ViewState};

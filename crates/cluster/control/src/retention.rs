@@ -328,6 +328,7 @@ impl Retention {
 mod tests {
     use super::*;
     use crate::{CheckpointChange, ControlState, ViewCheckpoint};
+    use skewproof_sql::Define;
 
     const SECOND: i64 = 1_000_000;
 

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Catalog, Selection, Template, Value, View, ViewOptions};
+use skewproof_sql::Share;
 
 use crate::{ControlState, Deployment, Layout, Version, ViewId};
 

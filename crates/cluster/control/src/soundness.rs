@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skewproof_join::join_graph;
+use skewproof_sql::{Define, Rebind};
 
 use crate::{Checkpoint, ControlState, Cut, Deployment, Grid, HistorySource, Layout};
 

@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Catalog, Defined, SqlError, View};
+use skewproof_sql::Broken;
 
 use crate::checkpoints::Checkpoints;
 use crate::entry::extend_checksum;
@@ -188,7 +189,7 @@ impl ControlState {
                 premise: Premise::Valid,
                 ..
             } => self.apply_entry(entry, bytes),
-            _ => skewproof_query::as_logged(|| self.apply_entry(entry, bytes)),
+            _ => skewproof_sql::as_logged(|| self.apply_entry(entry, bytes)),
         }
     }
 
@@ -352,7 +353,7 @@ impl ControlState {
                 self.resume(provider.view.id);
             }
             // It may have been suspended while it was leaving a shared view, which still answers for it.
-            if !skewproof_query::is_logged() {
+            if !skewproof_sql::is_logged() {
                 self.resume(view);
             }
         }

@@ -1,6 +1,7 @@
 //! Definitions that are now refused must still apply in a log, or later streams would get other ids.
 
 use skewproof_control::*;
+use skewproof_sql::Define;
 
 const SCHEMA: [&str; 2] = [
     "CREATE STREAM s (at TIMESTAMP, a INT, b INT, n NUMERIC)",
@@ -72,7 +73,7 @@ fn mixtures_of_types_that_postgresql_treats_otherwise() {
 
 #[test]
 fn a_plain_view_of_such_a_mixture_can_still_be_read() {
-    use skewproof_query::{Statement, parse, plan::Query};
+    use skewproof_sql::{Statement, parse};
     let table = "CREATE TABLE mixed (c CHAR(4), t TEXT, d DECIMAL(10, 2))";
     let view = "CREATE VIEW w AS SELECT nullif(c, t) AS a, nullif('q', c) AS b FROM mixed
         WHERE d IN (0.1::real, 0.2::real)";
@@ -81,7 +82,7 @@ fn a_plain_view_of_such_a_mixture_can_still_be_read() {
     else {
         panic!("it is a subscription");
     };
-    Query::new(&*state.catalog, &read).expect("it is read");
+    skewproof_sql::plan_read(&*state.catalog, &read).expect("it is read");
     // Such a definition has been refused in logs, so it must be refused again.
     assert!(log(&mut state, "CREATE VIEW above AS SELECT * FROM w", true).is_err());
 }
@@ -151,7 +152,7 @@ fn an_old_view_with_an_inner_order_does_not_keep_its_source_from_being_replaced(
     ];
     let state = after(&statements, true);
     let is_accepted = |sql: String| {
-        skewproof_query::as_proposed(|| skewproof_control::try_definition(&state.catalog, &sql))
+        skewproof_sql::as_proposed(|| skewproof_control::try_definition(&state.catalog, &sql))
             .is_ok()
     };
     assert!(!is_accepted(format!(

@@ -56,6 +56,7 @@ use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, Defined, PlainView, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
+use skewproof_sql::Broken;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -337,7 +338,7 @@ impl Client {
         let answer = loop {
             // Trying it here first keeps mistakes out of the log.
             let state = self.fresh_state().await?;
-            let trial = || skewproof_query::as_proposed(|| try_definition(&state.catalog, sql));
+            let trial = || skewproof_sql::as_proposed(|| try_definition(&state.catalog, sql));
             let (catalog, tried) = skewproof_query::within_effort(trial)?;
             if let Some(author) = &author {
                 (state.owners).check(author, (&state.catalog, &catalog), &tried)?;

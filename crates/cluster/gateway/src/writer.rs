@@ -6,8 +6,9 @@
 use arrow::array::RecordBatch;
 use skewproof_control::timing;
 use skewproof_input::{MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Receipt, Records, Refusal};
-use skewproof_query::{MAX_WRITTEN_BYTES, SqlError, too_much_written};
+use skewproof_query::SqlError;
 use skewproof_serve::Claim;
+use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, OUTCOME_UNKNOWN, Submission};

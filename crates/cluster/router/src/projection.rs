@@ -97,6 +97,7 @@ mod tests {
     use arrow::array::RecordBatch;
     use skewproof_input::{Records, Seen, pack};
     use skewproof_query::{Catalog, Value, to_array};
+    use skewproof_sql::Define;
 
     use super::*;
 

@@ -150,6 +150,7 @@ mod tests {
     use skewproof_hypercube::{Partitioning, Planner};
     use skewproof_join::{Program, join_graph};
     use skewproof_query::{Catalog, to_array};
+    use skewproof_sql::Define;
 
     use super::*;
 

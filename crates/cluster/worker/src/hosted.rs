@@ -577,6 +577,7 @@ fn apply(
 #[cfg(test)]
 mod tests {
     use skewproof_query::Catalog;
+    use skewproof_sql::Define;
 
     use super::*;
 

@@ -3,6 +3,7 @@
 use skewproof_aggregate::Partial;
 use skewproof_join::Program;
 use skewproof_query::{Catalog, OnError, Value};
+use skewproof_sql::Define;
 
 use crate::{Derivation, Merger, Part};
 

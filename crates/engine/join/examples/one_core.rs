@@ -21,6 +21,7 @@ use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Planner, Routes};
 use skewproof_join::{Cell, Page, Program, join_graph, routed_by};
 use skewproof_query::{Catalog, View};
+use skewproof_sql::Define;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

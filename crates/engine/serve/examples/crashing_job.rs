@@ -19,6 +19,7 @@ use rand::prelude::*;
 use skewproof_feed::Settings;
 use skewproof_query::{Catalog, Type, Value, to_array};
 use skewproof_serve::Standing;
+use skewproof_sql::Define;
 use support::{Grid, cpu_time, selection};
 
 #[global_allocator]

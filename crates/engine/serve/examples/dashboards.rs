@@ -19,6 +19,7 @@ use skewproof_hypercube::{Partitioning, Plan, Planner, Situation, Traffic};
 use skewproof_query::Catalog;
 use skewproof_query::plan::Source;
 use skewproof_serve::{Cells, Standing, aggregate, select};
+use skewproof_sql::Define;
 use support::{Cost, Grid, Kept, cpu_time, deliver, query, selection};
 
 #[global_allocator]

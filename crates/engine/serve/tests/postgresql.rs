@@ -5,22 +5,21 @@ mod support;
 
 use futures::executor::block_on;
 use skewproof_hypercube::Plan;
-use skewproof_query::{Catalog, Selection, SqlError, Statement, insert_rows, parse};
+use skewproof_query::{Catalog, Selection, SqlError};
 use skewproof_serve::{ReadError, select};
+use skewproof_sql::{Define, Statement, insert_rows, parse};
 use support::Grid;
 
 /// The view's rows as the case files write them.
 fn answer(query: &str, seed: u64) -> Result<String, SqlError> {
     let mut catalog = Catalog::default();
-    catalog.apply_all(include_str!(
-        "../../../language/query/tests/cases/schema.sql"
-    ))?;
+    catalog.apply_all(include_str!("../../../language/sql/tests/cases/schema.sql"))?;
     let defined = catalog.apply(&format!("CREATE MATERIALIZED VIEW v AS {query}"))?;
     let view = defined.view.expect("a view was created");
     let mut grid = Grid::new(&view);
     let hot = [0, 1, 2].map(support::fingerprint);
     grid.replace_cells(Plan::arbitrary(&grid.graph, seed, 12, &hot));
-    for statement in parse(include_str!("../../../language/query/tests/cases/data.sql"))? {
+    for statement in parse(include_str!("../../../language/sql/tests/cases/data.sql"))? {
         let Statement::Insert(insert) = statement else {
             panic!("not an INSERT")
         };
@@ -49,7 +48,7 @@ fn answer(query: &str, seed: u64) -> Result<String, SqlError> {
 
 #[test]
 fn views_agree_with_postgresql_under_any_plan() {
-    let cases = include_str!("../../../language/query/tests/cases/views.txt")
+    let cases = include_str!("../../../language/sql/tests/cases/views.txt")
         .lines()
         .filter(|line| !line.starts_with('#'));
     for (query, expected) in cases.filter_map(|line| line.split_once(" => ")) {

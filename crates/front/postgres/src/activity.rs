@@ -10,7 +10,8 @@ use std::sync::Arc;
 use skewproof_gateway::{Client, ConnectionList};
 use skewproof_net::{Activity, ConnectionState, Signal};
 use skewproof_query::Type::{BigInt, Double, Int, Text, TimestampTz};
-use skewproof_query::{Column, Row, SqlError, Type, Value, ast};
+use skewproof_query::{Column, Row, SqlError, Type, Value};
+use skewproof_sql::ast;
 
 use crate::system::{DATABASE, text};
 use crate::{ResultSet, names};

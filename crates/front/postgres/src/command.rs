@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 
-use skewproof_query::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
-use skewproof_query::{Explained, SqlError, Statement, Write, relation_name};
+use skewproof_query::SqlError;
 use skewproof_security::{Action, Rights};
+use skewproof_sql::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
+use skewproof_sql::{Explained, Statement, Write, relation_name};
 
 use crate::error::forbidden;
 use crate::parameter::{self, Parameter};
@@ -82,7 +83,7 @@ pub(crate) struct CopyFormat {
 impl Command {
     /// The commands of `sql`: always at least one.
     pub fn parse(sql: &str) -> Result<Vec<Self>, SqlError> {
-        let statements = skewproof_query::parse(sql)?;
+        let statements = skewproof_sql::parse(sql)?;
         if statements.is_empty() {
             return Ok(vec![Self::Empty]);
         }
@@ -163,7 +164,7 @@ impl Command {
 
 /// Parses one query.
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
-    if let Ok([Statement::Other(statement)]) = <[_; 1]>::try_from(skewproof_query::parse(sql)?)
+    if let Ok([Statement::Other(statement)]) = <[_; 1]>::try_from(skewproof_sql::parse(sql)?)
         && let ast::Statement::Query(query) = *statement
     {
         return Ok(query);

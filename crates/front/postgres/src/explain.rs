@@ -4,11 +4,11 @@ use skewproof_gateway::{Client, Read, SharedBy};
 use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
 use skewproof_net::Status;
-use skewproof_query::plan::{Query, Source};
+use skewproof_query::plan::Source;
 use skewproof_query::{
-    Explained, Interval, Shape, SqlError, Value, View, ast, contain, contain_definition,
-    within_effort,
+    Interval, Shape, SqlError, Value, View, contain, contain_definition, within_effort,
 };
+use skewproof_sql::{Define, Explained, ast};
 
 pub(crate) const COLUMN: &str = "QUERY PLAN";
 
@@ -49,7 +49,7 @@ pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<St
 
 /// What is kept that a query would be answered from.
 fn kept(client: &Client, query: &ast::Query) -> impl Iterator<Item = String> {
-    let sources = Query::new(&*client.catalog(), query).map(|plan| plan.sources());
+    let sources = skewproof_sql::plan_read(&*client.catalog(), query).map(|plan| plan.sources());
     let kept_for = |source: Source| match &source {
         Source::View(selection) => client.kept_for(Read::Rows(selection)),
         Source::Aggregation(aggregation) => client.kept_for(Read::Aggregate(aggregation)),

@@ -1,7 +1,7 @@
 //! Names as PostgreSQL reads them.
 
-use skewproof_query::ast::{self, ObjectName, ObjectNamePart};
-pub(crate) use skewproof_query::folded_name as folded;
+use skewproof_sql::ast::{self, ObjectName, ObjectNamePart};
+pub(crate) use skewproof_sql::folded_name as folded;
 
 /// The folded parts of a name, joined by dots.
 pub(crate) fn dotted(name: &ObjectName) -> String {

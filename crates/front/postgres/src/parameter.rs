@@ -5,8 +5,9 @@
 
 use std::ops::ControlFlow;
 
-use skewproof_query::ast::{self, DataType, ExactNumberInfo, Expr, TimezoneInfo, Visit, VisitMut};
 use skewproof_query::{Catalog, SqlError, Type};
+use skewproof_sql::ast::{self, DataType, ExactNumberInfo, Expr, TimezoneInfo, Visit, VisitMut};
+use skewproof_sql::walk;
 
 use crate::names;
 use crate::string_parameters::{StringType, type_strings};
@@ -81,13 +82,13 @@ fn data_type(ty: Type) -> DataType {
 
 /// For `$n`, the number `n - 1`.
 pub(crate) fn position(expr: &Expr) -> Option<usize> {
-    skewproof_query::parameter_position(expr).filter(|&at| at < LIMIT)
+    skewproof_sql::parameter_position(expr).filter(|&at| at < LIMIT)
 }
 
 /// For each parameter that `tree` needs, how many times it is used.
 pub(crate) fn uses(tree: &impl Visit) -> Vec<usize> {
     let mut uses = Vec::new();
-    let _ = ast::visit_expressions(tree, |expr| {
+    let _ = walk::expressions(tree, |expr| {
         if let Some(position) = position(expr) {
             uses.resize(uses.len().max(position + 1), 0);
             uses[position] += 1;
@@ -120,7 +121,7 @@ pub(crate) fn substitute(
         *expr = parameter.literal();
         Ok(())
     };
-    let refusal = ast::visit_expressions_mut(tree, |expr| {
+    let refusal = walk::expressions_mut(tree, |expr| {
         match position(expr).map(|position| replace(expr, position)) {
             Some(Err(error)) => ControlFlow::Break(error),
             _ => ControlFlow::Continue(()),

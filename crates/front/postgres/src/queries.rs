@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use skewproof_gateway::Client;
-use skewproof_query::{Column, Row, SqlError, ast};
+use skewproof_query::{Column, Row, SqlError};
+use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
 use crate::command::Command;

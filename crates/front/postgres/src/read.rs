@@ -7,8 +7,9 @@ use std::time::SystemTime;
 use skewproof_execute::Held;
 use skewproof_gateway::{Asker, Client, Fetched, Marker, Read, Snapshot};
 use skewproof_query::plan::{Query, Source};
-use skewproof_query::{Column, Row, SqlError, Type, ast};
+use skewproof_query::{Column, Row, SqlError, Type};
 use skewproof_serve::is_light;
+use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
 use crate::engine::{Engine, TIME_LIMIT};
@@ -81,7 +82,10 @@ impl Reading {
         engine: &Engine,
     ) -> Result<ResultSet, SqlError> {
         let mut context = Context::new(settings, self.started);
-        let plan = (self.bind(&mut context, |context| Query::new(context, query))).await??;
+        let plan = (self.bind(&mut context, |context| {
+            skewproof_sql::plan_read(context, query)
+        }))
+        .await??;
         let columns = plan.columns.clone();
         let (rows, _memory) = match plan.as_selection() {
             // Only the engine counts the memory of what it computes.
@@ -111,7 +115,9 @@ impl Reading {
         settings: &Settings,
     ) -> Result<Vec<Column>, SqlError> {
         let mut context = Context::without_version(settings, self.started);
-        let plan = self.bind(&mut context, |context| Query::new(context, query));
+        let plan = self.bind(&mut context, |context| {
+            skewproof_sql::plan_read(context, query)
+        });
         Ok(plan.await??.columns)
     }
 
@@ -123,7 +129,7 @@ impl Reading {
     ) -> Result<Vec<(usize, Type)>, SqlError> {
         let mut context = Context::without_version(settings, self.started);
         (self.bind(&mut context, |context| {
-            Query::parameter_types(context, query)
+            skewproof_sql::parameter_types(context, query)
         }))
         .await
     }

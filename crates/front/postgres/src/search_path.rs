@@ -5,8 +5,9 @@
 
 use std::ops::ControlFlow;
 
-use skewproof_query::ast::{self, Visit};
-use skewproof_query::{SqlError, Write};
+use skewproof_query::SqlError;
+use skewproof_sql::Write;
+use skewproof_sql::ast::{self, Visit};
 
 use crate::command::Command;
 use crate::names;

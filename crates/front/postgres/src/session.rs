@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Owner, Submission};
-use skewproof_query::ast::{self, TransactionAccessMode, TransactionMode};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;
 use skewproof_serve::Subscription;
+use skewproof_sql::ast::{self, TransactionAccessMode, TransactionMode};
 
 use crate::activity::{Oversight, Signals};
 use crate::command::{Command, CopyFormat, CursorCommand};

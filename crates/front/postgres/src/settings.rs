@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use skewproof_gateway::{Asker, KEEP_ABOVE};
 use skewproof_query::SqlError;
-use skewproof_query::ast::TransactionIsolationLevel;
+use skewproof_sql::ast::TransactionIsolationLevel;
 
 use crate::activity::Oversight;
 use crate::search_path::SearchPath;

@@ -7,7 +7,8 @@
 use std::ops::ControlFlow;
 
 use skewproof_query::Type;
-use skewproof_query::ast::{self, Expr, SelectItem, SetExpr, VisitMut, VisitorMut};
+use skewproof_sql::ast::{self, Expr, SelectItem, SetExpr, VisitMut, VisitorMut};
+use skewproof_sql::walk;
 
 use crate::names;
 use crate::parameter::{Parameter, cast, position};
@@ -22,7 +23,7 @@ pub(crate) enum StringType {
 /// Puts a cast to TEXT around each `$n` in such a place.
 pub(crate) fn type_strings(tree: &mut impl VisitMut, parameters: &[Parameter]) {
     if parameters.iter().any(|it| it.string.is_some()) {
-        let _ = tree.visit(&mut Places(parameters));
+        let _ = walk::nodes_mut(tree, &mut Places(parameters));
     }
 }
 
@@ -151,7 +152,7 @@ impl VisitorMut for Places<'_> {
 }
 
 fn has_column(expr: &Expr) -> bool {
-    let found = ast::visit_expressions(expr, |part| match part {
+    let found = walk::expressions(expr, |part| match part {
         Expr::Identifier(_) | Expr::CompoundIdentifier(_) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });

@@ -1,8 +1,9 @@
 //! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
 
 use skewproof_gateway::Client;
-use skewproof_query::{Column, Selection, SqlError, Statement, ast};
+use skewproof_query::{Column, SqlError};
 use skewproof_serve::Subscription;
+use skewproof_sql::{Statement, ast};
 
 use crate::command::parse_query;
 use crate::{system, tree_size};
@@ -21,7 +22,7 @@ async fn to_text(
     sql: &str,
     user: &str,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
-    match skewproof_query::parse(sql)?.as_slice() {
+    match skewproof_sql::parse(sql)?.as_slice() {
         [Statement::Subscribe(query)] => to_query(client, query, user).await,
         _ => to_query(client, &*parse_query(sql)?, user).await,
     }
@@ -39,7 +40,7 @@ pub(crate) async fn to_query(
         ));
     }
     let catalog = client.fresh_catalog().await?;
-    let selection = Selection::require(&catalog, query).map_err(|mut error| {
+    let selection = skewproof_sql::plan_selection(&catalog, query).map_err(|mut error| {
         if error.code == "0A000" {
             error.message += " in SUBSCRIBE";
         }
@@ -49,7 +50,7 @@ pub(crate) async fn to_query(
     let subscription = client.subscribe(selection, user).await?;
     Ok((
         columns,
-        client.tie_to(subscription, catalog.plain_views_in(query)),
+        client.tie_to(subscription, skewproof_sql::plain_views_in(&catalog, query)),
     ))
 }
 

@@ -5,7 +5,8 @@ use skewproof_net::{Activity, Status};
 use skewproof_query::Type::{BigInt, Boolean, Double, Text, Timestamp};
 
 pub(crate) use skewproof_query::plan::DATABASE;
-use skewproof_query::{Accepted, Column, Row, SqlError, Type, Value, accepted};
+use skewproof_query::{Column, Row, SqlError, Type, Value};
+use skewproof_sql::{Accepted, accepted};
 
 use crate::activity::{self, Oversight};
 use crate::pg_catalog::PG_CATALOG;

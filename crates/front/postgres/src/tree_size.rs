@@ -113,7 +113,7 @@ mod tests {
         ];
         for start in hiding {
             let sql = format!("SELECT {start} {list} 1");
-            assert!(skewproof_query::parse(&sql).is_ok(), "{start}");
+            assert!(skewproof_sql::parse(&sql).is_ok(), "{start}");
             assert!(of(&sql) > list.len() * TOKEN_BYTES, "{start}");
         }
     }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_gateway::{Client, Submission, Writer};
-use skewproof_query::{SqlError, Stream, Type, Write, ast, copy_target, insert_rows};
+use skewproof_query::{SqlError, Stream, Type};
+use skewproof_sql::{Write, ast, copy_target, insert_rows};
 
 use crate::command::{CopyFormat, CopyFrom};
 use crate::engine::Engine;

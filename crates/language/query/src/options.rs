@@ -3,13 +3,9 @@
 //! No option changes what a view compiles to, so the catalog keeps them beside the view, and
 //! altering one never has the view computed again.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use sqlparser::ast;
-
-use crate::{SqlError, syntax};
 
 /// The options of one view.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,84 +107,4 @@ impl ViewOptions {
             ..self
         })
     }
-
-    /// These options, with each of `settings` applied.
-    pub(crate) fn with(mut self, settings: &[ast::SqlOption]) -> Result<Self, SqlError> {
-        let mut seen = BTreeSet::new();
-        for setting in settings {
-            let ast::SqlOption::KeyValue { key, value } = setting else {
-                return Err(SqlError::unsupported(setting));
-            };
-            let name = syntax::name(key);
-            match name.as_str() {
-                "on_error" => {
-                    self.on_error = one_of(&name, value, &[OnError::Fail, OnError::Skip])?
-                }
-                "priority" => {
-                    self.priority = one_of(&name, value, &[Priority::Normal, Priority::Critical])?
-                }
-                "replicas" => {
-                    self.replicas = one_of(&name, value, &[Replicas::One, Replicas::Two])?
-                }
-                "memory_limit" => self.memory_limit = memory_limit(value)?,
-                _ => return Err(invalid(format!("unrecognized parameter \"{name}\""))),
-            }
-            if let Some(name) = seen.replace(name) {
-                let message = format!("parameter \"{name}\" specified more than once");
-                return Err(invalid(message));
-            }
-        }
-        Ok(self)
-    }
-}
-
-/// The choice that `value` names. As in PostgreSQL, case and quotes do not matter.
-fn one_of<T: Copy + fmt::Display>(
-    option: &str,
-    value: &ast::Expr,
-    choices: &[T],
-) -> Result<T, SqlError> {
-    let word = match value {
-        ast::Expr::Value(value) => match &value.value {
-            ast::Value::Number(digits, _) => Some(digits.to_string()),
-            other => other.clone().into_string(),
-        },
-        ast::Expr::Identifier(word) => Some(word.value.clone()),
-        _ => None,
-    };
-    let word = word.unwrap_or_default().to_ascii_lowercase();
-    let chosen = choices.iter().find(|choice| choice.to_string() == word);
-    chosen.copied().ok_or_else(|| {
-        let choices = Vec::from_iter(choices.iter().map(|choice| format!("'{choice}'")));
-        invalid(format!("{option} must be {}", choices.join(" or ")))
-    })
-}
-
-/// Reads a size such as `'4 GB'`, or `'none'`. As in PostgreSQL, each unit is 1024 of the last.
-fn memory_limit(value: &ast::Expr) -> Result<Option<u64>, SqlError> {
-    let text = match value {
-        ast::Expr::Value(value) => value.to_string().trim_matches('\'').to_ascii_lowercase(),
-        _ => String::new(),
-    };
-    if text == "none" {
-        return Ok(None);
-    }
-    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
-    let units = ["b", "kb", "mb", "gb", "tb"];
-    let power = match unit.trim().replace("ib", "b").as_str() {
-        "" | "bytes" => Some(0),
-        unit => units.iter().position(|known| *known == unit),
-    };
-    let bytes = (number.trim().parse::<f64>().ok().zip(power))
-        .map(|(number, power)| number * 1024_f64.powi(power as i32));
-    match bytes.filter(|bytes| *bytes >= 1.0) {
-        Some(bytes) => Ok(Some(bytes as u64)),
-        None => Err(invalid(
-            "memory_limit must be a size such as '4 GB', or 'none'".into(),
-        )),
-    }
-}
-
-fn invalid(message: String) -> SqlError {
-    SqlError::new("22023", message)
 }

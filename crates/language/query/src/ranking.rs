@@ -44,12 +44,14 @@ pub enum RankFunction {
 }
 
 impl RankFunction {
-    pub(crate) fn named(name: &str) -> Option<Self> {
+    /// The function with this name in SQL.
+    pub fn named(name: &str) -> Option<Self> {
         let all = [Self::RowNumber, Self::Rank, Self::DenseRank];
         all.into_iter().find(|function| function.name() == name)
     }
 
-    pub(crate) fn name(self) -> &'static str {
+    /// Its name in SQL.
+    pub fn name(self) -> &'static str {
         match self {
             Self::RowNumber => "row_number",
             Self::Rank => "rank",

@@ -29,7 +29,7 @@ use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-use crate::compile::{from_ordered_text, ordered_text};
+use crate::ordered_text::{from_ordered_text, ordered_text};
 use crate::{
     Aggregate, Alias, Argument, Column, Expr, Function, Operator, Shape, Stream, Type,
     VariableInfo, View,
@@ -38,9 +38,9 @@ use crate::{
 /// The extra column that makes a record a deletion.
 pub const DELETED: &str = "_deleted";
 /// The hidden key of a table that was declared without one.
-pub(crate) const ROW_ID: &str = "_row";
+pub const ROW_ID: &str = "_row";
 /// The schema in which a table shows [`ROW_ID`]. No client can write this name.
-pub(crate) const WITH_ROW_ID: &str = "\0rows";
+pub const WITH_ROW_ID: &str = "\0rows";
 
 /// What a table's stream has beyond an ordinary one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,7 +87,7 @@ impl Table {
     }
 
     /// The columns of its stream.
-    pub(crate) fn record_columns(&self) -> Vec<Column> {
+    pub fn record_columns(&self) -> Vec<Column> {
         let declared = self.columns.iter().enumerate().map(|(at, column)| Column {
             nullable: !self.is_needed_to_delete(at),
             ..column.clone()
@@ -191,7 +191,7 @@ impl View {
 
     /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the era
     /// of the key's latest deletion or, if it has had none, the negated era of its first put.
-    pub(crate) fn of_table(stream: &Arc<Stream>, seed: Seed) -> Option<Self> {
+    pub fn of_table(stream: &Arc<Stream>, seed: Seed) -> Option<Self> {
         let table = stream.table.as_ref()?;
         let record = |at: usize| Expr::Column(at, stream.columns[at].ty);
         let position = Expr::Column(stream.columns.len(), Type::BigInt);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-use crate::{Column, Expr, Lowered, MAX_PRECISION, Ranking, RecentRange, Stream, Type};
+use crate::{Column, Expr, MAX_PRECISION, Ranking, RecentRange, Stream, Type};
 
 /// An index into [`View::variables`].
 pub type Variable = usize;
@@ -57,6 +57,16 @@ pub struct View {
 }
 
 impl View {
+    /// The names of its inner views, each after those that it reads.
+    pub fn inner_views(&self) -> &[String] {
+        self.lowered.as_ref().map_or(&[], |it| &it.inner_views)
+    }
+
+    /// The ids of the plain views that were written out in it.
+    pub fn plain_views(&self) -> &[u64] {
+        self.lowered.as_ref().map_or(&[], |it| &it.plain_views)
+    }
+
     /// Whether records that an alias has been given can later leave it.
     pub fn can_lose_rows(&self, alias: usize) -> bool {
         let stream = &self.aliases[alias].stream;
@@ -181,4 +191,15 @@ pub enum Shape {
     Bag,
     /// A row for each of a group's first combinations. Only other views can read such a view.
     Ranked(Ranking),
+}
+
+/// What a view's query was rewritten to.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lowered {
+    /// The query that was compiled.
+    pub query: String,
+    /// The names of the inner views, each after those that it reads.
+    pub inner_views: Vec<String>,
+    /// The ids of the plain views that were written out in it.
+    pub plain_views: Vec<u64>,
 }

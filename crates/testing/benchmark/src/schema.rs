@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use skewproof_feed::Settings;
 use skewproof_query::Catalog;
+use skewproof_sql::Define;
 use tokio_postgres::Client;
 
 use crate::bench::range::RecentRange;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use skewproof_control::{ControlState, ViewId, timing};
 use skewproof_net::Status;
-use skewproof_query::{KeptAggregate, KeptSelection, LeadingRows, Selection};
+use skewproof_query::Selection;
+use skewproof_sql::{KeptAggregate, KeptSelection, LeadingRows};
 use tokio::time::timeout;
 
 use super::DEPTHS;

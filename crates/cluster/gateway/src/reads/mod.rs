@@ -24,10 +24,9 @@ use std::sync::{Arc, Mutex};
 use futures::FutureExt;
 use skewproof_control::{Command, ControlState, Keep, Version, is_kept, timing};
 use skewproof_net::lock;
-use skewproof_query::{
-    Aggregation, Catalog, KeptAggregate, KeptSelection, LeadingRows, Row, Selection, SqlError,
-};
+use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
 use skewproof_serve::{ReadError, is_light, is_scan};
+use skewproof_sql::{KeptAggregate, KeptSelection, LeadingRows};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -195,6 +195,7 @@ mod tests {
     use rand::seq::IndexedRandom;
     use rand::{Rng, SeedableRng};
     use skewproof_query::{Catalog, to_array};
+    use skewproof_sql::Define;
 
     use super::*;
 

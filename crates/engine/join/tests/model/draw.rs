@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use rand::prelude::*;
 use skewproof_query::{Catalog, Row, Stream, Type, Value, View, to_array};
+use skewproof_sql::Define;
 
 const STREAMS: usize = 3;
 const COLUMNS: &str =

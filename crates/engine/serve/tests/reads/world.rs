@@ -10,6 +10,7 @@ use skewproof_hypercube::Plan;
 use skewproof_query::plan::Source;
 use skewproof_query::{Aggregation, Catalog, Row, Selection, Value, View, to_array};
 use skewproof_serve::{Lane, ReadError, Standing, Subscription, Unavailable, select};
+use skewproof_sql::Define;
 
 use crate::model::{self, Tables};
 use crate::support::{self, Grid};

@@ -9,10 +9,11 @@ use futures::executor::block_on;
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
 use skewproof_join::{Cell, HeavyPolicy, Inputs, Program, join_graph};
 use skewproof_query::plan::Query;
-use skewproof_query::{Catalog, OnError, Selection, Statement, View, parse};
+use skewproof_query::{Catalog, OnError, Selection, View};
 use skewproof_serve::{
     Cells, PageLimits, Request, Responder, Response, Responses, Standing, Unavailable,
 };
+use skewproof_sql::{Statement, parse};
 
 pub fn selection(catalog: &Catalog, sql: &str) -> Selection {
     query(catalog, sql).as_selection().expect(sql)
@@ -22,10 +23,10 @@ pub fn query(catalog: &Catalog, sql: &str) -> Query {
     let Some(Statement::Other(statement)) = parse(sql).expect(sql).pop() else {
         panic!("not a query: {sql}");
     };
-    let skewproof_query::ast::Statement::Query(query) = *statement else {
+    let skewproof_sql::ast::Statement::Query(query) = *statement else {
         panic!("not a query: {sql}");
     };
-    Query::new(catalog, &query).expect(sql)
+    skewproof_sql::plan_read(catalog, &query).expect(sql)
 }
 
 /// The CPU time of this thread, which a busy host disturbs less than the time of day.

@@ -2,6 +2,7 @@
 
 use skewproof_http::decode_objects;
 use skewproof_query::{Catalog, Value};
+use skewproof_sql::Define;
 
 use super::*;
 

@@ -6,6 +6,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use skewproof_input::{Seen, TopicSummaries, pack};
 use skewproof_query::Catalog;
+use skewproof_sql::Define;
 
 use super::*;
 use crate::history::Found;

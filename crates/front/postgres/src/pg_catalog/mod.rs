@@ -119,6 +119,7 @@ fn number(number: impl Into<i64>) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use skewproof_sql::Define;
 
     #[test]
     fn every_entry_fits_its_table() {

@@ -4,7 +4,8 @@
 //! PostgreSQL. A COPY is refused as soon as it proves too large to be saved at once.
 
 use pgwire::messages::copy::CopyInResponse;
-use skewproof_query::{Batches, Column, SqlError, Value};
+use skewproof_query::{Column, SqlError, Value};
+use skewproof_sql::Batches;
 
 use super::Failure;
 use super::copy_rows::{Field, RowReader};

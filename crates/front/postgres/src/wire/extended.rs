@@ -12,8 +12,9 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::CommandComplete;
 use skewproof_gateway::MAX_TREE_BYTES;
-use skewproof_query::{Column, SqlError, ast};
+use skewproof_query::{Column, SqlError};
 use skewproof_serve::Claim;
+use skewproof_sql::ast;
 
 use super::connection::{Connection, send_rows};
 use super::expected::ExpectedColumns;

@@ -14,7 +14,7 @@ use std::mem::take;
 use super::{
     ColumnId, Computation, ComputedColumns, Index, JoinKind, Plan, Query, Source, joins, reads,
 };
-use crate::{Comparison, Expr, Operator, Selection, SortKey};
+use crate::{Expr, Operator, Selection, SortKey};
 
 pub(super) fn place_all(query: &mut Query) {
     let ids: Vec<_> = query.computed.keys().copied().collect();
@@ -185,24 +185,12 @@ impl Placer<'_> {
 
 impl Index {
     /// An index in which every row matches.
-    pub(crate) fn of(input: Plan) -> Self {
+    pub fn of(input: Plan) -> Self {
         Self {
             input,
             keys: Vec::new(),
             probes: Vec::new(),
             carried: Vec::new(),
-        }
-    }
-}
-
-impl Expr {
-    /// The two sides, if this is an equality.
-    pub(crate) fn equated(&self) -> Option<(&Self, &Self)> {
-        match self {
-            Self::Call(Operator::Compare(Comparison::Equal), args, _) => {
-                args.first().zip(args.last())
-            }
-            _ => None,
         }
     }
 }

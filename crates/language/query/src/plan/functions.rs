@@ -138,7 +138,8 @@ pub enum SetFunction {
 }
 
 impl Measure {
-    pub(crate) fn expressions(&self) -> Vec<&Expr> {
+    /// Every expression in it.
+    pub fn expressions(&self) -> Vec<&Expr> {
         let order = self.order.iter().map(|key| &key.expr);
         self.args.iter().chain(&self.filter).chain(order).collect()
     }
@@ -176,11 +177,13 @@ macro_rules! window_expressions {
 }
 
 impl Window {
-    pub(crate) fn expressions(&self) -> Vec<&Expr> {
+    /// Every expression in it.
+    pub fn expressions(&self) -> Vec<&Expr> {
         window_expressions!(self, &)
     }
 
-    pub(crate) fn expressions_mut(&mut self) -> Vec<&mut Expr> {
+    /// The same, to be changed.
+    pub fn expressions_mut(&mut self) -> Vec<&mut Expr> {
         window_expressions!(self, &mut)
     }
 }

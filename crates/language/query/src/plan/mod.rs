@@ -4,7 +4,7 @@
 //! means the same wherever it appears, so moving an expression never renumbers it, and a
 //! correlated subquery is simply a plan that reads ids which it does not define.
 //!
-//! `bind::query` builds a [`Query`] as it was written. `filters` then moves each condition to where
+//! The binder builds a [`Query`] as it was written. `filters` then moves each condition to where
 //! it is cheapest, `columns` removes what nobody reads, and `aggregates` gives the workers the
 //! grouping that they can do.
 
@@ -19,15 +19,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use sqlparser::ast;
-
 pub use functions::{
     Frame, FrameBound, Measure, Reducer, SetCall, SetFunction, Window, WindowCall, WindowFunction,
 };
 pub use node::{Branch, Index, JoinKind, Plan, SetOperator, Source};
 
-use crate::logged::as_read;
-use crate::{Catalog, Column, Expr, PlainView, Selection, SqlError, Type, Value, View, contain};
+use crate::{Catalog, Column, Expr, PlainView, Selection, SqlError, Type, Value, View};
 
 /// Identifies one column of one use of a relation, or one computed value, within a statement.
 pub type ColumnId = usize;
@@ -36,7 +33,7 @@ pub type ColumnId = usize;
 pub const DATABASE: &str = "skewproof";
 
 /// The most column ids in one statement.
-pub(crate) const MAX_COLUMN_IDS: usize = 50_000;
+pub const MAX_COLUMN_IDS: usize = 50_000;
 
 /// A constant up to this long costs each row of a result about as much as the row itself.
 const SHORT_TEXT_BYTES: usize = 100;
@@ -177,24 +174,12 @@ impl Environment for Catalog {
 }
 
 impl Query {
-    /// Binds and optimises `query`.
-    pub fn new(environment: &dyn Environment, query: &ast::Query) -> Result<Self, SqlError> {
-        contain(|| {
-            let mut query = as_read(|| crate::bind::bind_query(environment, query))?;
-            filters::place_all(&mut query);
-            columns::prune(&mut query);
-            aggregates::push_down_all(&mut query);
-            Ok(query)
-        })
-    }
-
-    /// The types that their places give to the parameters of `query`, by position from 0.
-    pub fn parameter_types(
-        environment: &dyn Environment,
-        query: &ast::Query,
-    ) -> Vec<(usize, Type)> {
-        let infer = || crate::bind::infer_parameters(environment, query);
-        contain(|| Ok(as_read(infer))).unwrap_or_default()
+    /// The same query, given as it was written, in the form that is cheapest to run.
+    pub fn optimised(mut self) -> Self {
+        filters::place_all(&mut self);
+        columns::prune(&mut self);
+        aggregates::push_down_all(&mut self);
+        self
     }
 
     /// Every node of the plan and of its subqueries' plans.
@@ -276,7 +261,8 @@ impl Computed {
 }
 
 impl Quantifier {
-    pub(crate) fn expressions(&self) -> Vec<&Expr> {
+    /// Every expression in it.
+    pub fn expressions(&self) -> Vec<&Expr> {
         match self {
             Self::Exists => Vec::new(),
             Self::Scalar(expr) | Self::Array(expr) | Self::Any(expr) => vec![expr],
@@ -286,7 +272,7 @@ impl Quantifier {
 }
 
 /// The columns that decide the value of `expr`. A computed column stands for those that decide it.
-pub(crate) fn reads(expr: &Expr, computed: &ComputedColumns) -> BTreeSet<ColumnId> {
+pub fn reads(expr: &Expr, computed: &ComputedColumns) -> BTreeSet<ColumnId> {
     let (mut found, mut expanded) = (BTreeSet::new(), BTreeSet::new());
     let mut pending = expr.columns();
     while let Some(id) = pending.pop() {

@@ -181,7 +181,8 @@ impl Default for Plan {
 }
 
 impl Plan {
-    pub(crate) fn filter(self, conditions: Vec<Expr>) -> Self {
+    /// Its rows for which all of `conditions` hold.
+    pub fn filter(self, conditions: Vec<Expr>) -> Self {
         if conditions.is_empty() {
             return self;
         }
@@ -189,7 +190,8 @@ impl Plan {
         Self::Filter { input, conditions }
     }
 
-    pub(crate) fn map(self, columns: Vec<(ColumnId, Expr)>) -> Self {
+    /// Its rows, with these columns added.
+    pub fn map(self, columns: Vec<(ColumnId, Expr)>) -> Self {
         if columns.is_empty() {
             return self;
         }
@@ -197,7 +199,8 @@ impl Plan {
         Self::Map { input, columns }
     }
 
-    pub(crate) fn join(self, kind: JoinKind, right: Self) -> Self {
+    /// Its join with `right`.
+    pub fn join(self, kind: JoinKind, right: Self) -> Self {
         Self::Join {
             kind,
             left: Box::new(self),
@@ -206,12 +209,14 @@ impl Plan {
         }
     }
 
-    pub(crate) fn distinct(self, keys: Vec<Expr>) -> Self {
+    /// Its first row for each value of `keys`.
+    pub fn distinct(self, keys: Vec<Expr>) -> Self {
         let input = Box::new(self);
         Self::Distinct { input, keys }
     }
 
-    pub(crate) fn sort(self, order: Vec<SortKey>) -> Self {
+    /// Its rows in this order.
+    pub fn sort(self, order: Vec<SortKey>) -> Self {
         if order.is_empty() {
             return self;
         }
@@ -232,13 +237,13 @@ impl Plan {
     }
 
     /// This operator and all below it.
-    pub(super) fn nodes(&self) -> impl Iterator<Item = &Self> {
+    pub fn nodes(&self) -> impl Iterator<Item = &Self> {
         let mut pending = vec![self];
         std::iter::from_fn(move || pending.pop().inspect(|node| pending.extend(node.inputs())))
     }
 
     /// The expressions that this operator itself evaluates.
-    pub(super) fn expressions(&self) -> Vec<&Expr> {
+    pub fn expressions(&self) -> Vec<&Expr> {
         match self {
             Self::Scan { .. } | Self::Join { .. } | Self::Limit { .. } => Vec::new(),
             Self::Values { rows, .. } => rows.iter().flatten().collect(),
@@ -281,12 +286,12 @@ impl Plan {
     }
 
     /// The columns that any operator in the tree gives values to.
-    pub(crate) fn defined(&self) -> BTreeSet<ColumnId> {
+    pub fn defined(&self) -> BTreeSet<ColumnId> {
         self.nodes().flat_map(Self::own_columns).collect()
     }
 
     /// The columns that the tree reads but does not define. It is correlated if there are any.
-    pub(crate) fn outer(&self, computed: &ComputedColumns) -> BTreeSet<ColumnId> {
+    pub fn outer(&self, computed: &ComputedColumns) -> BTreeSet<ColumnId> {
         let defined = self.defined();
         let expressions = self.nodes().flat_map(Self::expressions);
         let read = expressions.flat_map(|expr| reads(expr, computed));

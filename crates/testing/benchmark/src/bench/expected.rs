@@ -119,6 +119,7 @@ impl Contents<'_> {
 mod tests {
     use skewproof_feed::{SECOND, Settings, Variant};
     use skewproof_query::Catalog;
+    use skewproof_sql::Define;
 
     use super::super::digest::Digest;
     use super::super::pollers::panels::{Panel, Variables};

@@ -17,7 +17,8 @@ use datafusion::logical_expr::{
 use num_bigint::BigInt;
 use num_rational::BigRational;
 use num_traits::{Float, ToPrimitive};
-use skewproof_query::{AggregateCall, Arithmetic, Expr, Function, SqlError, Type, Value, to_array};
+use skewproof_query::{Arithmetic, Expr, Function, SqlError, Type, Value, to_array};
+use skewproof_sql::AggregateCall;
 
 use super::scalar::{key, value, with_one_zero_and_nan};
 

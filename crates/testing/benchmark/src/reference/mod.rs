@@ -24,6 +24,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use skewproof_log::{Brokers, Location, Partitions};
 use skewproof_query::{Catalog, Stream, Type, Value, View, to_array};
+use skewproof_sql::Define;
 use tokio_postgres::Client;
 
 use crate::Endpoints;

@@ -13,8 +13,9 @@ use datafusion::functions_window::expr_fn::{dense_rank, rank, row_number};
 use datafusion::logical_expr::{self as logical, ExprFunctionExt, cast, ident, lit};
 use datafusion::prelude::{DataFrame, SessionContext};
 use skewproof_query::{
-    Comparison, Expr, Operator, RankFunction, Ranking, Shape, Stream, Type, View, Written,
+    Comparison, Expr, Operator, RankFunction, Ranking, Shape, Stream, Type, View,
 };
+use skewproof_sql::{Rebind, Written};
 
 use super::aggregates;
 use super::scalar::{all, column, column_name, key, value};

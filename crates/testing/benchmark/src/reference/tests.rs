@@ -11,7 +11,8 @@ use futures::{StreamExt, stream};
 use skewproof_feed::{Feed, SECOND, Settings, Variant};
 use skewproof_input::{Records, pack};
 use skewproof_log::{Log, MemoryLog, Partition, Partitions};
-use skewproof_query::{Catalog, SqlError, Statement, Value, insert_rows, parse};
+use skewproof_query::{Catalog, SqlError, Value};
+use skewproof_sql::{Define, Statement, insert_rows, parse};
 
 use super::compare::difference;
 use super::engine::Engine;
@@ -130,12 +131,12 @@ async fn answer_or_error(definitions: &str, inserts: &str, query: &str) -> Strin
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_recorded_case_gets_the_answer_of_postgresql() {
-    let definitions = include_str!("../../../../language/query/tests/cases/schema.sql");
-    let inserts = include_str!("../../../../language/query/tests/cases/data.sql");
+    let definitions = include_str!("../../../../language/sql/tests/cases/schema.sql");
+    let inserts = include_str!("../../../../language/sql/tests/cases/data.sql");
     let files = [
-        include_str!("../../../../language/query/tests/cases/views.txt"),
-        include_str!("../../../../language/query/tests/cases/scalars.txt"),
-        include_str!("../../../../language/query/tests/cases/differences.txt"),
+        include_str!("../../../../language/sql/tests/cases/views.txt"),
+        include_str!("../../../../language/sql/tests/cases/scalars.txt"),
+        include_str!("../../../../language/sql/tests/cases/differences.txt"),
     ];
     let lines = files.into_iter().flat_map(str::lines);
     let cases = lines.filter(|line| !line.starts_with('#'));

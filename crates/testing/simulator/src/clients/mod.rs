@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use skewproof_control::Version;
 use skewproof_gateway::Client;
-use skewproof_query::{Catalog, Row, Selection, SqlError, Statement, parse};
+use skewproof_query::{Catalog, Row, Selection, SqlError};
+use skewproof_sql::{Statement, parse};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -289,7 +290,7 @@ pub fn bind_unchecked(catalog: &Catalog, query: &str) -> Result<Selection, SqlEr
     let Some(Statement::Subscribe(query)) = parse(&format!("SUBSCRIBE ({query})"))?.pop() else {
         unreachable!("the statement is a SUBSCRIBE");
     };
-    Selection::require(catalog, &query)
+    skewproof_sql::plan_selection(catalog, &query)
 }
 
 /// Reads such a view.

@@ -4,8 +4,9 @@
 use std::rc::Rc;
 
 use skewproof_gateway::{Asker, Client, Read};
-use skewproof_query::plan::{Query, Source};
-use skewproof_query::{Catalog, SqlError, Statement, parse};
+use skewproof_query::plan::Source;
+use skewproof_query::{Catalog, SqlError};
+use skewproof_sql::{Statement, parse};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
@@ -21,7 +22,7 @@ fn bind(catalog: &Catalog, view: &Model, panel: Panel) -> Result<Option<Source>,
     else {
         unreachable!("the statement is a SUBSCRIBE");
     };
-    let plan = Query::new(catalog, &query)?;
+    let plan = skewproof_sql::plan_read(catalog, &query)?;
     Ok(match plan.as_selection() {
         Ok(selection) => Some(Source::View(selection.into())),
         Err(_) => (plan.sources().pop()).filter(|it| matches!(it, Source::Aggregation(_))),

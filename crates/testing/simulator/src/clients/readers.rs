@@ -6,8 +6,9 @@ use std::rc::Rc;
 
 use skewproof_control::Version;
 use skewproof_gateway::Client;
-use skewproof_query::{Catalog, Row, Selection, SqlError, Statement, parse};
+use skewproof_query::{Catalog, Row, Selection, SqlError};
 use skewproof_serve::Update;
+use skewproof_sql::{Statement, parse};
 use tokio::time::sleep;
 
 use super::Clients;
@@ -27,7 +28,9 @@ fn bind(catalog: &Catalog, subject: &Subject) -> Result<Option<Selection>, SqlEr
         return Err(SqlError::new("42P01", "the view is not there"));
     }
     match parse(&format!("SUBSCRIBE ({})", subject.sql()))?.pop() {
-        Some(Statement::Subscribe(query)) => Selection::require(catalog, &query).map(Some),
+        Some(Statement::Subscribe(query)) => {
+            skewproof_sql::plan_selection(catalog, &query).map(Some)
+        }
         _ => unreachable!("the statement is a SUBSCRIBE"),
     }
 }

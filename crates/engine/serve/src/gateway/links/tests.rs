@@ -3,7 +3,8 @@ use std::time::Duration;
 
 use futures::executor::block_on;
 use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_query::{Catalog, OnError, Selection, Statement, ast, parse};
+use skewproof_query::{Catalog, OnError};
+use skewproof_sql::{Define, Statement, ast, parse};
 
 use super::Links;
 use crate::gateway::compile::compile;
@@ -62,7 +63,7 @@ fn what_a_watch_reported_ahead_is_ignored_once_it_has_been_opened_again() {
     let ast::Statement::Query(query) = *statement else {
         panic!("not a query");
     };
-    let selection = Selection::require(&catalog, &query).unwrap();
+    let selection = skewproof_sql::plan_selection(&catalog, &query).unwrap();
     let open = WatchCommand::Open {
         search: Arc::new(compile(&selection).0),
         depth: 1,

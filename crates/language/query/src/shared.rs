@@ -1,0 +1,78 @@
+//! Shared views, from which the views that differ only in constants can all be read.
+//!
+//! A *parameter* of a view is a condition `column = constant`. To *lift* it is to drop the condition,
+//! and to group by the column instead. The last columns of a shared view are the lifted ones.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Alias, Comparison, Expr, Operator, Selection, Value, Variable, View};
+
+/// Whom a failed record of a shared view concerns: the lifted keys that its alias binds, each with the
+/// record's value. It is empty if the record concerns every reader.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Scope(pub Vec<(usize, Value)>);
+
+impl Scope {
+    /// Whether it concerns a reader who fixes these keys to these values.
+    pub fn concerns(&self, fixed: &[(usize, Value)]) -> bool {
+        self.0.iter().all(|key| fixed.contains(key))
+    }
+}
+
+/// What the views that differ only in their constants have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Template(pub Arc<View>);
+
+impl Template {
+    /// Whether some input is kept whole by each view of the template, whatever its constants.
+    pub fn has_unfiltered_input(&self) -> bool {
+        let parameters = self.0.lifted_variables();
+        (self.0.aliases.iter()).any(|alias| !alias.binds_any(&parameters))
+    }
+}
+
+impl Alias {
+    /// Whether it binds any of these variables.
+    pub fn binds_any(&self, variables: &[Variable]) -> bool {
+        (self.bindings.iter()).any(|(variable, _)| variables.contains(variable))
+    }
+}
+
+impl View {
+    /// The columns of a shared view that stand for its lifted parameters.
+    pub fn lifted_columns(&self) -> std::ops::Range<usize> {
+        self.columns.len() - self.lifted.len()..self.columns.len()
+    }
+
+    /// The key that each lifted parameter has become, with its variable.
+    pub fn lifted_keys(&self) -> impl Iterator<Item = (usize, Variable)> {
+        let keys = (self.lifted_columns()).filter_map(|column| self.outputs[column].as_column());
+        keys.filter_map(|key| Some((key, self.keys[key].as_column()?)))
+    }
+
+    /// The variables of its lifted parameters.
+    pub fn lifted_variables(&self) -> Vec<Variable> {
+        self.lifted_keys().map(|(_, variable)| variable).collect()
+    }
+}
+
+impl Selection {
+    /// The same read from `shared`, given the constants of the view that it names.
+    pub fn from_shared(&self, shared: &Arc<View>, constants: &[Value]) -> Self {
+        let columns = shared.lifted_columns().zip(&shared.lifted);
+        let parameters = columns.map(|(column, &number)| {
+            let ty = shared.columns[column].ty;
+            let constant = Expr::Literal(constants[number].clone(), ty);
+            let sides = vec![Expr::Column(column, ty), constant];
+            Expr::test(Operator::Compare(Comparison::Equal), sides)
+        });
+        let own = self.filter.iter().flat_map(Expr::conjuncts).cloned();
+        Self {
+            view: shared.clone(),
+            filter: Expr::connect(Operator::And, parameters.chain(own).collect()),
+            ..self.clone()
+        }
+    }
+}

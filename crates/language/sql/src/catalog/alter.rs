@@ -1,0 +1,81 @@
+//! `ALTER MATERIALIZED VIEW`, and how a view's options reach its inner views.
+//!
+//! Inner views hold most of the state of an outer join, a subquery or a ranking, so an option is true
+//! of a view only if they have it too. The exception is `on_error = 'skip'`: they pass their errors
+//! on, and the view's own policy decides about them.
+
+use std::sync::Arc;
+
+use sqlparser::ast::SqlOption;
+
+use super::{Catalog, Kind, Steps, wrong_kind};
+use crate::{SqlError, View, ViewOptions, options};
+
+/// Changes views' options.
+pub(super) trait Alter: Sized {
+    /// Applies `settings` to a view and its inner views. If there are none, this is a RESUME, and the
+    /// view is returned.
+    fn alter_view(
+        &mut self,
+        name: &str,
+        if_exists: bool,
+        settings: Option<Vec<SqlOption>>,
+    ) -> Result<Option<Arc<View>>, SqlError>;
+
+    /// Gives the inner views of `view` its options, once it has replaced the view that they were
+    /// made for.
+    fn hand_options_down(&mut self, view: &View);
+
+    /// Sets the options of the view with this id. If it is being built again because a view that it
+    /// reads is being replaced, its successor gets them too.
+    fn set_options(&mut self, view: u64, options: ViewOptions);
+}
+
+impl Alter for Catalog {
+    fn alter_view(
+        &mut self,
+        name: &str,
+        if_exists: bool,
+        settings: Option<Vec<SqlOption>>,
+    ) -> Result<Option<Arc<View>>, SqlError> {
+        let id = match self.find(name) {
+            Some((Kind::View, id)) => id,
+            Some(_) => return Err(wrong_kind(name, Kind::View)),
+            None if if_exists => return Ok(None),
+            None => return Err(SqlError::no_relation(name)),
+        };
+        let view = self.view(name).cloned();
+        let Some(settings) = settings else {
+            return Ok(view);
+        };
+        let mut altered = vec![(id, options::with(self.options(id), &settings)?)];
+        for inner in view.iter().flat_map(|view| self.inner_views(view)) {
+            let old = self.options(inner.id);
+            let mut new = options::with(old, &settings)?;
+            new.on_error = new.on_error.min(old.on_error);
+            altered.push((inner.id, new));
+        }
+        for (id, options) in altered {
+            self.set_options(id, options);
+        }
+        Ok(None)
+    }
+
+    fn hand_options_down(&mut self, view: &View) {
+        for inner in Vec::from_iter(self.inner_views(view).map(|inner| inner.id)) {
+            let options = ViewOptions {
+                on_error: self.options(inner).on_error,
+                ..self.options(view.id)
+            };
+            self.set_options(inner, options);
+        }
+    }
+
+    fn set_options(&mut self, view: u64, options: ViewOptions) {
+        let readers = (self.replacements.iter()).flat_map(|it| it.views.iter().skip(1));
+        for (_, successor) in readers.filter(|(old, _)| *old == view) {
+            self.options.insert(successor.id, options);
+        }
+        self.options.insert(view, options);
+    }
+}

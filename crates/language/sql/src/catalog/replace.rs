@@ -1,0 +1,207 @@
+//! `CREATE OR REPLACE MATERIALIZED VIEW`.
+//!
+//! The statement changes no name at once. It adds a [`Replacement`], whose views have ids of their
+//! own and are built beside the old ones. The cluster completes it when they can be read, or cancels
+//! it if they cannot be built. The views that read the replaced one are compiled again and replaced
+//! with it, so that all of them change at the same version.
+
+use std::sync::Arc;
+
+use super::meaning::keeps_meaning;
+use super::{Alter, Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
+use crate::{Column, Replacement, SqlError, View};
+
+/// For each name, this many earlier ids are remembered, for readers that are still bound to them.
+const FORMER_IDS_KEPT: usize = 16;
+
+/// Begins replacements.
+pub(super) trait Replace: Sized {
+    /// Cancels the replacements that no longer fit the catalog, and forgets what was kept for views
+    /// that are gone.
+    fn tidy_replacements(&mut self);
+
+    /// Whether `replacement` replaces current views, and would leave every view, plain ones too, with its sources.
+    fn fits(&self, replacement: &Replacement) -> bool;
+
+    /// Fails if a replacement would change the meaning of the new plain view `name`, and yet would not be
+    /// cancelled under the rules of the oldest logs.
+    fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError>;
+
+    /// Binds the plain views of `after` again, in which `views` have replaced those of this catalog.
+    fn rebind_plain_readers_in(
+        &self,
+        after: &mut Self,
+        views: &[(u64, Arc<View>)],
+    ) -> Result<(), SqlError>;
+
+    fn columns_of(&self, view: &str) -> &[Column];
+
+    /// Applies a CREATE OR REPLACE of a name that is taken.
+    fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError>;
+
+    fn create_view_from(&mut self, sql: &str) -> Result<Defined, SqlError>;
+
+    /// The statements of the inner views of `view`.
+    fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str>;
+
+    /// Whether `sql`, in place of the definition of `old`, would have the same inner views.
+    fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError>;
+}
+
+impl Replace for Catalog {
+    fn tidy_replacements(&mut self) {
+        let mut replacements = std::mem::take(&mut self.replacements);
+        replacements.retain(|it| self.fits(it));
+        self.replacements = replacements;
+        let views = self.views().chain(self.pending_views());
+        let mut ids = Vec::from_iter(views.map(|view| view.id));
+        ids.sort_unstable();
+        self.options.retain(|id, _| ids.binary_search(id).is_ok());
+        (self.former_ids).retain(|name, _| self.views.contains_key(name));
+    }
+
+    fn fits(&self, replacement: &Replacement) -> bool {
+        let mut after = self.clone();
+        let replaces = |(old, view): &(u64, Arc<View>)| {
+            let replaced = after.views.insert(view.name.clone(), view.clone());
+            replaced.is_some_and(|it| it.id == *old)
+        };
+        replacement.views.iter().all(replaces)
+            && after.views().all(|it| after.has_sources_of(it))
+            && (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
+    }
+
+    fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError> {
+        let is_overlooked = |it| !self.fits(it) && crate::as_logged(|| self.fits(it));
+        if self.replacements.iter().any(is_overlooked) {
+            let message = format!("view \"{name}\" reads a view whose columns are being replaced");
+            return Err(SqlError::new("55000", message));
+        }
+        Ok(())
+    }
+
+    fn rebind_plain_readers_in(
+        &self,
+        after: &mut Self,
+        views: &[(u64, Arc<View>)],
+    ) -> Result<(), SqlError> {
+        views.iter().try_for_each(|(_, view)| {
+            after.rebind_plain_readers(&view.name, (self.columns_of(&view.name), &view.columns))
+        })
+    }
+
+    fn columns_of(&self, view: &str) -> &[Column] {
+        self.view(view).map_or(&[], |it| &it.columns)
+    }
+
+    fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError> {
+        let old = match (self.find(name), self.view(name)) {
+            (Some((Kind::View, _)), Some(old)) => old.clone(),
+            (Some((Kind::View, _)), None) => return Err(self.missing(name)),
+            _ => return Err(wrong_kind(name, Kind::View)),
+        };
+        // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
+        if !self.keeps_inner_views(&old, sql)? {
+            let what = "CREATE OR REPLACE that adds, changes or removes an inner view";
+            return Err(SqlError::unsupported(what));
+        }
+        let mut staged = self.clone();
+        let mut dependents = Vec::from_iter(self.views().filter(|view| view.id >= old.id));
+        dependents.sort_unstable_by_key(|view| view.id);
+        let mut ids = vec![old.id];
+        dependents.retain(|view| {
+            let is_dependent = view.sources().iter().any(|source| ids.contains(source));
+            ids.extend(is_dependent.then_some(view.id));
+            is_dependent
+        });
+        // None of them is left for the new definition to read, which would make a cycle.
+        staged.views.retain(|_, view| !ids.contains(&view.id));
+        let mut defined = staged.create_view_from(sql)?;
+        let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
+        for dependent in dependents {
+            let again = crate::logged::as_accepted(|| staged.create_view_from(&dependent.sql));
+            let again = again.map_err(|error| {
+                let (reader, why) = (&dependent.name, error.message);
+                let message =
+                    format!("cannot replace view {name}, which view {reader} reads: {why}");
+                SqlError::new("2BP01", message)
+            })?;
+            let view = again
+                .view
+                .ok_or_else(|| SqlError::internal("a name is taken"))?;
+            let query = view_definition(&dependent.sql)?.query;
+            let sources = dependent.sources();
+            for (_, new) in views.iter().filter(|(id, _)| sources.contains(id)) {
+                let columns = (self.columns_of(&new.name), &new.columns[..]);
+                keeps_meaning(&new.name, columns, &dependent.name, &query)?;
+            }
+            // The ids are not enough, since another plain view may lead to the one that was renamed.
+            let written_out = |view: &View| view.lowered.as_ref().map(|it| it.query.clone());
+            let reads_another = !crate::logged::is_logged()
+                && !dependent.plain_views().is_empty()
+                && written_out(&view) != written_out(dependent);
+            if reads_another || view.plain_views() != dependent.plain_views() {
+                let message = format!(
+                    "cannot replace view {name}: view {} reads it, and a view that has been renamed",
+                    view.name
+                );
+                return Err(SqlError::new("2BP01", message));
+            }
+            staged.options.insert(view.id, self.options(dependent.id));
+            views.push((dependent.id, view));
+        }
+        self.rebind_plain_readers_in(&mut staged, &views)?;
+        (self.last_id, self.options) = (staged.last_id, staged.options);
+        let overlaps = |it: &Replacement| it.views.iter().any(|(old, _)| ids.contains(old));
+        self.replacements.retain(|earlier| !overlaps(earlier));
+        let replacement = Replacement { views };
+        defined.replacement = Some(replacement.id());
+        self.replacements.push(replacement);
+        Ok(defined)
+    }
+
+    fn create_view_from(&mut self, sql: &str) -> Result<Defined, SqlError> {
+        self.create_view(view_definition(sql)?, sql.into())
+    }
+
+    fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str> {
+        Vec::from_iter(self.inner_views(view).map(|view| view.sql.as_str()))
+    }
+
+    fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError> {
+        let mut trial = self.clone();
+        (trial.views).retain(|name, _| *name != old.name && !old.inner_views().contains(name));
+        let new = trial.create_view_from(sql)?.view;
+        Ok(new.is_some_and(|new| trial.inner_definitions(&new) == self.inner_definitions(old)))
+    }
+}
+
+/// Ends replacements.
+pub trait EndReplacement: Sized {
+    /// Has the views of the replacement with this id take over their names.
+    fn complete_replacement(&mut self, id: u64);
+
+    /// Gives up the replacement with this id.
+    fn cancel_replacement(&mut self, id: u64);
+}
+
+impl EndReplacement for Catalog {
+    fn complete_replacement(&mut self, id: u64) {
+        let replacement = self.replacements.extract_if(.., |it| it.id() == id).next();
+        if let Some((_, named)) = replacement.as_ref().and_then(|it| it.views.first()) {
+            self.hand_options_down(named);
+        }
+        for (old, view) in replacement.into_iter().flat_map(|it| it.views) {
+            let former = self.former_ids.entry(view.name.clone()).or_default();
+            former.insert(0, old);
+            former.truncate(FORMER_IDS_KEPT);
+            self.views.insert(view.name.clone(), view);
+        }
+        self.tidy_replacements();
+    }
+
+    fn cancel_replacement(&mut self, id: u64) {
+        self.replacements.retain(|it| it.id() != id);
+        self.tidy_replacements();
+    }
+}

@@ -1,0 +1,325 @@
+//! Rewrites a view so that its state holds only [stored](Type::is_stored) types.
+//!
+//! NUMERIC values, intervals and arrays can be equal and yet print differently, as 1.0 and 1.00 do.
+//! The join, the routing and the checkpoints know nothing of that, and need not:
+//!
+//! - A value that is only listed is kept as its text, and read back from it.
+//! - A value that is grouped, joined, counted or ranked is kept as its [`Operator::SortKey`]. Where
+//!   one of several equal values must be shown, it is the least text, which no plan can change.
+//! - A sum is split into sums of parts that have a fixed scale, and the largest scale is kept beside them.
+//!
+//! Each rewrite gives what the state keeps, and a *formula* that computes the original from that.
+
+use std::ops::RangeInclusive;
+
+use crate::bind::{AggregateCall, FIRST_AGGREGATE};
+use crate::{
+    Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, TimeFunction,
+    TimeUnit, Type, Value, from_ordered_text, ordered_text, position_or_push, sort_key,
+};
+
+/// A sum with no more places than this has one part, and at least 14 digits before its point.
+const PART_SCALE: u8 = 24;
+
+/// Any other sum has a part with this many places, and a part for the next [`PART_SCALE`] places.
+const HIGH_PART_SCALE: u8 = 12;
+
+/// What a view's state keeps. As in the binder, a formula reads aggregate `i` as `FIRST_AGGREGATE + i`.
+#[derive(Default)]
+pub(super) struct Storable {
+    pub keys: Vec<Expr>,
+    pub aggregates: Vec<AggregateCall>,
+    /// Each original key or aggregate that has changed, and its formula.
+    formulas: Vec<(Expr, Expr)>,
+}
+
+impl Storable {
+    pub fn new(shape: Shape, keys: &[Expr], aggregates: &[AggregateCall]) -> Self {
+        let mut state = Self::default();
+        for (index, call) in aggregates.iter().enumerate() {
+            let formula = state.aggregate(call);
+            state
+                .formulas
+                .push((Expr::Column(FIRST_AGGREGATE + index, call.ty), formula));
+        }
+        for key in keys {
+            if key.ty().is_stored() {
+                state.keys.push(key.clone());
+                continue;
+            }
+            let mut text = key.clone().cast(Type::Text);
+            if shape == Shape::Bag
+                || scales(key).is_some_and(|scales| scales.start() == scales.end())
+            {
+                state.keys.push(text.clone());
+            } else {
+                state.keys.push(sort_key(key));
+                text = state.keep(Function::Min, text);
+            }
+            state.formulas.push((key.clone(), text.cast(key.ty())));
+        }
+        state
+    }
+
+    /// An output or HAVING, in terms of what is kept.
+    pub fn rewrite(&self, expr: &Expr) -> Expr {
+        if let Some((_, formula)) = self.formulas.iter().find(|(original, _)| original == expr) {
+            return formula.clone();
+        }
+        match expr {
+            Expr::Call(operator, args, ty) if !self.keys.contains(expr) => Expr::Call(
+                *operator,
+                args.iter().map(|arg| self.rewrite(arg)).collect(),
+                *ty,
+            ),
+            _ => expr.clone(),
+        }
+    }
+
+    fn push(&mut self, call: AggregateCall) -> Expr {
+        let ty = call.ty;
+        Expr::Column(
+            FIRST_AGGREGATE + position_or_push(&mut self.aggregates, call),
+            ty,
+        )
+    }
+
+    fn keep(&mut self, function: Function, argument: Expr) -> Expr {
+        let ty = function.result_type(argument.ty()).unwrap_or(argument.ty());
+        self.push(AggregateCall {
+            function,
+            argument: Some(argument),
+            distinct: false,
+            ty,
+        })
+    }
+
+    fn aggregate(&mut self, call: &AggregateCall) -> Expr {
+        if let (Function::Sum, Type::Real, Some(real)) = (call.function, call.ty, &call.argument) {
+            let sum = self.keep(Function::Sum, real.clone().cast(Type::Double));
+            return sum.cast(Type::Real);
+        }
+        let Some(argument) = call
+            .argument
+            .as_ref()
+            .filter(|argument| !argument.ty().is_stored())
+        else {
+            return self.push(call.clone());
+        };
+        let text = || argument.clone().cast(Type::Text);
+        match call.function {
+            Function::Count if call.distinct => self.push(AggregateCall {
+                argument: Some(sort_key(argument)),
+                ..call.clone()
+            }),
+            Function::Count => self.keep(Function::Count, text()),
+            Function::Min | Function::Max | Function::Latest | Function::Percentile(_) => {
+                from_ordered_text(self.keep(call.function, ordered_text(argument)), call.ty)
+            }
+            Function::Sum => self.sum(argument).0,
+            Function::Avg => {
+                let (sum, part) = self.sum(argument);
+                let count = self.keep(Function::Count, part);
+                let count = count.cast(if call.ty == Type::Interval {
+                    Type::Double
+                } else {
+                    call.ty
+                });
+                arithmetic(Arithmetic::Divide, sum, count, call.ty)
+            }
+        }
+    }
+
+    /// The formula of a sum, and a stored expression that is NULL exactly when the argument is.
+    fn sum(&mut self, argument: &Expr) -> (Expr, Expr) {
+        if argument.ty() == Type::Interval {
+            return self.sum_of_intervals(argument);
+        }
+        let largest_scale = |state: &mut Self| state.keep(Function::Max, scale_of(argument));
+        let (sum, part) = match scales(argument).filter(|scales| *scales.end() <= PART_SCALE) {
+            Some(scales) => {
+                let part = at_scale(argument, *scales.end());
+                let sum = self.keep(Function::Sum, part.clone()).cast(Type::Numeric);
+                if scales.start() == scales.end() {
+                    return (sum, part);
+                }
+                (sum, part)
+            }
+            None => {
+                let part = |function, scale| {
+                    math(
+                        function,
+                        vec![argument.clone()],
+                        Type::decimal(MAX_PRECISION, scale),
+                    )
+                };
+                let high = part(MathFunction::HighPart(HIGH_PART_SCALE), HIGH_PART_SCALE);
+                let low = part(MathFunction::LowPart(HIGH_PART_SCALE), PART_SCALE);
+                let unit = Expr::Literal(
+                    Value::Decimal {
+                        digits: 1,
+                        scale: HIGH_PART_SCALE,
+                    },
+                    Type::Numeric,
+                );
+                let low = arithmetic(
+                    Arithmetic::Multiply,
+                    self.keep(Function::Sum, low),
+                    unit,
+                    Type::Numeric,
+                );
+                (
+                    arithmetic(
+                        Arithmetic::Add,
+                        self.keep(Function::Sum, high.clone()),
+                        low,
+                        Type::Numeric,
+                    ),
+                    high,
+                )
+            }
+        };
+        (
+            math(
+                MathFunction::Round,
+                vec![sum, largest_scale(self)],
+                Type::Numeric,
+            ),
+            part,
+        )
+    }
+
+    fn sum_of_intervals(&mut self, argument: &Expr) -> (Expr, Expr) {
+        let field = |unit| {
+            Expr::call(
+                Operator::Time(TimeFunction::Field(unit)),
+                vec![argument.clone()],
+                Type::BigInt,
+            )
+        };
+        let sums = [TimeUnit::Month, TimeUnit::Day, TimeUnit::Microsecond]
+            .map(|unit| self.keep(Function::Sum, field(unit)).cast(Type::BigInt));
+        (
+            Expr::call(
+                Operator::Time(TimeFunction::FromFields),
+                sums.into(),
+                Type::Interval,
+            ),
+            field(TimeUnit::Day),
+        )
+    }
+}
+
+/// The same numbers in a stored type, unless their scale can vary.
+pub(crate) fn at_fixed_scale(expr: &Expr) -> Option<Expr> {
+    if expr.ty().is_stored() {
+        return Some(expr.clone());
+    }
+    let (least, most) = scales(expr)?.into_inner();
+    (least == most && most <= PART_SCALE).then(|| at_scale(expr, most))
+}
+
+/// The scales that the values of an exact expression can have, if those are known.
+fn scales(expr: &Expr) -> Option<RangeInclusive<u8>> {
+    use MathFunction::{Abs, Ceil, Div, Floor, Negate, Round, Sign, Trunc};
+    let (operator, args) = match expr {
+        _ if expr.ty().whole_digits().is_some() => {
+            return Some(expr.ty().scale()..=expr.ty().scale());
+        }
+        Expr::Literal(Value::Decimal { scale, .. }, _) => return Some(*scale..=*scale),
+        Expr::Call(operator, args, Type::Numeric) => (*operator, &args[..]),
+        _ => return None,
+    };
+    let combined = |combine: fn(u8, u8) -> Option<u8>, left, right| {
+        let (left, right) = (scales(left)?, scales(right)?);
+        Some(combine(*left.start(), *right.start())?..=combine(*left.end(), *right.end())?)
+    };
+    match (operator, args) {
+        (Operator::Cast | Operator::Math(Negate | Abs), [inner]) => scales(inner),
+        (Operator::Math(Sign | Ceil | Floor | Round | Trunc), [_]) | (Operator::Math(Div), _) => {
+            Some(0..=0)
+        }
+        (Operator::Math(Round | Trunc), [_, Expr::Literal(Value::Int(places), _)]) => {
+            u8::try_from((*places).max(0))
+                .ok()
+                .map(|places| places..=places)
+        }
+        (Operator::Arithmetic(Arithmetic::Divide), _) => None,
+        (Operator::Arithmetic(Arithmetic::Multiply), [left, right]) => {
+            combined(u8::checked_add, left, right)
+        }
+        (Operator::Arithmetic(_), [left, right]) => combined(|a, b| Some(a.max(b)), left, right),
+        (Operator::Case | Operator::Coalesce | Operator::Greatest | Operator::Least, _) => {
+            let results = args.iter().filter(|arg| {
+                arg.ty() == Type::Numeric && !matches!(arg, Expr::Literal(Value::Null, _))
+            });
+            let each: Vec<_> = results.map(scales).collect::<Option<_>>()?;
+            Some(each.iter().map(|of| *of.start()).min()?..=each.iter().map(|of| *of.end()).max()?)
+        }
+        _ => None,
+    }
+}
+
+/// The same numbers with `scale` places, which is at least as many as they have. Where it can, this
+/// computes in 38 digits throughout, so that whole batches are computed at once.
+fn at_scale(expr: &Expr, scale: u8) -> Expr {
+    let ty = Type::decimal(MAX_PRECISION, scale);
+    let largest = |expr: &Expr| scales(expr).map_or(scale, |scales| *scales.end());
+    match expr {
+        Expr::Call(Operator::Cast, args, Type::Numeric) => at_scale(&args[0], scale),
+        Expr::Call(operator @ Operator::Arithmetic(_), args, Type::Numeric) => {
+            let args = args.iter().map(|arg| {
+                if arg.ty().is_stored() {
+                    arg.clone()
+                } else {
+                    at_scale(arg, largest(arg))
+                }
+            });
+            Expr::call(
+                *operator,
+                args.collect(),
+                Type::decimal(MAX_PRECISION, largest(expr)),
+            )
+            .cast(ty)
+        }
+        Expr::Call(Operator::Case, args, Type::Numeric) => {
+            each_result(args, ty, |result| at_scale(result, scale))
+        }
+        _ => expr.clone().cast(ty),
+    }
+}
+
+fn scale_of(expr: &Expr) -> Expr {
+    match expr {
+        Expr::Call(Operator::Case, args, Type::Numeric) => each_result(args, Type::Int, scale_of),
+        _ => {
+            let fixed = scales(expr)
+                .filter(|scales| scales.start() == scales.end() && *scales.end() <= PART_SCALE);
+            math(
+                MathFunction::Scale,
+                vec![fixed.map_or_else(|| expr.clone(), |scales| at_scale(expr, *scales.end()))],
+                Type::Int,
+            )
+        }
+    }
+}
+
+/// A CASE of NUMERIC results, with each of those changed to one of type `ty`.
+fn each_result(args: &[Expr], ty: Type, change: impl Fn(&Expr) -> Expr) -> Expr {
+    let args = args.iter().map(|arg| {
+        if arg.ty() == Type::Boolean {
+            arg.clone()
+        } else {
+            change(arg)
+        }
+    });
+    Expr::call(Operator::Case, args.collect(), ty)
+}
+
+fn math(function: MathFunction, args: Vec<Expr>, ty: Type) -> Expr {
+    Expr::call(Operator::Math(function), args, ty)
+}
+
+fn arithmetic(operator: Arithmetic, left: Expr, right: Expr, ty: Type) -> Expr {
+    Expr::call(Operator::Arithmetic(operator), vec![left, right], ty)
+}

@@ -1,0 +1,42 @@
+//! The SQL front end. It compiles a definition to a change of the [`Catalog`], a read to a plan, and
+//! a write to records.
+//!
+//! Nothing here does I/O or reads a clock. `docs/sql.md` lists the differences from PostgreSQL.
+
+mod bind;
+mod catalog;
+mod compile;
+mod definition;
+mod dialect;
+mod effort;
+mod grouping;
+mod kept;
+mod limits;
+mod logged;
+mod lower;
+mod options;
+mod packing;
+mod read;
+mod statement;
+mod syntax;
+mod time_windows;
+mod tokens;
+mod topic;
+pub mod walk;
+mod write;
+
+pub use bind::{Accepted, AggregateCall, accepted};
+pub use catalog::{Broken, Define, EndReplacement, Rebind, plain_views_in};
+pub use compile::{Share, Written};
+pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
+pub use logged::{as_logged, as_proposed, is_logged};
+pub use read::{parameter_types, plan_read, plan_selection};
+pub use sqlparser::ast;
+pub use statement::{Explained, Statement, parse};
+pub use syntax::{name as folded_name, parameter_position, relation_name};
+pub use write::{
+    Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
+};
+
+use skewproof_query::effort::position_or_push;
+use skewproof_query::*;

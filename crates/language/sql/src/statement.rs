@@ -1,0 +1,112 @@
+//! Splits SQL text into statements and says who should run each.
+
+use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
+
+use crate::definition::Definition;
+use crate::tokens::Unparsed;
+use crate::tokens::{self, Source, is_word, parse_word};
+use crate::{SqlError, lower, syntax};
+
+/// One statement of a client's text.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Statement {
+    /// CREATE, ALTER or DROP of a stream or view: the text for [`Catalog::apply`](crate::Catalog::apply).
+    Define(String),
+    /// EXPLAIN: see [`Catalog::explained`](crate::Catalog::explained).
+    Explain(Explained),
+    /// INSERT: see [`Write`](crate::Write).
+    Insert(Box<ast::Statement>),
+    /// `COPY (SUBSCRIBE query) TO STDOUT`, or a bare `SUBSCRIBE query`.
+    Subscribe(Box<ast::Query>),
+    /// Anything else, SELECT included.
+    Other(Box<ast::Statement>),
+}
+
+/// What EXPLAIN was asked about.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Explained {
+    /// `EXPLAIN [MATERIALIZED] [VIEW] name`.
+    View(String),
+    /// A SELECT, or the one in a CREATE MATERIALIZED VIEW.
+    Query(Box<ast::Query>),
+}
+
+/// The statements of `sql`.
+pub fn parse(sql: &str) -> Result<Vec<Statement>, SqlError> {
+    let statement = |source: Source| {
+        let text = source.text;
+        source.parse(|parser| classify(text, parser))
+    };
+    tokens::split(sql)?.into_iter().map(statement).collect()
+}
+
+fn classify(text: &str, parser: &mut Parser) -> Result<Statement, Unparsed> {
+    Ok(if Definition::parse(parser)?.is_some() {
+        Statement::Define(text.into())
+    } else if parser.parse_keyword(Keyword::EXPLAIN) {
+        Statement::Explain(explained(parser)?)
+    } else if parser.parse_keyword(Keyword::ABORT) {
+        Statement::Other(Box::new(parser.parse_rollback()?))
+    } else if parse_word(parser, "SUBSCRIBE") {
+        Statement::Subscribe(subscription(parser)?)
+    } else if is_word(parser.peek_nth_token_ref(2), "SUBSCRIBE")
+        && parser.parse_keyword(Keyword::COPY)
+    {
+        parser.expect_token(&Token::LParen)?;
+        parser.advance_token();
+        let query = subscription(parser)?;
+        parser.expect_token(&Token::RParen)?;
+        parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
+        syntax::refuse([(
+            parser.peek_token_ref().token != Token::EOF,
+            "an option of COPY (SUBSCRIBE ...)",
+        )])?;
+        Statement::Subscribe(query)
+    } else {
+        match parser.parse_statement()? {
+            insert @ ast::Statement::Insert(_) => Statement::Insert(Box::new(insert)),
+            other => Statement::Other(Box::new(other)),
+        }
+    })
+}
+
+fn explained(parser: &mut Parser) -> Result<Explained, Unparsed> {
+    syntax::refuse([(parser.peek_keyword(Keyword::ANALYZE), "EXPLAIN ANALYZE")])?;
+    match Definition::parse(parser)? {
+        Some(Definition::View(view)) => Ok(Explained::Query(view.query)),
+        Some(_) => Err(SqlError::unsupported("EXPLAIN of this statement").into()),
+        None if starts_query(parser) => Ok(Explained::Query(parser.parse_query()?)),
+        None => {
+            if !parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
+                parse_word(parser, "VIEW");
+            }
+            Ok(Explained::View(syntax::relation_name(
+                &parser.parse_object_name(false)?,
+            )?))
+        }
+    }
+}
+
+/// What follows SUBSCRIBE: `[TO] query`, where a view's name stands for all of it.
+fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, Unparsed> {
+    parse_word(parser, "TO");
+    if parser.consume_token(&Token::LParen) {
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen)?;
+        Ok(query)
+    } else if starts_query(parser) {
+        Ok(parser.parse_query()?)
+    } else {
+        let everything = format!("SELECT * FROM {}", parser.parse_object_name(false)?);
+        Ok(Box::new(lower::parse(&everything)?))
+    }
+}
+
+fn starts_query(parser: &Parser) -> bool {
+    parser.peek_keyword(Keyword::SELECT)
+        || parser.peek_keyword(Keyword::WITH)
+        || parser.peek_token_ref().token == Token::LParen
+}

@@ -1,0 +1,217 @@
+//! Turns `INSERT`, `UPDATE`, `DELETE`, `TRUNCATE` and `COPY ... FROM` into records.
+//!
+//! A statement that depends on stored rows becomes a query, whose rows become puts and deletions.
+//! The caller runs the query at one version, and saves the records. Nothing is locked in between,
+//! so of two statements that change one row at the same time, the one saved last wins.
+
+mod batches;
+mod change;
+mod insert;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sqlparser::ast;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+pub use self::batches::{Batches, MAX_WRITTEN_BYTES, too_much_written};
+pub use self::insert::insert_rows;
+use crate::catalog::Steps;
+use crate::tokens::parser_error;
+use crate::{Catalog, Column, Row, SqlError, Stream, Type, contain, syntax, within_effort};
+
+/// A statement that writes to one stream or table.
+pub struct Write {
+    /// What it writes to.
+    pub stream: Arc<Stream>,
+    /// The rows to give [`Write::records`]. There is none for a plain `INSERT ... VALUES`, which
+    /// [`insert_rows`] turns into records.
+    pub query: Option<Box<ast::Query>>,
+    action: Action,
+}
+
+/// What a statement is to save.
+pub struct Records {
+    /// The records.
+    pub batches: Batches,
+    /// The statement's tag.
+    pub tag: String,
+    /// The keys that an UPDATE moves rows to, other than those of the rows that it changes. If there
+    /// are any, nothing may be saved before [`Write::check_keys`].
+    pub new_keys: BTreeSet<Row>,
+}
+
+enum Action {
+    /// The columns named. Without any, the query's columns fill the first ones.
+    Insert(Vec<ast::ObjectName>),
+    /// The query gives each old row, and then a value for each of these columns.
+    Update(Vec<usize>),
+    Delete,
+    Truncate,
+}
+
+impl Write {
+    /// Checks a statement against the catalog.
+    pub fn new(catalog: &Catalog, statement: &ast::Statement) -> Result<Self, SqlError> {
+        within_effort(|| {
+            let stream = catalog.require_stream(&Self::target(statement)?)?.clone();
+            let (query, action) = match statement {
+                ast::Statement::Insert(insert) => (
+                    insert::query(catalog, &stream, insert)?,
+                    Action::Insert(insert.columns.clone()),
+                ),
+                _ => change::query(&stream, statement).map(|(query, it)| (Some(query), it))?,
+            };
+            Ok(Self {
+                stream,
+                query,
+                action,
+            })
+        })
+    }
+
+    /// The name that a statement writes to, whether or not it exists.
+    pub fn target(statement: &ast::Statement) -> Result<String, SqlError> {
+        match statement {
+            ast::Statement::Insert(ast::Insert {
+                table: ast::TableObject::TableName(name),
+                ..
+            }) => syntax::relation_name(name),
+            _ => change::target(statement).map(|(name, _)| name),
+        }
+    }
+
+    /// Whether a statement runs a query, and so needs the right to read.
+    pub fn reads(statement: &ast::Statement) -> bool {
+        !matches!(statement, ast::Statement::Insert(insert) if insert::is_plain(insert))
+    }
+
+    /// The records that follow from the result of [`Write::query`].
+    pub fn records(&self, columns: &[Column], mut rows: Vec<Row>) -> Result<Records, SqlError> {
+        let records = |batches, tag| Records {
+            batches,
+            tag,
+            new_keys: BTreeSet::new(),
+        };
+        contain(|| match &self.action {
+            Action::Insert(names) => {
+                let (count, targets) = (
+                    rows.len(),
+                    insert::targets(&self.stream, names, columns.len())?,
+                );
+                assign(&self.stream, &targets, columns, &mut rows)?;
+                batches::check_count(&self.stream, count)?;
+                let mut batches = Batches::new(self.stream.clone());
+                for row in rows {
+                    batches.put(&targets, row)?;
+                }
+                Ok(records(batches, format!("INSERT 0 {count}")))
+            }
+            Action::Update(targets) => {
+                let assigned = &columns[columns.len() - targets.len()..];
+                assign(&self.stream, targets, assigned, &mut rows)?;
+                change::update(&self.stream, targets, rows)
+            }
+            Action::Delete | Action::Truncate => {
+                let (batches, count) = change::delete(&self.stream, rows)?;
+                let tag = match self.action {
+                    Action::Truncate => "TRUNCATE TABLE".to_owned(),
+                    _ => format!("DELETE {count}"),
+                };
+                Ok(records(batches, tag))
+            }
+        })
+    }
+
+    /// The query whose rows to give [`Write::check_keys`].
+    pub fn keys_query(&self) -> Result<Box<ast::Query>, SqlError> {
+        change::keys_query(&self.stream)
+    }
+
+    /// Fails if one of the table's `keys` is among `new_keys`, since its row would be overwritten.
+    pub fn check_keys(&self, new_keys: &BTreeSet<Row>, keys: &[Row]) -> Result<(), SqlError> {
+        match keys.iter().any(|key| new_keys.contains(key)) {
+            true => Err(change::duplicate_key(&self.stream)),
+            false => Ok(()),
+        }
+    }
+}
+
+/// The stream that `COPY name (columns) FROM` fills, and the index of each column of its input.
+pub fn copy_target(
+    catalog: &Catalog,
+    name: &str,
+    columns: &[ast::Ident],
+) -> Result<(Arc<Stream>, Vec<usize>), SqlError> {
+    let stream = catalog.require_stream(name)?;
+    let names = Vec::from_iter(columns.iter().map(|it| ast::ObjectName::from(it.clone())));
+    let width = match names.len() {
+        0 => stream.declared_columns().len(),
+        named => named,
+    };
+    Ok((stream.clone(), insert::targets(stream, &names, width)?))
+}
+
+/// Checks that the `given` columns, which end each row, can be stored in `targets`, and readies their
+/// values to be cast.
+fn assign(
+    stream: &Stream,
+    targets: &[usize],
+    given: &[Column],
+    rows: &mut [Row],
+) -> Result<(), SqlError> {
+    let columns = targets.iter().map(|&target| &stream.columns[target]);
+    (columns.zip(given).enumerate()).try_for_each(|(position, (column, own))| {
+        let (name, ty, from) = (&column.name, column.ty, own.ty);
+        if ty.is_string() || from.common(ty).is_some() {
+            for value in rows
+                .iter_mut()
+                .filter_map(|row| row.iter_mut().nth_back(given.len() - 1 - position))
+            {
+                *value = std::mem::take(value).before_cast(from, ty);
+            }
+            return Ok(());
+        }
+        let message = format!("column \"{name}\" is of type {ty} but expression is of type {from}");
+        Err(SqlError::new("42804", message))
+    })
+}
+
+/// Gives the column's type to a value that has none of its own: a quoted constant, a NULL, a
+/// parameter or `DEFAULT`. A query would otherwise make it a text. Says whether it was such a value.
+fn type_for(column: &Column, value: &mut ast::Expr) -> Result<bool, SqlError> {
+    if insert::is_default(value) {
+        *value = ast::Expr::value(ast::Value::Null);
+    }
+    if let ast::Expr::Value(constant) = syntax::unnested(value)
+        && !matches!(
+            constant.value,
+            ast::Value::Number(..) | ast::Value::Boolean(_)
+        )
+    {
+        // A cast to CHAR would cut a text that is too long, instead of refusing it.
+        let ty = if column.ty.is_string() {
+            Type::Text
+        } else {
+            column.ty
+        };
+        *value = ast::Expr::Cast {
+            kind: ast::CastKind::Cast,
+            expr: Box::new(value.clone()),
+            data_type: parser(&ty.to_string())?
+                .parse_data_type()
+                .map_err(parser_error)?,
+            array: false,
+            format: None,
+        };
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+fn parser(sql: &str) -> Result<Parser<'static>, SqlError> {
+    Parser::new(&PostgreSqlDialect {})
+        .try_with_sql(sql)
+        .map_err(parser_error)
+}
