@@ -22,6 +22,7 @@ mod failover;
 mod first_plan;
 mod isolation;
 mod lost_machine;
+mod many;
 mod nemesis;
 mod oracle;
 mod overload;
@@ -38,6 +39,7 @@ mod unheard;
 mod verdict;
 mod world;
 
+pub use self::many::{Results, simulate_many};
 use self::scenario::Run;
 pub use self::scenario::Scenario;
 use self::verdict::Verdict;

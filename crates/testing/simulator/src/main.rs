@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{OnceLock, mpsc};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::Parser;
-use skewproof_simulator::{Scenario, Summary, Violation, simulate};
+use skewproof_simulator::{Results, Scenario, Violation, simulate_many};
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -47,19 +46,8 @@ fn main() -> ExitCode {
         let logs = logs.with_timer(virtual_time as fn(&mut Writer<'_>) -> _);
         logs.with_target(false).with_ansi(false).init();
     }
-    let (next, started) = (AtomicU64::new(0), Instant::now());
-    let (sender, results) = mpsc::sync_channel(args.threads);
-    let failures = std::thread::scope(|scope| {
-        for sender in vec![sender; args.threads] {
-            let (args, next) = (&args, &next);
-            scope.spawn(move || {
-                let turns = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-                let mut seeds = turns
-                    .take_while(|n| *n < args.count)
-                    .map(|n| args.first + n);
-                seeds.try_for_each(|seed| sender.send((seed, simulate(args.scenario, seed))))
-            });
-        }
+    let (seeds, started) = (args.first..args.first + args.count, Instant::now());
+    let failures = simulate_many(args.scenario, seeds, args.threads, |results| {
         report(results, args.most_failures)
     });
     println!("{failures} failed, in {:.1?}", started.elapsed());
@@ -73,7 +61,7 @@ fn virtual_time(out: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 /// Prints failures as they come, and then what the other seeds covered. Returns how many failed.
-fn report(results: mpsc::Receiver<(u64, Result<Summary, Violation>)>, most: usize) -> usize {
+fn report(results: Results, most: usize) -> usize {
     let mut failures = 0;
     let mut counts: BTreeMap<&str, u64> = BTreeMap::new();
     let mut recoveries: Vec<(Duration, u64)> = Vec::new();
