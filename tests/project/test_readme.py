@@ -1,6 +1,6 @@
 """Runs the commands of the README and the tutorial as they are written there.
 
-They run in an empty folder, in which the release binary and `cargo run` stand for the binary under test.
+They run in an empty folder, in which the release binary stands for the binary under test, and so need not be built.
 """
 
 import json
@@ -41,7 +41,7 @@ def shell(tmp_path):
     (tmp_path / "scripts").symlink_to(ROOT / "scripts")
     # The demo sizes itself to the cores that it may use.
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:4]))
-    cargo = f'cargo() {{ [ "$1 $2 $3" = "run --release --" ] && exec taskset -c {cores} target/release/skewproof "${{@:4}}"; }}'
+    cargo = f'cargo() {{ [ "$*" = "build --release" ] && taskset -cp {cores} $$ >/dev/null; }}'
 
     @contextmanager
     def start(script, **variables):

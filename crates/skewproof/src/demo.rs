@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use skewproof_benchmark::{Endpoints, demo};
+use skewproof_load::{Endpoints, demo};
 use tokio_postgres::SimpleQueryMessage;
 
 use crate::credentials::AllowedHosts;

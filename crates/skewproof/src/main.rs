@@ -4,6 +4,7 @@
 //! role, and then read `up/mod.rs`, which runs a whole cluster on one host.
 
 mod allocator;
+mod bench;
 mod checkpoints;
 mod credentials;
 mod demo;
@@ -20,7 +21,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use skewproof_benchmark::{bench, generate, reference};
+use skewproof_load::generate;
 use tracing_subscriber::EnvFilter;
 
 /// Standing SQL joins, kept live and exact under skew.
@@ -41,9 +42,9 @@ enum Command {
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
-    Reference(reference::Args),
+    Reference(bench::Args),
     /// Measure staleness and throughput, with every answer checked.
-    Bench(Box<bench::Args>),
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
@@ -71,7 +72,6 @@ fn run(command: Command) -> Result<()> {
     let cores = process::cores();
     match &command {
         Command::Node(args) if args.role == node::Role::Gateway => process::forgo_huge_pages(),
-        Command::Bench(args) if args.cluster.is_some() => process::forgo_huge_pages(),
         Command::Generate(_) => process::forgo_huge_pages(),
         _ => {}
     }
@@ -86,7 +86,6 @@ fn run(command: Command) -> Result<()> {
         Command::Credentials(command) => credentials::run(command),
         Command::Deploy(args) => deploy::run(args),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
-        Command::Reference(args) => process::block_on(Some(cores), reference::run(args)),
-        Command::Bench(args) => process::block_on(Some(cores), bench::run(*args)),
+        Command::Reference(_) | Command::Bench(_) => bench::run(),
     }
 }

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::value_parser;
-use skewproof_benchmark::{Access, Endpoints};
+use skewproof_load::{Access, Endpoints};
 
 use self::layout::LocalCluster;
 use self::ports::Ports;

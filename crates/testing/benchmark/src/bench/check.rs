@@ -9,6 +9,8 @@ use foldhash::quality::FixedState;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use serde::Serialize;
+use skewproof_load::prefix::Prefix;
+use skewproof_load::table::{Table, hold_version};
 use tokio_postgres::Client;
 
 use super::dashboards::{Notes, Receipt};
@@ -18,9 +20,7 @@ use super::questions::Shape;
 use super::slices::SliceWalk;
 use super::timeline::Timeline;
 use super::trial::Trial;
-use crate::prefix::Prefix;
 use crate::reference::compare::difference;
-use crate::table::{Table, hold_version};
 
 /// How many versions after a reading are candidates for checking subscribers.
 const CANDIDATES: usize = 12;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use hdrhistogram::Histogram;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use skewproof_load::table::Table;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -20,7 +21,6 @@ use super::questions::{Kind, Question};
 use super::staleness::histogram;
 use super::subscription::{self, Event};
 use super::trial::Trial;
-use crate::table::Table;
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
 

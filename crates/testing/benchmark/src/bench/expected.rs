@@ -12,14 +12,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use skewproof_feed::Feed;
+use skewproof_load::prefix::Prefix;
+use skewproof_load::produce::Sending;
+use skewproof_load::schema;
 
 use super::pollers::panels::{COUNT, JOB_MINUTES, JOB_MINUTES_REFERENCE};
 use super::questions::Shape;
-use crate::prefix::Prefix;
-use crate::produce::Sending;
 use crate::reference::engine::Engine;
 use crate::reference::sources::Selection;
-use crate::schema;
 
 /// In the `lifecycle` feed these have about 30 million tasks.
 const RECORDS_PER_PASS: u64 = 400_000_000;
@@ -124,8 +124,8 @@ mod tests {
     use super::super::digest::Digest;
     use super::super::pollers::panels::{Panel, Variables};
     use super::super::questions::{self, Question};
-    use super::super::range::RecentRange;
     use super::*;
+    use skewproof_load::range::RecentRange;
 
     /// The other side is the view with its range as written, on every record, in one pass.
     #[tokio::test(flavor = "multi_thread")]

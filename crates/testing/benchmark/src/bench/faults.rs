@@ -9,9 +9,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
+use skewproof_load::{Endpoints, Node};
 use tokio::time::{Instant, sleep, sleep_until};
-
-use crate::{Endpoints, Node};
 
 /// One worker in this many is hit.
 const SPACING: usize = 10;

@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use hdrhistogram::Histogram;
+use skewproof_load::Endpoints;
 use skewproof_log::{Brokers, Location, Log, LogError, Partition, Partitions};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -19,7 +20,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::staleness::histogram;
-use crate::Endpoints;
 
 const KAFKA_PREFIX: &str = "skewproof-bench-floor";
 const PARTITIONS: Partitions = Partitions { input: 1 };

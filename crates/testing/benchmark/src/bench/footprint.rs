@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use serde::Serialize;
+use skewproof_load::Endpoints;
 
 use super::meter::Sample;
-use crate::Endpoints;
 
 /// One size over the measured part of a run, in bytes.
 #[derive(Serialize)]

@@ -1,4 +1,4 @@
-//! A cluster of the benchmark's own, started with this binary's `up`.
+//! A cluster of the benchmark's own, started with `skewproof up`.
 
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
+use skewproof_load::SERVER_VARIABLE;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -49,7 +50,8 @@ impl LocalCluster {
         let parent = launch.dir.clone().unwrap_or_else(std::env::temp_dir);
         std::fs::create_dir_all(&parent)?;
         let dir = TempDir::with_prefix_in("skewproof-bench-", parent)?;
-        let mut up = Command::new(std::env::current_exe()?);
+        let server = std::env::var_os(SERVER_VARIABLE).context("run this as `skewproof bench`")?;
+        let mut up = Command::new(server);
         up.arg("up").arg("--dir").arg(dir.path());
         for (flag, value) in [
             ("--workers", Some(launch.workers.to_string())),

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::Result;
 use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use serde::Serialize;
+use skewproof_load::Connection;
+use skewproof_load::table::Table;
 use tokio_postgres::Client;
 
 use super::footprint::OnDisk;
 use super::trial::Trial;
-use crate::Connection;
-use crate::table::Table;
 
 /// A counter of each node, by name.
 pub type Counters = BTreeMap<String, f64>;

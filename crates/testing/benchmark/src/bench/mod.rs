@@ -35,12 +35,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use skewproof_feed::Settings;
+use skewproof_load::produce::Sending;
+use skewproof_load::range::RecentRange;
 
-use crate::produce::Sending;
 use faults::Faults;
 use launch::{Launch, LocalCluster};
 use pollers::PollerOptions;
-use range::RecentRange;
 use report::Report;
 use search::Search;
 use teams::TeamOptions;

@@ -8,8 +8,7 @@ use arrow::datatypes::Int64Type;
 use rand::Rng;
 use serde::Serialize;
 use skewproof_feed::{Feed, SECOND, Settings};
-
-use crate::schema;
+use skewproof_load::schema;
 
 /// The columns of a benchmark view.
 pub struct Shape {

@@ -1,4 +1,4 @@
-//! `--range`: views that keep only recent tasks and usage, and what that means for checking them.
+//! What `--range` means for checking a view.
 //!
 //! Such a view's answer depends on its version's time as well as on its records. A transaction can
 //! ask for that time, but a subscriber cannot. So the benchmark also asks for the newest version and
@@ -6,94 +6,14 @@
 //! same step belongs to that step too.
 
 use std::convert::Infallible;
-use std::ops::Range;
-use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
-use serde::Serialize;
-use skewproof_feed::SECOND;
-use tokio_postgres::Client;
+use anyhow::Result;
+use skewproof_load::range::RecentRange;
 
 use super::trial::Trial;
-use crate::table::Table;
 
-const STEPS: u64 = 12;
-/// Steps are counted from the start of 2000, which is this many microseconds after the Unix epoch.
-const ORIGIN: i64 = 946_684_800_000_000;
 const ASK_EVERY: Duration = Duration::from_millis(100);
-
-/// How far back the views reach. It advances in twelve steps.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct RecentRange {
-    seconds: u64,
-}
-
-impl FromStr for RecentRange {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let length = humantime::parse_duration(text)?;
-        let seconds = u64::from(u32::try_from(length.as_secs())?);
-        ensure!(
-            seconds > 0 && seconds.is_multiple_of(STEPS) && length.subsec_nanos() == 0,
-            "a range has twelve steps of whole seconds, as 1m and 10m do"
-        );
-        Ok(Self { seconds })
-    }
-}
-
-impl RecentRange {
-    pub fn step(self) -> Duration {
-        Duration::from_secs(self.seconds / STEPS)
-    }
-
-    /// How long the feed must run until the range is full and records have begun to leave it.
-    pub fn time_to_fill(self) -> Duration {
-        Duration::from_secs(self.seconds) + self.step()
-    }
-
-    /// The condition that keeps the records of `alias` to this range.
-    pub fn condition(self, alias: &str) -> String {
-        let (step, seconds) = (self.step().as_secs(), self.seconds);
-        let start = format!(
-            "date_bin('{step} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{seconds} seconds'"
-        );
-        format!("to_timestamp({alias}.ts / 1e6) >= {start}")
-    }
-
-    /// The definition of one of Corvane's views, with its usage limited to this range. So are its
-    /// tasks, unless they are a table.
-    pub fn limit(self, definition: &str) -> String {
-        let mut condition = self.condition("u");
-        if definition.contains("task_events") {
-            condition = format!("{}\n  AND {condition}", self.condition("t"));
-        }
-        definition.replace("GROUP BY", &format!("WHERE {condition}\nGROUP BY"))
-    }
-
-    /// The oldest `ts` that counts at this time. Both are microseconds since the Unix epoch.
-    pub fn start_at(self, now: i64) -> i64 {
-        let step = self.step().as_micros() as i64;
-        now - (now - ORIGIN).rem_euclid(step) - (self.seconds * SECOND) as i64
-    }
-
-    /// The times within `run` at which the range steps. They count microseconds from `first_ts`.
-    pub fn steps(self, first_ts: i64, run: Range<u64>) -> impl Iterator<Item = u64> {
-        let step = self.step().as_micros() as u64;
-        let first = (ORIGIN - first_ts - run.start as i64).rem_euclid(step as i64) as u64;
-        (run.start + first..run.end).step_by(step as usize)
-    }
-
-    /// The version that the connection reads, and where the range starts in it.
-    pub async fn read_start(self, client: &Client) -> Result<(u64, i64)> {
-        let table = Table::read(client, "SELECT current_version(), current_version_time()").await?;
-        let [version, time] = table.rows().next().context("the version has no time")?;
-        let now = string_to_timestamp_nanos(time)? / 1000;
-        Ok((version.parse()?, self.start_at(now)))
-    }
-}
 
 /// Some versions, in order, each with the start of its range.
 #[derive(Default)]
@@ -135,16 +55,5 @@ mod tests {
             [9, 10, 15, 25, 30, 31].map(|version| starts.of(version)),
             [None, Some(100), Some(100), None, Some(150), None]
         );
-    }
-
-    #[test]
-    fn a_range_has_twelve_whole_steps() -> Result<()> {
-        assert_eq!("10m".parse::<RecentRange>()?.step().as_secs(), 50);
-        let steps = ("1m".parse::<RecentRange>()?).steps(ORIGIN + 1_000_000, 5_000_000..15_000_000);
-        assert_eq!(Vec::from_iter(steps), [9_000_000, 14_000_000]);
-        for text in ["0s", "30s", "12500ms", "ten"] {
-            assert!(text.parse::<RecentRange>().is_err(), "{text}");
-        }
-        Ok(())
     }
 }

@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::Serialize;
 use skewproof_feed::{SECOND, Settings};
+use skewproof_load::produce::Sending;
+use skewproof_load::range::RecentRange;
 
 use super::balance::{Steps, ViewBalance};
 use super::check::Check;
@@ -13,11 +15,9 @@ use super::footprint::Footprint;
 use super::launch::Launch;
 use super::meter::{Meter, Migration, Sample};
 use super::pollers::PollFigures;
-use super::range::RecentRange;
 use super::search::Attempt;
 use super::staleness::{Quantiles, Staleness, p99_after_step};
 use super::trial::{Observed, Trial};
-use crate::produce::Sending;
 
 #[derive(Serialize)]
 pub struct Report {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use skewproof_load::prefix::Prefix;
+use skewproof_load::schema::{self, Definition, Kind};
 use tokio_postgres::error::SqlState;
 
 use super::trial::Trial;
-use crate::prefix::Prefix;
-use crate::schema::{self, Definition, Kind};
 
 /// Returns what it had to create.
 pub async fn create_schema(trial: &Trial, retention: Option<Duration>) -> Result<Vec<Definition>> {

@@ -10,12 +10,12 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use skewproof_feed::Feed;
+use skewproof_load::prefix::{Prefix, parse_ranges};
+use skewproof_load::produce::Sending;
 
 use super::range::RangeStarts;
 use super::subscription::{self, Event};
 use super::trial::Trial;
-use crate::prefix::{Prefix, parse_ranges};
-use crate::produce::Sending;
 
 /// The records that first showed in one version.
 pub struct Arrival {

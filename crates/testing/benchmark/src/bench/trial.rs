@@ -9,6 +9,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use hdrhistogram::Histogram;
 use skewproof_feed::{Feed, SECOND, Settings};
+use skewproof_load::prefix::Prefix;
+use skewproof_load::produce::Producers;
+use skewproof_load::range::RecentRange;
+use skewproof_load::{Connection, Endpoints};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -19,14 +23,11 @@ use super::floor::Floor;
 use super::meter::Meter;
 use super::pollers::{self, PollFigures, Pollers};
 use super::questions::{self, Kind, Shape};
-use super::range::{self, RecentRange};
+use super::range;
 use super::report::{Figures, Report};
 use super::teams::{TeamReading, Teams};
 use super::timeline::{self, SharedTimeline, Timeline};
 use super::{Args, setup};
-use crate::prefix::Prefix;
-use crate::produce::Producers;
-use crate::{Connection, Endpoints};
 
 /// When versions are sampled, and when all dashboards reconnect, in hundredths of the measured time.
 const READ_AT: [u64; 3] = [28, 53, 78];

@@ -7,9 +7,9 @@ use arrow::compute::{
 };
 use arrow::datatypes::DataType;
 use arrow::util::display::array_value_to_string;
+use skewproof_load::table::Table;
 
 use super::scalar::with_one_zero_and_nan;
-use crate::table::Table;
 
 /// Describes a difference, if there is one.
 pub fn difference(expected: &RecordBatch, actual: &Table) -> Result<Option<String>> {

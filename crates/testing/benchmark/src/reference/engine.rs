@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
@@ -15,13 +15,16 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::streaming::PartitionStream;
 use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use skewproof_feed::{Settings, Variant};
+use skewproof_load::schema;
 use skewproof_query::{Catalog, View};
 
 use super::{aggregates, plan, tables};
-use crate::schema;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -142,7 +145,7 @@ impl Engine {
 }
 
 pub fn aggregated_first(definition: &str) -> Option<String> {
-    let query = schema::view_query(definition).ok()?;
+    let query = view_query(definition).ok()?;
     let mut forms = AGGREGATED_FIRST
         .into_iter()
         .flat_map(|it| [(it, false), (it, true)]);
@@ -155,7 +158,7 @@ pub fn aggregated_first(definition: &str) -> Option<String> {
         let view = schema::definitions(&settings).find(|definition| definition.name == name)?;
         // The table `tasks` stands for the stream `task_events`, and so on.
         let sql = sql.replace("_events", if tables { "s" } else { "_events" });
-        (schema::view_query(view.sql).ok()? == query).then_some(sql)
+        (view_query(view.sql).ok()? == query).then_some(sql)
     })
 }
 
@@ -181,4 +184,13 @@ impl PartitionStream for Part {
             (self.open)(self.number).map_err(|error| DataFusionError::External(error.into()));
         Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
     }
+}
+
+/// The SELECT of a view's definition, in a form that ignores layout and comments.
+pub fn view_query(definition: &str) -> Result<String> {
+    let statements = Parser::parse_sql(&PostgreSqlDialect {}, definition)?;
+    let [Statement::CreateView(view)] = &statements[..] else {
+        bail!("not the definition of a view: {definition}");
+    };
+    Ok(view.query.to_string())
 }

@@ -22,14 +22,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, bail};
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
+use skewproof_load::Endpoints;
+use skewproof_load::prefix::Prefix;
+use skewproof_load::table::{Table, hold_version};
 use skewproof_log::{Brokers, Location, Partitions};
 use skewproof_query::{Catalog, Stream, Type, Value, View, to_array};
 use skewproof_sql::Define;
 use tokio_postgres::Client;
 
-use crate::Endpoints;
-use crate::prefix::Prefix;
-use crate::table::{Table, hold_version};
 use engine::Engine;
 
 /// Computes a view from files or from a cluster's log, and compares it with the cluster's.

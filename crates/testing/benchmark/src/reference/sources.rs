@@ -11,14 +11,14 @@ use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_feed::Feed;
 use skewproof_input::{Stamp, Unfinished};
+use skewproof_load::files;
+use skewproof_load::prefix::{Prefix, qualified};
+use skewproof_load::produce::Sending;
 use skewproof_log::{Log, Partition, Topic};
 use skewproof_query::{Stream, Table};
 
 use super::engine::{Batches, Engine};
 use super::tables;
-use crate::files;
-use crate::prefix::{Prefix, qualified};
-use crate::produce::Sending;
 
 const BATCH_ROWS: u64 = 8192;
 /// The streams that a benchmark's range limits.

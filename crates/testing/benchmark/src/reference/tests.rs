@@ -10,6 +10,11 @@ use arrow::datatypes::DataType;
 use futures::{StreamExt, stream};
 use skewproof_feed::{Feed, SECOND, Settings, Variant};
 use skewproof_input::{Records, pack};
+use skewproof_load::files::{self, Format};
+use skewproof_load::prefix::Prefix;
+use skewproof_load::produce::Sending;
+use skewproof_load::schema::catalog;
+use skewproof_load::table::Table;
 use skewproof_log::{Log, MemoryLog, Partition, Partitions};
 use skewproof_query::{Catalog, SqlError, Value};
 use skewproof_sql::{Define, Statement, insert_rows, parse};
@@ -17,11 +22,6 @@ use skewproof_sql::{Define, Statement, insert_rows, parse};
 use super::compare::difference;
 use super::engine::Engine;
 use super::sources::Selection;
-use crate::files::{self, Format};
-use crate::prefix::Prefix;
-use crate::produce::Sending;
-use crate::schema::{self, catalog};
-use crate::table::Table;
 
 fn small_feed(variant: Variant) -> Arc<Feed> {
     let settings = Settings {
@@ -68,7 +68,7 @@ async fn aggregating_first_gives_the_answer_of_the_literal_query() -> Result<()>
         for view in catalog.views() {
             let rows = engine.add_view(&catalog, view, 0).await?;
             let quick = engine.query(&super::select_all(&view.name)).await?;
-            let literal = engine.query(&schema::view_query(&view.sql)?).await?;
+            let literal = engine.query(&super::engine::view_query(&view.sql)?).await?;
             assert!(rows > 20, "{} has {rows} rows", view.name);
             assert_eq!(
                 difference(&literal, &as_text(&quick)?)?,
@@ -247,7 +247,7 @@ async fn the_log_gives_each_record_of_a_prefix_once() -> Result<()> {
         log.append(Partition::input(1), entry).await?;
     }
     let (engine, mut prefix) = (Engine::new(), Prefix::default());
-    let producer = crate::prefix::qualified(skewproof_input::DEFAULT_USER, "p0");
+    let producer = skewproof_load::prefix::qualified(skewproof_input::DEFAULT_USER, "p0");
     prefix.insert("bids", &producer, 0..40, |_| {});
     prefix.insert("bids", &producer, 45..50, |_| {});
     engine.add_log(

@@ -20,17 +20,17 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use skewproof_feed::Feed;
+use skewproof_load::Connection;
+use skewproof_load::range::RecentRange;
+use skewproof_load::table::Table;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_postgres::Client;
 
 use super::questions::Shape;
-use super::range::RecentRange;
 use super::staleness::{Quantiles, histogram};
 use super::trial::Trial;
-use crate::Connection;
-use crate::table::Table;
 use panels::{JOB_MINUTES, JOB_MINUTES_SQL, Panel, Variables};
 
 const REFRESH: Duration = Duration::from_secs(5);

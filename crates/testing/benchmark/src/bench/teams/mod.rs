@@ -10,19 +10,19 @@ use anyhow::{Context, Result, ensure};
 use arrow::array::Array;
 use rand::seq::IteratorRandom;
 use skewproof_feed::Feed;
+use skewproof_load::prefix::Prefix;
+use skewproof_load::range::RecentRange;
+use skewproof_load::table::{Table, hold_version};
 use tokio_postgres::Client;
 
 use super::check::Check;
 use super::dashboards::Notes;
 use super::digest::Digest;
 use super::questions::Shape;
-use super::range::RecentRange;
 use super::trial::Trial;
-use crate::prefix::Prefix;
 use crate::reference::compare::difference;
 use crate::reference::engine::Engine;
 use crate::reference::sources::Selection;
-use crate::table::{Table, hold_version};
 use views::{Mix, TeamView};
 
 /// The flags that ask for team views.

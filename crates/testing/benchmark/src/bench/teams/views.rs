@@ -7,11 +7,11 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use skewproof_feed::{Feed, OWNERS, PLATFORMS};
+use skewproof_load::range::RecentRange;
+use skewproof_load::schema;
 
 use super::super::questions::Shape;
-use super::super::range::RecentRange;
 use crate::reference::engine::aggregated_first;
-use crate::schema;
 
 /// Which of the views to create.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -35,9 +35,13 @@ const OVERTIME: Duration = Duration::from_secs(30);
 /// Running totals of what was sent.
 #[derive(Default)]
 pub struct Totals {
+    /// Requests, with their repeats.
     pub requests: AtomicU64,
+    /// The bytes of their bodies.
     pub bytes: AtomicU64,
+    /// Requests that were refused.
     pub refusals: AtomicU64,
+    /// Requests that may or may not have been saved.
     pub unanswered: AtomicU64,
     /// Acknowledged records, each counted once.
     pub saved: Arc<AtomicU64>,
@@ -45,8 +49,11 @@ pub struct Totals {
 
 /// This machine's producers.
 pub struct Producers {
+    /// What they send.
     pub feed: Arc<Feed>,
+    /// How they send it.
     pub sending: Sending,
+    /// What they have sent so far.
     pub totals: Totals,
     gateways: Gateways,
     in_flight: Arc<Semaphore>,
@@ -61,6 +68,7 @@ enum Part {
 }
 
 impl Producers {
+    /// Producers that have not started to send.
     pub fn new(feed: Arc<Feed>, sending: Sending, cluster: &Endpoints) -> Result<Self> {
         ensure!(
             sending.load_machine < sending.load_machines,
@@ -102,6 +110,7 @@ impl Producers {
         self.send(Part::Run { start, micros }).await
     }
 
+    /// The records that the cluster has acknowledged.
     pub fn acknowledged(&self) -> MutexGuard<'_, Prefix> {
         self.acknowledged
             .lock()

@@ -11,6 +11,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 pub struct Table(pub Vec<StringArray>);
 
 impl Table {
+    /// The whole result of a query.
     pub async fn read(client: &Client, sql: &str) -> Result<Self> {
         let mut columns = Vec::new();
         let mut messages = pin!(client.simple_query_raw(sql).await?);
@@ -32,6 +33,12 @@ impl Table {
         ))
     }
 
+    /// Whether there are no rows.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The number of rows.
     pub fn len(&self) -> usize {
         self.0.first().map_or(0, Array::len)
     }

@@ -66,7 +66,7 @@ pub struct Node {
 
 impl Node {
     /// Its process id, if that process is running on this host.
-    pub(crate) fn local_pid(&self) -> Option<u32> {
+    pub fn local_pid(&self) -> Option<u32> {
         let command = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid?)).ok()?;
         let arguments = command.split_terminator('\0').skip(1);
         let is_same = self.command.len() > 1 && arguments.eq(&self.command[1..]);
@@ -94,13 +94,13 @@ impl Endpoints {
     }
 
     /// The value of a flag in the command of the first node that has it.
-    pub(crate) fn given_to_nodes(&self, flag: &str) -> Option<&str> {
+    pub fn given_to_nodes(&self, flag: &str) -> Option<&str> {
         let mut pairs = self.nodes.iter().flat_map(|node| node.command.windows(2));
         Some(&pairs.find(|pair| pair[0] == flag)?[1])
     }
 
     /// HTTP connections to every gateway.
-    pub(crate) fn gateways(&self) -> Result<Gateways> {
+    pub fn gateways(&self) -> Result<Gateways> {
         let authority = self.folder().map(|folder| folder.authority());
         let token = self
             .access()?
@@ -112,7 +112,8 @@ impl Endpoints {
         )?)
     }
 
-    pub(crate) fn folder(&self) -> Option<Credentials> {
+    /// The folder of credentials, if the cluster is secured.
+    pub fn folder(&self) -> Option<Credentials> {
         self.credentials.as_deref().map(Credentials::at)
     }
 

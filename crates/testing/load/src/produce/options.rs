@@ -53,6 +53,7 @@ impl Default for Sending {
 }
 
 impl Sending {
+    /// The time between one producer's batches.
     pub fn interval(&self, producers: u32) -> Duration {
         let fitting = u64::from(producers / 10).clamp(10, 1000);
         Duration::from_millis(self.send_every_ms.unwrap_or(fitting))
@@ -67,10 +68,12 @@ impl Sending {
         }
     }
 
+    /// The name under which a producer sends.
     pub fn producer_name(&self, producer: u32) -> String {
         format!("{}{producer}", self.producer_prefix)
     }
 
+    /// The inverse of [`Self::producer_name`].
     pub fn producer_number(&self, name: &str) -> Option<u32> {
         name.strip_prefix(&self.producer_prefix)?.parse().ok()
     }

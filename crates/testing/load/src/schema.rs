@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use datafusion::sql::sqlparser::ast::Statement;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
+use anyhow::{Context, Result};
 use skewproof_feed::Settings;
 use skewproof_query::Catalog;
 use skewproof_sql::Define;
 use tokio_postgres::Client;
 
-use crate::bench::range::RecentRange;
+use crate::range::RecentRange;
 
 /// What a statement creates.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
+    /// A stream.
     Stream,
+    /// A keyed table.
     Table,
+    /// A materialized view.
     View,
 }
 
@@ -34,8 +34,11 @@ impl Kind {
 
 /// One statement of a feed's schema.
 pub struct Definition {
+    /// The relation's name.
     pub name: &'static str,
+    /// What it is.
     pub kind: Kind,
+    /// The whole statement.
     pub sql: &'static str,
 }
 
@@ -92,13 +95,4 @@ pub async fn create_missing(
         created.with_context(|| format!("creating {}", definition.name))?;
     }
     Ok(())
-}
-
-/// The SELECT of a view's definition, in a form that ignores layout and comments.
-pub fn view_query(definition: &str) -> Result<String> {
-    let statements = Parser::parse_sql(&PostgreSqlDialect {}, definition)?;
-    let [Statement::CreateView(view)] = &statements[..] else {
-        bail!("not the definition of a view: {definition}");
-    };
-    Ok(view.query.to_string())
 }
