@@ -33,6 +33,7 @@ mod lag;
 mod layout;
 mod lifecycle;
 mod lost_workers;
+mod needs;
 mod node;
 mod owners;
 mod premises;

@@ -6,7 +6,7 @@
 //!
 //! # Why deleting needs no fencing
 //!
-//! Call a blob *garbage* in a given state if no kept checkpoint or trim point refers to it, and it
+//! Call a blob *garbage* in a given state if the state does not need it (`needs.rs` in `control`), and it
 //! was written for a version before the running attempt. If no attempt is running, that is any
 //! version that has been cut.
 //!
@@ -18,7 +18,8 @@
 //!
 //! Archives are treated alike. Their blobs are needed while the control state names their index,
 //! and a new index refers only to the segments of the current one and to those written under the
-//! version of the running archiving, before which garbage must have been written too.
+//! version of the running archiving. Only that one version is spared, so an archiving that waits holds
+//! back no other garbage.
 //!
 //! A slow writer can only add garbage, which a later pass finds because every pass lists the store
 //! again. If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
@@ -153,17 +154,19 @@ impl Janitor {
             (found.changes).push(check_archives(&store, &listing, &uses, archived).await?);
         }
         if knows_all_uses {
-            let views = (state.checkpoints.all().iter()).flat_map(|it| it.views.values());
+            let views = state.needed_checkpoints().flat_map(|it| it.views.values());
             let mut manifests = views.flat_map(|view| &view.manifests);
             assert!(manifests.all(|blob| self.manifests.contains_key(blob)));
             let horizon = (state.checkpoint_attempt.as_ref())
                 .map_or(state.head() + 1, |(cut, _)| cut.version);
             let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
-            let horizon = archiving.map_or(horizon, |task| horizon.min(task.version));
+            let archiving = archiving.map(|task| task.version);
+            let reserved_from = archiving.map_or(horizon, |version| horizon.min(version));
             let (mut listing, needed) = (listing, uses.keys().map(Blob::name).collect());
             (self.reservations)
-                .exchange(&store, &mut listing, needed, (state.head(), horizon))
+                .exchange(&store, &mut listing, needed, (state.head(), reserved_from))
                 .await?;
+            listing.take_out(|(version, _)| Some(version) == archiving);
             let listing = self.strangers.spare(listing);
             store
                 .collect(&listing, &uses.into_keys().collect(), horizon)
@@ -178,7 +181,7 @@ impl Janitor {
         store: &Store,
         state: &ControlState,
     ) -> BTreeMap<Blob, Error> {
-        let views = (state.checkpoints.all().iter()).flat_map(|it| it.views.values());
+        let views = state.needed_checkpoints().flat_map(|it| it.views.values());
         let mut wanted = BTreeSet::from_iter(views.flat_map(|view| &view.manifests).copied());
         self.manifests.retain(|blob, _| wanted.remove(blob));
         let read = async |blob| (blob, store.get::<Manifest>(blob).await);
@@ -196,9 +199,7 @@ impl Janitor {
     /// The same for the indexes of archives. One that is beyond repair needs nothing, but it is read
     /// again in each pass, since the store may then be another.
     async fn read_archives(&mut self, store: &Store, state: &ControlState) -> Vec<(Blob, Error)> {
-        let next =
-            (state.retention.archiving.iter()).flat_map(|task| task.written.iter().flatten());
-        let mut wanted = BTreeSet::from_iter(state.retention.archives.iter().chain(next).copied());
+        let mut wanted = BTreeSet::from_iter(state.needed_archives().copied());
         (self.archives).retain(|blob, segments| !segments.is_empty() && wanted.remove(blob));
         let mut faults = Vec::new();
         for blob in wanted {
@@ -217,8 +218,10 @@ impl Janitor {
         let mut note = |blob: &Blob, subject, version| {
             uses.entry(*blob).or_default().push((subject, version));
         };
-        let checkpoints = state.checkpoints.all();
-        let trim_points = state.retention.all().map(|it| (it.version, &it.partitions));
+        let checkpoints = Vec::from_iter(state.needed_checkpoints());
+        let trim_points = state
+            .needed_trim_points()
+            .map(|it| (it.version, &it.partitions));
         for (version, partitions) in
             trim_points.chain(checkpoints.iter().map(|it| (it.version, &it.partitions)))
         {
