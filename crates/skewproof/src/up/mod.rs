@@ -146,6 +146,7 @@ pub async fn with_cluster(
     let mut saved = Saved::load(&dir, args)?;
     let checkpoints = args.checkpoints.or_in(&dir.join("checkpoints"))?;
     // A mistake in its settings is shown here, and not only in the nodes' output.
+    checkpoints.location().check()?;
     checkpoints.open()?;
     let mut ports = Ports::new(args.listen, saved.first_port);
     let layout = LocalCluster::new(

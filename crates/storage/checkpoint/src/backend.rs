@@ -3,8 +3,6 @@
 //! Requests run on the store's own threads, not on their caller's. A worker's own thread thus does
 //! no signing and no TLS, and a disk that hangs uses up no thread that anything else needs.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,19 +11,13 @@ use std::{fmt, io};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::folder::{Folder, check_room, make_durable, remove_abandoned_files};
+use crate::s3::Bucket;
 use crate::spread::Spread;
 use crate::{Objects, Store, Unavailable, marker, stamp};
-
-/// A file that a writer was still filling this long ago was left by one that died.
-const ABANDONED_AFTER: Duration = Duration::from_secs(600);
-
-/// A folder leaves this much of its disk free, or a sixteenth if that is less. The embedded log may
-/// share the disk. Nothing can be deleted until it has logged a decision, so it must have room.
-const RESERVE_BYTES: u64 = 128 << 20;
 
 /// Threads for files, encoding and decoding. They must be few, because the allocator keeps pages of
 /// every size for each thread, which comes to about 35 MiB for one that handles objects.
@@ -63,6 +55,16 @@ impl std::str::FromStr for Location {
     }
 }
 
+impl Location {
+    /// Fails if it is a folder that cannot be used now.
+    pub fn check(&self) -> io::Result<()> {
+        match self {
+            Self::Folder(path) => Folder::new(path).open().map(drop),
+            Self::S3(_) => Ok(()),
+        }
+    }
+}
+
 impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -72,64 +74,49 @@ impl fmt::Display for Location {
     }
 }
 
-/// Opens a store, and creates its folder if it has one. It sends no request,
-/// so a node can start while S3 is down. `settings` names a file of settings for S3.
+/// Opens a store, and creates its folder if it has one. `settings` names a file of settings for S3.
+///
+/// Only a mistake in the settings is an error, so a node can start while S3 is down or the folder's disk
+/// is missing. Its requests fail until then.
 pub fn open(location: &Location, settings: Option<&Path>) -> io::Result<Store> {
-    let (servers, place, folder) = match (location, settings) {
+    let (servers, place) = match (location, settings) {
         (Location::Folder(path), None) => {
-            let servers = vec![open_folder(path)?];
-            // Its age tells it from another disk at the same path, where the file system records that.
-            let created = fs::metadata(path)?.created().ok();
-            let created = created.and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
-            let nanos = created.unwrap_or_default().as_nanos();
-            let place = format!("{} {nanos}", fs::canonicalize(path)?.display());
-            (servers, place, Some(path.clone()))
+            let folder = Arc::new(Folder::new(path));
+            if let Err(error) = folder.open() {
+                tracing::warn!("the checkpoint store is down for now: {error}");
+            }
+            (vec![Server::Folder(folder.clone())], folder.place.clone())
         }
         (Location::Folder(_), Some(_)) => return Err(io::Error::other("a folder has no settings")),
         (Location::S3(url), _) => {
-            let (servers, endpoints) = crate::s3::open(url, settings)?;
-            (servers, format!("{url} {endpoints}"), None)
+            let (buckets, endpoints) = crate::s3::open(url, settings)?;
+            let place = marker::place(format!("{url} {endpoints}").as_bytes());
+            let servers = buckets.into_iter().map(Arc::new).map(Server::Bucket);
+            (servers.collect(), Arc::new(place.into()))
         }
     };
     let threads = Arc::new(Threads::start()?);
-    let backend = |objects| -> Arc<dyn Objects> {
-        Arc::new(Backend {
-            objects,
-            folder: folder.clone(),
-            threads: threads.clone(),
-        })
+    let backend = |server| -> Arc<dyn Objects> {
+        let threads = threads.clone();
+        Arc::new(Backend { server, threads })
     };
     let objects = match &Vec::from_iter(servers.into_iter().map(backend))[..] {
         [only] => only.clone(),
         several => Arc::new(Spread(several.to_vec())),
     };
-    let store = Store::new(objects).in_place(place.as_bytes());
+    let store = Store::new(objects).in_place(place);
     Ok(store.with_threads(threads.handle.clone()))
 }
 
-/// Nobody but its owner can enter the folder, unless it is shared on purpose, and it survives a loss
-/// of power.
-fn open_folder(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
-    let path = std::path::absolute(path)?;
-    let created = path.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(&path)?;
-    let mode = fs::metadata(&path)?.permissions().mode();
-    if rustix::fs::Mode::from_raw_mode(mode).contains(rustix::fs::Mode::SVTX) {
-        tracing::warn!("{} stays open to other accounts", path.display());
-    } else {
-        fs::set_permissions(&path, Permissions::from_mode(0o700))?;
-    }
-    for folder in path.ancestors().take(created + 1) {
-        fs::File::open(folder)?.sync_all()?;
-    }
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?))
+struct Backend {
+    server: Server,
+    threads: Arc<Threads>,
 }
 
-struct Backend {
-    objects: Arc<dyn ObjectStore>,
-    /// The root of the objects, if they are files.
-    folder: Option<PathBuf>,
-    threads: Arc<Threads>,
+#[derive(Clone)]
+enum Server {
+    Folder(Arc<Folder>),
+    Bucket(Arc<Bucket>),
 }
 
 /// The store's own runtime, which ends with it.
@@ -175,7 +162,25 @@ impl Backend {
     }
 
     fn file(&self, key: &str) -> Option<PathBuf> {
-        self.folder.as_ref().map(|folder| folder.join(key))
+        match &self.server {
+            Server::Folder(folder) => Some(folder.path.join(key)),
+            Server::Bucket(_) => None,
+        }
+    }
+
+    /// The client. A folder that could not be opened is tried again.
+    async fn objects(&self) -> Result<Arc<dyn ObjectStore>, Unavailable> {
+        let folder = match &self.server {
+            Server::Folder(folder) => folder.clone(),
+            Server::Bucket(bucket) => return Ok(bucket.objects.clone()),
+        };
+        match folder.opened.get() {
+            Some(objects) => Ok(objects.clone()),
+            None => {
+                self.run(async move { tokio::task::spawn_blocking(move || folder.open()).await? })
+                    .await
+            }
+        }
     }
 }
 
@@ -183,7 +188,7 @@ impl Backend {
 impl Objects for Backend {
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Unavailable> {
         let is_marker = marker::is_key(key);
-        let (objects, file, key) = (self.objects.clone(), self.file(key), key.into());
+        let (objects, file, key) = (self.objects().await?, self.file(key), key.into());
         self.run(async move {
             let mut is_written = false;
             if let Some(file) = file.clone() {
@@ -211,7 +216,7 @@ impl Objects for Backend {
 
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable> {
         let is_marker = marker::is_key(key);
-        let (objects, file, key) = (self.objects.clone(), self.file(key), key.into());
+        let (objects, file, key) = (self.objects().await?, self.file(key), key.into());
         self.run(async move {
             if let Some(file) = file.filter(|_| is_marker) {
                 return tokio::task::spawn_blocking(move || stamp::read_file(&file)).await?;
@@ -230,7 +235,7 @@ impl Objects for Backend {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {
-        let (objects, files, folder) = (self.objects.clone(), self.file(folder), folder.into());
+        let (objects, files, folder) = (self.objects().await?, self.file(folder), folder.into());
         self.run(async move {
             if let Some(files) = files {
                 tokio::task::spawn_blocking(move || remove_abandoned_files(&files)).await?;
@@ -242,52 +247,29 @@ impl Objects for Backend {
     }
 
     async fn delete(&self, keys: Vec<String>) -> Result<(), Unavailable> {
-        let objects = self.objects.clone();
-        self.run(async move {
-            let keys = stream::iter(keys).map(|key| Ok(key.into()));
-            let mut answers = objects.delete_stream(keys.boxed());
-            while let Some(answer) = answers.next().await {
-                match answer {
-                    Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                    Err(error) => return Err(error.into()),
-                }
-            }
-            Ok(())
-        })
-        .await
+        if let Server::Bucket(bucket) = self.server.clone() {
+            return self.run(async move { bucket.delete(keys).await }).await;
+        }
+        let objects = self.objects().await?;
+        self.run(async move { delete_together(&*objects, keys).await })
+            .await
     }
 }
 
-fn check_room(file: &Path, bytes: u64) -> io::Result<()> {
-    let disk = rustix::fs::statvfs(file.ancestors().find(|it| it.exists()).unwrap_or(file))?;
-    let reserve = RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 16);
-    let free = disk.f_bavail * disk.f_frsize;
-    if disk.f_blocks > 0 && free < reserve + bytes {
-        let why = format!("its disk is full: {} MiB are free", free >> 20);
-        return Err(io::Error::new(io::ErrorKind::StorageFull, why));
-    }
-    Ok(())
-}
-
-/// `object_store` does not fsync. This syncs a file, its cluster's folder, which names it, and the
-/// root, which names that folder. It also makes the file private.
-fn make_durable(file: &Path) -> io::Result<()> {
-    fs::set_permissions(file, Permissions::from_mode(0o600))?;
-    (file.ancestors().take(3)).try_for_each(|path| fs::File::open(path)?.sync_all())
-}
-
-/// `object_store` fills a file named `KEY#N` and then renames it. It never lists such files.
-fn remove_abandoned_files(folder: &Path) {
-    let is_abandoned = |file: &fs::DirEntry| {
-        let age = || file.metadata().ok()?.modified().ok()?.elapsed().ok();
-        file.file_name().as_encoded_bytes().contains(&b'#') && age() > Some(ABANDONED_AFTER)
-    };
-    let files = fs::read_dir(folder).into_iter().flatten().flatten();
-    for file in files.filter(is_abandoned) {
-        if let Err(error) = fs::remove_file(file.path()) {
-            tracing::debug!("{} stays for now: {error}", file.path().display());
+/// Deletes objects with as few requests as the storage allows.
+pub(crate) async fn delete_together(
+    objects: &dyn ObjectStore,
+    keys: Vec<String>,
+) -> io::Result<()> {
+    let keys = stream::iter(keys).map(|key| Ok(key.into()));
+    let mut answers = objects.delete_stream(keys.boxed());
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error.into()),
         }
     }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@
 //! crate decides what to save, and the coordinator decides what to delete.
 
 mod backend;
+mod folder;
 mod format;
 mod listing;
 mod marker;

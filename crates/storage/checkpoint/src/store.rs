@@ -9,8 +9,8 @@
 //! only a store whose marker is as recent as a blob can show that the blob is damaged.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,7 +59,7 @@ pub struct Store {
     objects: Arc<dyn Objects>,
     folder: Arc<str>,
     /// What its marker calls the place where it is.
-    place: Option<Arc<str>>,
+    place: Arc<OnceLock<String>>,
     shard_bytes: usize,
     /// Where encoding and decoding run, if not on the caller's thread.
     threads: Option<Handle>,
@@ -75,7 +75,7 @@ impl Store {
         Self {
             objects,
             folder: "default".into(),
-            place: None,
+            place: Arc::default(),
             shard_bytes: DEFAULT_SHARD_BYTES,
             threads: None,
             repairs: Arc::default(),
@@ -93,8 +93,8 @@ impl Store {
 
     /// Says where the objects are, so that a copy of them elsewhere is known for one.
     #[must_use]
-    pub(crate) fn in_place(mut self, words: &[u8]) -> Self {
-        self.place = Some(marker::place(words).into());
+    pub(crate) fn in_place(mut self, place: Arc<OnceLock<String>>) -> Self {
+        self.place = place;
         self
     }
 
@@ -182,7 +182,7 @@ impl Store {
 
     /// Notes in the store that it is the one that holds this cluster's checkpoints up to `version`.
     pub async fn mark(&self, version: u64) -> Result<(), Unavailable> {
-        let text = marker::text(version, self.place.as_deref());
+        let text = marker::text(version, self.place());
         self.write_verified(MARKER, text.into()).await
     }
 
@@ -200,14 +200,14 @@ impl Store {
     /// The version in the store's marker, if it has one of its own.
     pub async fn marked(&self) -> Result<Option<u64>, Unavailable> {
         let bytes = self.read(MARKER).await?;
-        let own = bytes.filter(|it| !marker::is_copied(it, self.place.as_deref()));
+        let own = bytes.filter(|it| !marker::is_copied(it, self.place()));
         Ok(own.and_then(|bytes| marker::version(&bytes)))
     }
 
     /// Whether the store's marker was written in another place.
     pub async fn is_copy(&self) -> Result<bool, Unavailable> {
         let bytes = self.read(MARKER).await?;
-        Ok(bytes.is_some_and(|it| marker::is_copied(&it, self.place.as_deref())))
+        Ok(bytes.is_some_and(|it| marker::is_copied(&it, self.place())))
     }
 
     /// Writes or replaces the reservation with this name.
@@ -374,6 +374,10 @@ impl Store {
             }
             None => Ok(work()),
         }
+    }
+
+    fn place(&self) -> Option<&str> {
+        self.place.get().map(String::as_str)
     }
 
     fn key(&self, name: &str) -> String {
