@@ -7,8 +7,8 @@ from support.dropping import FLAGS, RECENT, await_refusal, reroute, use_and_susp
 from support.harness import PATIENCE, Cluster, patiently
 from support.late_gateways import Relay, catch_up, names
 
-# A stored format's number, and then the tag of a command, its id, and the tag of a discard.
-DISCARD = re.compile(rb"[\x19-\x1f]\x02[\x80-\xff]{6,9}[\x00-\x7f]\x08")
+# The name of the command, as MessagePack writes it.
+DISCARD = re.compile(rb"\x81\xa7Discard")
 
 
 class Discards(Relay):

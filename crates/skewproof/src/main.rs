@@ -13,8 +13,10 @@ mod node;
 mod output;
 mod private;
 mod process;
+mod stopped;
 mod tuning;
 mod up;
+mod upgrade;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -39,6 +41,8 @@ enum Command {
     Credentials(credentials::Command),
     /// Write the systemd units of a cluster on several machines.
     Deploy(deploy::Args),
+    /// Convert what an earlier release stored. It can be killed and run again.
+    Upgrade(upgrade::Args),
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
@@ -85,6 +89,7 @@ fn run(command: Command) -> Result<()> {
         Command::Node(args) => process::block_on(args.threads(), node::run(*args)),
         Command::Credentials(command) => credentials::run(command),
         Command::Deploy(args) => deploy::run(args),
+        Command::Upgrade(args) => process::block_on(None, upgrade::run(args)),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(_) | Command::Bench(_) => bench::run(),
     }

@@ -15,8 +15,6 @@ use skewproof_join::{Program, join_graph};
 use skewproof_query::{Catalog, Defined, SqlError, View, contain, contain_definition};
 use skewproof_sql::Define;
 
-use crate::STORED;
-
 /// Every snapshot and layout holds every definition.
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 /// The number of workers for the trial plan. It is enough to give a plan several axes.
@@ -30,7 +28,7 @@ pub fn try_definition(catalog: &Catalog, sql: &str) -> Result<(Catalog, Defined)
 /// Runs the steps that depend only on a compiled view.
 pub(crate) fn try_view(view: &Arc<View>) -> Result<(), SqlError> {
     contain(|| {
-        check_size(STORED.encode(view).len())?;
+        check_size(postcard::experimental::serialized_size(view).map_err(SqlError::internal)?)?;
         let graph = join_graph(view);
         let plan = Planner::new(graph.clone(), Partitioning::SkewAware).guess(TRIAL_WORKERS);
         drop((Routes::new(&graph, &plan), Program::new(view.clone())));

@@ -12,12 +12,11 @@ use skewproof_hash::Seed;
 use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
-    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, LostWorkers, Node, Owner,
-    Premise, Purpose, SnapshotPiece, Version, ViewId, WorkerId,
+    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Premise,
+    Purpose, SnapshotPiece, Version, ViewId, WorkerId,
 };
 
-/// One entry of the control log. Changing its encoding requires a new [`STORED`](crate::STORED)
-/// number. A new variant at the end does not, since it leaves every existing log as it was.
+/// One entry of the control log. `format.rs` says how it, and all that it holds, may be changed.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// A coordinator takes the lead. The claim is ignored if another claim or a decision has taken
@@ -46,10 +45,20 @@ pub enum Entry {
         /// What its author has checked.
         premise: Premise,
         /// The encoding of the [`Entry::Command`], as it would be logged by itself.
-        entry: Vec<u8>,
+        entry: bytes::Bytes,
     },
-    /// A snapshot from a time when workers were missing. The state's own encoding leaves them out.
-    SnapshotWithLosses(Box<ControlState>, LostWorkers),
+}
+
+impl Entry {
+    /// Decodes an entry that follows a state of the current format. If it has an earlier one, an old
+    /// node has appended it after the upgrade, and could never read it back. So it changes nothing.
+    pub fn decode(bytes: &[u8]) -> Result<Self, crate::Unreadable> {
+        let (id, command) = (0, Command::Marker);
+        match crate::STORED.earlier_format(bytes) {
+            Some(_) => Ok(Self::Command { id, command }),
+            None => crate::STORED.decode(bytes),
+        }
+    }
 }
 
 /// A request that any node may log. Unlike a decision, it needs no leader.

@@ -1,16 +1,30 @@
-//! How values become bytes: a format number, then postcard.
+//! How values become bytes: a format number, and then the value.
 //!
-//! What is stored and what is sent are numbered apart. A change to a message then only requires
-//! that all nodes run the same build, and leaves the log and the nodes' disks readable.
+//! What is stored and what is sent are numbered and encoded apart. A change to a message therefore
+//! leaves the log readable.
+//!
+//! # The stored format
+//!
+//! Control entries are MessagePack, with every field and variant under its name. So these changes
+//! to a stored type need no migration and no new number:
+//!
+//! - a new variant, or another order of fields or variants;
+//! - a new field with a `#[serde(default)]` that is right for what was stored without it;
+//! - a wider integer, up to 64 bits.
+//!
+//! Renaming, removing or reinterpreting anything needs a step in the `upgrade` crate's migration.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// The format of control entries. Raise it whenever the encoding
-/// or the meaning of an [`Entry`](crate::Entry), or of anything that one holds, changes.
-pub const STORED: Format = Format(25);
+/// The format of control entries. Raise it, once between two releases, when they need a migration.
+pub const STORED: StoredFormat = StoredFormat(26);
 
-/// One numbered way to encode a family of values.
+/// A numbered encoding that describes itself, for values that later builds must read.
+#[derive(Clone, Copy)]
+pub struct StoredFormat(pub u8);
+
+/// A numbered, compact encoding, which only a build with the same types can read.
 #[derive(Clone, Copy)]
 pub struct Format(pub u8);
 
@@ -22,7 +36,29 @@ pub enum Unreadable {
     Format(Option<u8>, u8),
     /// They are not a value of the expected type.
     #[error("it is malformed, or of a kind that only a later build knows: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(String),
+}
+
+impl StoredFormat {
+    /// The format's number, followed by `value`.
+    pub fn encode(self, value: &impl Serialize) -> Bytes {
+        let mut bytes = vec![self.0];
+        rmp_serde::encode::write_named(&mut bytes, value).expect("a Vec takes every write");
+        bytes.into()
+    }
+
+    /// The value that [`Self::encode`] made these bytes from.
+    pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unreadable> {
+        let mut decoder = rmp_serde::Deserializer::from_read_ref(body(self.0, bytes)?);
+        // The compiler bounds an expression's depth, and whatever it accepts must be read back.
+        decoder.set_max_depth(u16::MAX.into());
+        T::deserialize(&mut decoder).map_err(malformed)
+    }
+
+    /// The number of the format that `bytes` have, if that is an earlier one.
+    pub fn earlier_format(self, bytes: &[u8]) -> Option<u8> {
+        bytes.first().copied().filter(|number| *number < self.0)
+    }
 }
 
 impl Format {
@@ -38,9 +74,14 @@ impl Format {
 
     /// The value that [`Self::encode`] made these bytes from.
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unreadable> {
-        match bytes.split_first() {
-            Some((&number, body)) if number == self.0 => Ok(postcard::from_bytes(body)?),
-            _ => Err(Unreadable::Format(bytes.first().copied(), self.0)),
-        }
+        postcard::from_bytes(body(self.0, bytes)?).map_err(malformed)
     }
+}
+
+fn body(format: u8, bytes: &[u8]) -> Result<&[u8], Unreadable> {
+    (bytes.strip_prefix(&[format])).ok_or(Unreadable::Format(bytes.first().copied(), format))
+}
+
+fn malformed(error: impl ToString) -> Unreadable {
+    Unreadable::Malformed(error.to_string())
 }

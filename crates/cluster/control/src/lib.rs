@@ -54,7 +54,7 @@ pub use definitions::try_definition;
 pub use derived::DerivedRows;
 pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, Position};
 pub use eras::Eras;
-pub use format::{Format, STORED, Unreadable};
+pub use format::{Format, STORED, StoredFormat, Unreadable};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
 pub use kept::{Keep, KeptView, is_kept};
 pub use lag::{Lag, LagChange, ViewState, first_to_suspend};

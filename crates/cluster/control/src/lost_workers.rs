@@ -1,7 +1,4 @@
 //! Remembers the workers that have been lost and not made up for, so that any leader knows of them.
-//!
-//! Only the leader's judgement depends on this, and what an entry does to the rest of the state never
-//! does. So it is no matter that a snapshot by an earlier build lacks it.
 
 use serde::{Deserialize, Serialize};
 

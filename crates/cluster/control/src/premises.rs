@@ -43,7 +43,7 @@ pub enum Premise {
 impl Premise {
     /// The entry that runs `command`, which is a definition or a discard, under this premise.
     pub fn guard(self, id: u64, command: Command) -> Entry {
-        let entry = STORED.encode(&Entry::Command { id, command }).into();
+        let entry = STORED.encode(&Entry::Command { id, command });
         Entry::Conditional {
             premise: self,
             entry,

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{ControlState, Entry, STORED};
@@ -17,7 +18,7 @@ const PIECE_BYTES: usize = 2 << 20;
 pub struct SnapshotPiece {
     whole: Whole,
     at: u64,
-    bytes: Vec<u8>,
+    bytes: Bytes,
 }
 
 /// Tells one snapshot's pieces from another's.
@@ -31,11 +32,7 @@ struct Whole {
 /// The entries that save `state`. Each must be in the log before the next is appended.
 pub fn snapshot_entries(state: ControlState) -> Vec<Entry> {
     let offset = state.mark.offset;
-    let lost = state.lost_workers.clone();
-    let snapshot = match lost.any(state.clock_micros) {
-        true => Entry::SnapshotWithLosses(Box::new(state), lost),
-        false => Entry::Snapshot(Box::new(state)),
-    };
+    let snapshot = Entry::Snapshot(Box::new(state));
     let encoded = STORED.encode(&snapshot);
     if encoded.len() <= PIECE_BYTES {
         return vec![snapshot];
@@ -47,7 +44,7 @@ pub fn snapshot_entries(state: ControlState) -> Vec<Entry> {
     };
     let pieces = (0..).step_by(PIECE_BYTES).zip(encoded.chunks(PIECE_BYTES));
     Vec::from_iter(pieces.map(|(at, bytes)| {
-        let bytes = bytes.to_vec();
+        let bytes = encoded.slice_ref(bytes);
         Entry::SnapshotPiece(SnapshotPiece { whole, at, bytes })
     }))
 }
@@ -66,7 +63,7 @@ impl SnapshotFinder {
         };
         let joined = self.0.entry(whole).or_default();
         if joined.len() as u64 == at {
-            joined.extend(bytes);
+            joined.extend_from_slice(&bytes);
         }
         if (joined.len() as u64) < whole.length {
             return None;
@@ -79,10 +76,6 @@ impl SnapshotFinder {
 fn state_in(entry: Entry) -> Option<ControlState> {
     match entry {
         Entry::Snapshot(state) => Some(*state),
-        Entry::SnapshotWithLosses(mut state, lost) => {
-            state.lost_workers = lost;
-            Some(*state)
-        }
         _ => None,
     }
 }

@@ -111,8 +111,7 @@ pub struct ControlState {
     /// The latest time that any decision has given.
     pub clock_micros: i64,
     pub(crate) last_id: u64,
-    /// The workers that are missing. They are saved by [`Entry::SnapshotWithLosses`].
-    #[serde(skip)]
+    /// The workers that are missing.
     pub lost_workers: LostWorkers,
 }
 
@@ -223,7 +222,6 @@ impl ControlState {
             Entry::Claim { .. }
             | Entry::Decision(_)
             | Entry::Snapshot(_)
-            | Entry::SnapshotWithLosses(..)
             | Entry::SnapshotPiece(_) => return None,
         }
         self.chain = extend_checksum(self.chain, bytes);

@@ -1,4 +1,4 @@
-//! Conditional entries were added to format 25, whose logs must still be read as they always were.
+//! A conditional entry has no effect once its premise has ceased to hold.
 
 use skewproof_control::*;
 
@@ -23,43 +23,32 @@ fn suspend(state: &mut ControlState, view: ViewId) {
     apply(state, &STORED.encode(&Entry::Decision(decision)));
 }
 
-/// The id of `v` in [`old_log`].
+/// The id of `v` in [`with_suspended_view`].
 const V: ViewId = 2;
 
-/// The state after these bytes, as builds without conditional entries wrote them. `v` is suspended.
-fn old_log() -> ControlState {
-    let entries: [&[u8]; 3] = [
-        b"\x19\x02\x64\x02\x17CREATE STREAM s (k INT)\x00",
-        b"\x19\x02\x65\x02\x2dCREATE MATERIALIZED VIEW v AS SELECT k FROM s\x00",
-        // A claim, by the node `c` at the address `a`.
-        b"\x19\x00\x01c\x01\x00\x01a\x00",
-    ];
+fn with_suspended_view() -> ControlState {
     let mut state = ControlState::default();
-    for entry in entries {
-        apply(&mut state, entry);
-    }
+    define(&mut state, "CREATE STREAM s (k INT)");
+    define(&mut state, "CREATE MATERIALIZED VIEW v AS SELECT k FROM s");
+    let node = Node {
+        name: "c".into(),
+        incarnation: 1,
+        role: Role::Coordinator,
+        address: "a".into(),
+    };
+    apply(
+        &mut state,
+        &STORED.encode(&Entry::Claim { node, follows: 0 }),
+    );
     suspend(&mut state, V);
     assert!(!state.layout.views[&V].lifecycle.is_active());
     state
 }
 
 #[test]
-fn old_drops_and_discards_are_still_unconditional() {
-    let dropping: &[u8] = b"\x19\x02\x66\x02\x18DROP MATERIALIZED VIEW v\x00";
-    let discarding = b"\x19\x02\x66\x08\x02";
-    for entry in [dropping, discarding] {
-        let mut state = old_log();
-        define(&mut state, "ALTER MATERIALIZED VIEW v RESUME");
-        suspend(&mut state, V);
-        assert!(matches!(apply(&mut state, entry), Some(Ok(Some(_)))));
-        assert!(state.catalog.view("v").is_none());
-    }
-}
-
-#[test]
 fn a_discard_has_no_effect_once_its_view_has_been_resumed() {
     for is_resumed in [false, true] {
-        let mut state = old_log();
+        let mut state = with_suspended_view();
         let premise = state.stoppage(V).expect("it is suspended");
         let entry = STORED.encode(&premise.guard(200, Command::Discard(V)));
         define(&mut state, "CREATE STREAM unrelated (k INT)");
@@ -77,33 +66,8 @@ fn a_discard_has_no_effect_once_its_view_has_been_resumed() {
 }
 
 #[test]
-fn the_encoding_of_conditional_entries_is_pinned() {
-    let rebuildable = Premise::Rebuildable {
-        views: [7].into(),
-        origin: Some(9),
-    };
-    let stopped = Premise::Stopped {
-        view: 7,
-        cause: 6,
-        since: 9,
-    };
-    let encode = |premise: Premise| STORED.encode(&premise.guard(3, Command::Discard(7)));
-    assert_eq!(
-        encode(rebuildable),
-        b"\x19\x05\x00\x01\x07\x01\x09\x05\x19\x02\x03\x08\x07"[..]
-    );
-    assert_eq!(
-        encode(stopped),
-        b"\x19\x05\x01\x07\x06\x09\x05\x19\x02\x03\x08\x07"[..]
-    );
-    assert_eq!(
-        encode(Premise::Valid),
-        b"\x19\x05\x02\x05\x19\x02\x03\x08\x07"[..]
-    );
-}
-
-#[test]
 fn an_entry_of_an_unknown_kind_is_refused_with_a_reason() {
-    let refusal = STORED.decode::<Entry>(b"\x19\x7f").err().expect("an error");
+    let unknown = STORED.encode(&std::collections::BTreeMap::from([("Unknown", 1)]));
+    let refusal = STORED.decode::<Entry>(&unknown).err().expect("an error");
     assert!(refusal.to_string().contains("a later build"));
 }

@@ -71,7 +71,7 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 
 /// Logs a checkpoint of `view` in the leader's name.
 fn save(state: &mut ControlState, view: ViewId) {
-    let blob = (STORED.decode(&[STORED.0, 1, 2, 3, 4, 5])).expect("it is five numbers");
+    let blob = (STORED.decode(&STORED.encode(&(1, 2, 3, 4, 5)))).expect("it is five numbers");
     let grid = state.layout.views[&view].serving().expect("it is built");
     let saved = ViewCheckpoint {
         plan: grid.plan.clone(),

@@ -33,19 +33,16 @@
 use std::convert::Infallible;
 
 use anyhow::Context;
-use bytes::Bytes;
 use skewproof_control::{
-    ClusterId, Command, ControlState, Entry, Halt, Lacking, Loss, Mark, STORED, SnapshotFinder,
-    Unreadable, pause_after_check, timing,
+    ClusterId, Command, ControlState, Entry, Halt, Lacking, Loss, Mark, pause_after_check, timing,
 };
 use skewproof_hash::Seed;
-use skewproof_log::{LogError, Partition, Reader};
+use skewproof_log::LogError;
 use skewproof_net::{Note, WitnessReport, lock};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Control;
-use crate::input::next_entry;
 use crate::other_log::{self, Reminders};
+use crate::{Control, NoStart, Start};
 
 /// The task that reads the control log for a node. [`Control::new`] creates it.
 pub struct Follower {
@@ -200,10 +197,13 @@ impl Follower {
         }));
         let control = self.control.clone();
         lock(&control.new_views).start_again();
-        let (mut reader, backlog) = match self.open().await {
-            Ok(Some(opened)) => opened,
-            Ok(None) => return Ok(Interruption::NoSnapshot),
-            Err(error) => return Ok(Interruption::Log(error)),
+        let found = Start::find(&*control.log).await;
+        self.state = (found.as_ref()).map_or_else(|_| Default::default(), |it| it.state.clone());
+        let (mut reader, backlog) = match found {
+            Ok(start) => (start.reader, start.backlog),
+            Err(NoStart::NoSnapshot) => return Ok(Interruption::NoSnapshot),
+            Err(NoStart::Log(error)) => return Ok(Interruption::Log(error)),
+            Err(unreadable) => return Err(unreadable.into()),
         };
         for bytes in backlog {
             if let Some(interruption) = self.take(&bytes)? {
@@ -240,53 +240,9 @@ impl Follower {
         }
     }
 
-    /// Resets the state to the earliest one available, which is the empty state or a snapshot.
-    /// Returns a reader, and the entries between that state and the reader's position. Returns
-    /// `None` if the log is trimmed and holds no snapshot.
-    ///
-    /// Unless the log is empty, this reads at least one entry. A log in another build's format is
-    /// thus refused before this build appends to it, which would make it unreadable for both.
-    async fn open(&mut self) -> Result<Option<(Box<dyn Reader>, Vec<Bytes>)>, LogError> {
-        let log = self.control.log.clone();
-        let start = log.bounds(Partition::CONTROL).await?.start;
-        let mut reader = log.read(Partition::CONTROL, start).await?;
-        // A snapshot is saved before the log is trimmed, so it lies before any end seen afterwards.
-        let end = log.bounds(Partition::CONTROL).await?.end;
-        let (mut read, mut snapshots) = (Vec::new(), SnapshotFinder::default());
-        self.state = ControlState::default();
-        while self.state.mark.offset < start {
-            if start + read.len() as u64 >= end {
-                return Ok(None);
-            }
-            let entry = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
-            match STORED.decode(&entry.bytes).map(|it| snapshots.take(it)) {
-                Ok(Some(state))
-                    if state.mark.offset <= entry.offset
-                        && state.is_sound(&ControlState::default()) =>
-                {
-                    self.state = state;
-                }
-                Err(Unreadable::Format(..)) => {
-                    self.state.mark.offset = entry.offset;
-                    return Ok(Some((reader, vec![entry.bytes])));
-                }
-                _ => {}
-            }
-            read.push(entry.bytes);
-        }
-        if start == 0 && end > 0 {
-            let first = next_entry(&*log, Partition::CONTROL, &mut *reader, || end).await?;
-            read.push(first.bytes);
-        }
-        read.drain(..read.len().min((self.state.mark.offset - start) as usize));
-        Ok(Some((reader, read)))
-    }
-
     fn take(&mut self, bytes: &[u8]) -> anyhow::Result<Option<Interruption>> {
         let offset = self.state.mark.offset;
-        let entry = STORED
-            .decode(bytes)
-            .with_context(|| format!("control entry {offset}"))?;
+        let entry = Entry::decode(bytes).with_context(|| format!("control entry {offset}"))?;
         self.reminders.note(offset, &entry);
         let catalog = self.state.catalog.clone();
         let answer = self.state.apply(entry, bytes);

@@ -47,7 +47,7 @@ impl PartitionState {
 
 #[cfg(test)]
 mod tests {
-    use skewproof_control::STORED;
+    use skewproof_control::Format;
 
     use super::*;
 
@@ -55,7 +55,7 @@ mod tests {
     fn a_checkpoint_from_before_entries_had_pieces_is_read() {
         let position = Position::default().after(b"an entry");
         let old = (position, 7u32, Seen::default(), HighWaterMarks::default());
-        let state: PartitionState = STORED.decode(&STORED.encode(&old)).unwrap();
+        let state: PartitionState = Format(0).decode(&Format(0).encode(&old)).unwrap();
         assert!((state.position, state.last_entry) == (position, 7));
         assert!(state.unfinished == Unfinished::default());
     }

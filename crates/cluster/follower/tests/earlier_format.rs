@@ -43,8 +43,8 @@ async fn it_is_refused_before_anything_is_appended_whether_or_not_it_is_trimmed(
         let (_control, follower) = Control::new(log.clone(), endpoint());
         let outcome = tokio::time::timeout(Duration::from_secs(60), follower.run()).await;
         let error = format!("{:#}", outcome.expect("it gives up").unwrap_err());
-        let reason = format!("control entry {start}: it has format Some(7)");
-        assert!(error.contains(&reason), "{error}");
+        assert!(error.contains("in format 7."), "{error}");
+        assert!(error.contains("`skewproof upgrade`"), "{error}");
         let held = log.bounds(Partition::CONTROL).await.unwrap();
         assert_eq!(held, start..ENTRIES);
     }

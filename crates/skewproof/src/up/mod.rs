@@ -25,7 +25,7 @@ use skewproof_load::{Access, Endpoints};
 
 use self::layout::LocalCluster;
 use self::ports::Ports;
-use self::saved::Saved;
+pub use self::saved::Saved;
 use self::supervisor::Supervisor;
 use crate::checkpoints::Checkpoints;
 use crate::credentials::{AllowedHosts, Security};
@@ -143,7 +143,7 @@ pub async fn with_cluster(
     let _lock = process::lock(&dir.join("up.lock"))?;
     supervisor::stop_all(&dir)?;
 
-    let mut saved = Saved::load(&dir, args)?;
+    let mut saved = Saved::load(&dir, args.kafka.is_some(), &args.kafka_prefix)?;
     let checkpoints = args.checkpoints.or_in(&dir.join("checkpoints"))?;
     // A mistake in its settings is shown here, and not only in the nodes' output.
     checkpoints.location().check()?;

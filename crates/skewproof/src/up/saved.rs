@@ -7,8 +7,6 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
-use super::Args;
-
 const NAME: &str = "up.json";
 
 #[derive(Serialize, Deserialize)]
@@ -20,17 +18,18 @@ pub struct Saved {
 }
 
 impl Saved {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(NAME).exists()
+    }
+
     /// Refuses to move to another log, where the cluster would seem to have lost everything.
-    pub fn load(dir: &Path, args: &Args) -> Result<Self> {
+    pub fn load(dir: &Path, on_kafka: bool, prefix: &Option<String>) -> Result<Self> {
         let path = dir.join(NAME);
         let reading = || format!("reading {}", path.display());
         let saved: Self = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 let made_up = || format!("skewproof-{:012x}", rand::random::<u64>() >> 16);
-                let kafka_prefix = args
-                    .kafka
-                    .as_ref()
-                    .map(|_| args.kafka_prefix.clone().unwrap_or_else(made_up));
+                let kafka_prefix = on_kafka.then(|| prefix.clone().unwrap_or_else(made_up));
                 return Ok(Self {
                     kafka_prefix,
                     first_port: None,
@@ -39,11 +38,11 @@ impl Saved {
             bytes => serde_json::from_slice(&bytes.with_context(reading)?).with_context(reading)?,
         };
         let dir = dir.display();
-        match (&saved.kafka_prefix, &args.kafka, &args.kafka_prefix) {
-            (None, Some(_), _) => {
+        match (&saved.kafka_prefix, on_kafka, prefix) {
+            (None, true, _) => {
                 bail!("{dir} holds a cluster on the embedded log: leave out --kafka")
             }
-            (Some(_), None, _) => bail!("{dir} holds a cluster on Kafka: give --kafka"),
+            (Some(_), false, _) => bail!("{dir} holds a cluster on Kafka: give --kafka"),
             (Some(old), _, Some(new)) if old != new => {
                 bail!("{dir} holds a cluster whose Kafka prefix is {old}")
             }

@@ -30,7 +30,7 @@ use skewproof_security::NodeTls;
 
 pub use brokers::Brokers;
 pub use damage::Damage;
-pub use embedded::serve;
+pub use embedded::{open_files, serve};
 pub use error::LogError;
 #[cfg(feature = "kafka")]
 pub use kafka::offsets_held;

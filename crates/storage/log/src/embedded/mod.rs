@@ -2,11 +2,12 @@
 //!
 //! From the disk up: [`format`] lays out the bytes, [`segment`] is one file, [`writer`] appends to
 //! a partition's last file, [`ledger`] lists what is durable, and [`store`] is the directory.
-//! [`server`] speaks [`wire`] to [`client`] and [`reader`].
+//! [`server`] speaks [`wire`] to [`client`] and [`reader`]. A tool opens the files itself, with [`local`].
 
 mod client;
 mod format;
 mod ledger;
+mod local;
 mod reader;
 mod segment;
 mod server;
@@ -15,4 +16,5 @@ mod wire;
 mod writer;
 
 pub(crate) use client::Client;
+pub use local::open_files;
 pub use server::serve;

@@ -1,0 +1,66 @@
+//! Turns the state that the exporter has printed into today's [`ControlState`].
+//!
+//! The export names its fields, so one that has been added since just takes its default. Anything
+//! that has been renamed, removed or reinterpreted needs a step. A field that today's types would
+//! ignore is an error, so nothing is dropped by oversight.
+
+use anyhow::{Context, Result, ensure};
+use rmpv::Value;
+use skewproof_control::ControlState;
+
+/// As deep as any stored value may be.
+const MAX_DEPTH: usize = u16::MAX as usize;
+
+/// What has changed since format 25, in order. Each step edits the state with [`crate::tree`].
+const STEPS: &[fn(&mut Value) -> Result<()>] = &[];
+
+/// The state that an export of format 25 stands for.
+pub fn from_format_25(mut export: &[u8]) -> Result<ControlState> {
+    let mut tree = rmpv::decode::read_value_with_max_depth(&mut export, MAX_DEPTH)?;
+    STEPS.iter().try_for_each(|step| step(&mut tree))?;
+    let state = decode(&tree).context("this build cannot convert the cluster's state")?;
+    ensure!(
+        state.is_sound(&ControlState::default()),
+        "the converted state is inconsistent, so no node would start from it"
+    );
+    Ok(state)
+}
+
+fn decode(tree: &Value) -> Result<ControlState> {
+    let (mut bytes, mut ignored) = (Vec::new(), None);
+    rmpv::encode::write_value(&mut bytes, tree)?;
+    let mut decoder = rmp_serde::Deserializer::from_read_ref(&bytes);
+    decoder.set_max_depth(MAX_DEPTH);
+    let mut note = |path: serde_ignored::Path| ignored = Some(path.to_string());
+    let decoder = serde_ignored::Deserializer::new(&mut decoder, &mut note);
+    let state = serde_path_to_error::deserialize(decoder)?;
+    match ignored {
+        None => Ok(state),
+        Some(path) => anyhow::bail!("no step of the migration deals with the field {path}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_control::STORED;
+
+    use super::*;
+    use crate::tree;
+
+    #[test]
+    fn a_field_that_would_be_dropped_or_is_missing_is_named() {
+        let encoded = STORED.encode(&ControlState::default());
+        let mut state = rmpv::decode::read_value(&mut &encoded[1..]).unwrap();
+        assert!(decode(&state).is_ok());
+        let error = |state: &Value| decode(state).err().unwrap().to_string();
+
+        tree::visit(&mut state, "layout", &mut |it| {
+            tree::set(it, "old", 1.into())
+        });
+        assert!(error(&state).ends_with("layout.old"));
+        tree::visit(&mut state, "layout", &mut |it| {
+            drop(tree::take(it, "epoch"))
+        });
+        assert_eq!(error(&state), "layout: missing field `epoch`");
+    }
+}

@@ -1,0 +1,71 @@
+//! The flags by which a tool finds what a stopped cluster has stored: those of `up`, or of `node`.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
+
+use crate::checkpoints::Checkpoints;
+use crate::credentials::Security;
+use crate::process;
+use crate::up::Saved;
+
+const STOP_IT: &str = "stop the cluster first";
+
+#[derive(clap::Args)]
+pub struct StoppedCluster {
+    /// The --dir of a cluster that `up` runs.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// For a deployment on the embedded log, the --log-dir of the node that keeps it.
+    #[arg(long, env = "SKEWPROOF_LOG_DIR")]
+    log_dir: Option<PathBuf>,
+    /// Kafka's brokers, if they hold the log.
+    #[arg(long, env = "SKEWPROOF_KAFKA", value_name = "HOST:PORT,...")]
+    kafka: Option<String>,
+    /// Starts the names of the Kafka topics [default: what --dir records, or else skewproof].
+    #[arg(long, env = "SKEWPROOF_KAFKA_PREFIX")]
+    kafka_prefix: Option<String>,
+    #[command(flatten)]
+    checkpoints: Checkpoints,
+    #[command(flatten)]
+    security: Security,
+}
+
+impl StoppedCluster {
+    /// Keeps `up` from starting until the result is dropped.
+    pub fn lock(&self) -> Result<Option<File>> {
+        let Some(dir) = &self.dir else {
+            return Ok(None);
+        };
+        ensure!(Saved::exists(dir), "{} holds no cluster", dir.display());
+        Ok(Some(process::lock(&dir.join("up.lock")).context(STOP_IT)?))
+    }
+
+    /// Opens the log, which must exist.
+    pub async fn open_log(&self) -> Result<Arc<dyn Log>> {
+        // A log that exists keeps the count that it has.
+        let partitions = Partitions { input: 1 };
+        let prefix = match &self.dir {
+            Some(dir) => Saved::load(dir, self.kafka.is_some(), &self.kafka_prefix)?.kafka_prefix,
+            None => self.kafka_prefix.clone(),
+        };
+        if let Some(addresses) = self.kafka.clone() {
+            let location = Location::Kafka {
+                brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
+                prefix: prefix.unwrap_or("skewproof".into()),
+            };
+            return Ok(skewproof_log::open(&location, partitions, false).await?);
+        }
+        let dir = (self.dir.as_ref().map(|dir| dir.join("log")))
+            .or(self.log_dir.clone())
+            .context("give the cluster's --dir, --log-dir or --kafka")?;
+        ensure!(dir.join("label").exists(), "{} holds no log", dir.display());
+        match skewproof_log::open_files(&dir, partitions) {
+            Err(error @ LogError::Unavailable(_)) => Err(error).context(STOP_IT),
+            opened => Ok(opened?),
+        }
+    }
+}

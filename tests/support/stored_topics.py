@@ -1,0 +1,31 @@
+"""The part of the stored workload that reads Kafka topics: a stream with rejected messages, and a table."""
+
+import json
+
+from support.harness import Cluster, Kafka
+from support.topics import COUNTS, Topic, once_each
+
+KEYS = 5
+
+
+def define(cluster: Cluster, kafka: Kafka) -> None:
+    Topic(kafka, 2, name="numbers", settings={"retention.ms": "-1"}).read_into(cluster)
+    Topic(kafka, 1, name="changes", settings={"retention.ms": "-1"})
+    cluster.sql("CREATE TABLE followed (id INT PRIMARY KEY, round INT) WITH (kafka_topic = 'changes')")
+
+
+def send(kafka: Kafka, rounds: range) -> None:
+    """Each round puts every key of the table, and then deletes one."""
+    numbers, changes = Topic(kafka, 2, name="numbers"), Topic(kafka, 1, name="changes")
+    for number in rounds:
+        numbers.write([*range(10 * number, 10 * number + 10), "not JSON"], partition=number % 2)
+        for key in range(KEYS):
+            event = json.dumps({"op": "u", "before": None, "after": {"id": key, "round": number}})
+            changes.write([event, *([None] if key == number % KEYS else [])], key=lambda _: json.dumps({"id": key}))
+
+
+def check(cluster: Cluster, rounds: int) -> None:
+    cluster.await_rows(COUNTS, once_each(range(10 * rounds)))
+    cluster.await_rows("SELECT count(*) FROM s_rejected", [(rounds,)])
+    last = rounds - 1
+    cluster.await_rows("SELECT * FROM followed ORDER BY id", [(key, last) for key in range(KEYS) if key != last % KEYS])

@@ -1,0 +1,42 @@
+"""What each release stored opens whole. The fixtures were written by the releases themselves, with write_fixtures.py."""
+
+import psycopg
+import pytest
+
+from support import stored_topics, stored_work
+from support.fixtures import FIXTURES, unpacked
+
+NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.iterdir())
+NEW_VIEW = "SELECT note, count(*) AS n, max(owner) AS owner FROM notes LEFT JOIN jobs USING (job) GROUP BY note"
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_it_opens_whole_and_carries_on(name, tmp_path):
+    with unpacked(name, tmp_path) as stored:
+        facts, kafka = stored.facts, stored.kafka
+        assert "Upgraded" in stored.upgrade()
+        with stored.cluster as cluster:
+            assert stored_work.version(cluster) >= facts.version
+            stored_work.check(cluster, facts.rounds)
+            stored_work.check_pings(cluster, facts.pings)
+            stored_work.await_sharing(cluster)
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+                cluster.sql("SELECT * FROM suspended")
+            assert not facts.is_trimmed or stored_work.is_trimmed(cluster)
+
+            # Every old request is retried, and then new ones follow.
+            rounds, before = facts.rounds + 2, stored_work.version(cluster)
+            stored_work.send(cluster, range(rounds))
+            stored_work.resume(cluster)
+            cluster.sql(f"CREATE MATERIALIZED VIEW added AS {NEW_VIEW}")
+            more = {"suspended": stored_work.SUSPENDED, "added": NEW_VIEW}
+            stored_work.check(cluster, rounds, more)
+            if kafka:
+                stored_topics.check(cluster, facts.rounds)
+                stored_topics.send(kafka, range(facts.rounds, rounds))
+                stored_topics.check(cluster, rounds)
+
+            stored_work.await_checkpoint(cluster, after=before)
+            cluster.crash()
+            assert "needs no upgrade" in stored.upgrade()
+            stored_work.check(cluster.start(), rounds, more)

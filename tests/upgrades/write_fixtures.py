@@ -1,0 +1,83 @@
+"""Has a release store the fixtures of its format. Run it once for each release that has a new format:
+
+    cd tests && SKEWPROOF_BIN=RELEASED_BINARY python -m upgrades.write_fixtures FORMAT [KIND...]
+
+| kind | log | store | what is special |
+|---|---|---|---|
+| short | embedded | a folder | Nothing is trimmed, and the control log has no snapshot. It was stopped. |
+| long | embedded | S3 | The input and the control log are trimmed. It was killed just after it had taken input. |
+| kafka | Kafka | a folder | As for `long`, and it reads topics. |
+"""
+
+import sys
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from support import stored_topics, stored_work
+from support.checkpoints import S3
+from support.fixtures import FIXTURES, FLAGS, Facts, pack
+from support.harness import Cluster, Kafka, eventually
+
+KINDS = ["short", "long", "kafka"]
+# Enough for three snapshots, after which the embedded log deletes its first file.
+READS_TO_TRIM = 6500
+
+
+def lengthen_control_log(cluster: Cluster) -> None:
+    """Each read logs a marker."""
+    with cluster.connect() as connection:
+        for _ in range(READS_TO_TRIM):
+            connection.execute("SELECT current_version()")
+
+
+def fill(cluster: Cluster, kafka: Kafka | None, is_long: bool) -> Facts:
+    def send(rounds: range) -> None:
+        if kafka:
+            stored_topics.send(kafka, rounds)
+        stored_work.send(cluster, rounds)
+
+    stored_work.define(cluster)
+    if kafka:
+        stored_topics.define(cluster, kafka)
+    pings = stored_work.ping(cluster)
+    send(range(2))
+    stored_work.check(cluster, 2)
+    stored_work.suspend(cluster)
+    stored_work.await_sharing(cluster)
+    send(range(2, 4))
+    if is_long:
+        lengthen_control_log(cluster)
+        eventually(lambda: stored_work.is_trimmed(cluster))
+    stored_work.check(cluster, 4)
+    if kafka:
+        stored_topics.check(cluster, 4)
+    version = stored_work.version(cluster)
+    send(range(4, 5))
+    if is_long:
+        cluster.crash()
+    return Facts(rounds=5, version=version, is_trimmed=is_long, pings=pings)
+
+
+def write(kind: str, directory: Path) -> Facts:
+    with ExitStack() as running:
+        flags, kafka = list(FLAGS), None
+        if kind == "short":
+            flags = ["--checkpoint-interval-ms", 3_600_000]
+        elif kind == "long":
+            s3 = S3(directory)
+            s3.start()
+            running.callback(s3.stop)
+            flags += s3.flags
+        else:
+            kafka = running.enter_context(Kafka(directory / "kafka"))
+            running.callback(kafka.script, "stop")
+            flags += ["--checkpoints", directory / "cluster/checkpoints", "--checkpoints-durable"]
+        cluster = running.enter_context(Cluster(directory / "cluster", *flags, workers=3, kafka=kafka))
+        return fill(cluster, kafka, is_long=kind != "short")
+
+
+if __name__ == "__main__":
+    for kind in sys.argv[2:] or KINDS:
+        with tempfile.TemporaryDirectory() as folder:
+            pack(Path(folder), write(kind, Path(folder)), FIXTURES / f"{int(sys.argv[1])}-{kind}.tar.xz")
