@@ -7,7 +7,7 @@ PostgreSQL, and our own read of the same text, gave the highest. So it was with 
 
 **The fix.** Such a view [is refused](../crates/language/sql/src/lower/inner_order.rs) with `0A000`, and the message asks for an `ORDER BY` of its own. Only the gateway checks this, before
 the definition is logged, so old logs replay as they did. A tester of the fix found that it missed an order that comes through a join or a `UNION ALL`, which it now sees.
-It also refused to replace the source of an older view of this kind, which [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs) now tries.
+It also refused to replace the source of an older view of this kind, which `old_definitions.rs` now tries.
 
 **The test.** [`test_inner_orders.py`](../tests/sql/test_inner_orders.py). The random views of [`test_ranking.py`](../tests/sql/test_ranking.py) included such forms, which it compared with a query that spells out how we break ties.
 A view that is refused there now spells that out too, with the same draws and the same expected rows.

@@ -12,11 +12,11 @@
 The first form of this fix gave that `nullif` PostgreSQL's meaning in new views only. Another tester saw that nodes compile a view again to check it, some under the old rules and some under the new.
 Such a view, or an old one that is now refused, would have had them discard the cluster's decisions. So the new rules now only refuse, and that check always uses the old ones.
 
-**The tests.** In [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py), and for old views in [`old_definitions.rs`](../crates/cluster/control/tests/old_definitions.rs).
+**The tests.** In [`test_windows_kept_reads_and_modes.py`](../tests/sql/test_windows_kept_reads_and_modes.py), and for old views in `old_definitions.rs`.
 
 **The cost.** The refused forms need a cast. A materialized view that an earlier build defined with one of these keeps its old meaning, but a view above it cannot be replaced.
 
-**Plain views.** A tester of upgrades found that a plain view with one of these forms could no longer be read, since its text is bound at each use. A read is never logged, so it [now gives](../crates/language/sql/src/logged.rs)
+**Plain views.** A tester of upgrades found that a plain view with one of these forms could no longer be read, since its text is bound at each use. A read is never logged, so it now gives
 PostgreSQL's answer for the first three forms, and only definitions refuse them. Such a view's answers therefore change to the right ones, and its `nullif(c, x)` is a text although the catalog still lists a `CHAR`.
 [`test_declared_strings.py`](../tests/sql/test_declared_strings.py) compares those reads with PostgreSQL. [Parameters](bug-string-parameters.md) have their own page.
 

@@ -20,6 +20,6 @@ It was taken out, for two reasons.
 - **It gave a new wrong answer.** At equal versions the greater record wins, and words are compared directly. So -0 beat 5. A comparison that knows of the word could mend this, but not the format.
 
 Two other ways were studied, and not built. Boxing -0, as texts are, does not last, because the decoder turns a stored value back into a word, and doubles are assumed never to be boxed.
-Keeping the sign in one more aggregate changes the width of a table's rows, so existing checkpoints would not load. It could serve new tables only, and a definition [must always compile to the same view](../crates/language/sql/src/logged.rs).
+Keeping the sign in one more aggregate changes the width of a table's rows, so existing checkpoints would not load. It could serve new tables only, and a definition must always compile to the same view.
 
 So we know of no fix that leaves the stored formats as they are. Keep such a value as `TEXT` if its sign matters.

@@ -1,18 +1,28 @@
-# Four small differences from PostgreSQL
+# Five small differences from PostgreSQL
 
-A tester who compared answers with PostgreSQL's found these. All are open. Their tests are in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).
+Testers who compared answers with PostgreSQL's found these. Their tests are in [`test_small_differences.py`](../tests/sql/test_small_differences.py).
 
-| Case | Here | PostgreSQL 15 | Cause |
+| Case | Before | PostgreSQL 15, and now | The fix |
 |---|---|---|---|
-| `'2024-03-31T-00:30'::timestamptz` | 00:30 UTC | 23:30 UTC on the day before | [The reader of times](../crates/language/expr/src/input/time.rs) takes this malformed text for midnight with an offset. |
-| A vertical tab beside an item of an array literal | It is part of the item. | It is a space. | [The reader of arrays](../crates/language/expr/src/input/mod.rs) uses Rust's ASCII spaces, which leave it out. |
-| The `USING` column of an `INT` and a `DECIMAL(5, 2)` | `0.00` | `0` | The column has the common type, which has a fixed scale. |
-| `_row` in an `UPDATE` or a `DELETE` of a table without a key | It is the hidden key. | `42703` | [The query that finds the rows](../crates/language/sql/src/write/change.rs) shows that key to the whole statement. |
+| `'2024-03-31T-00:30'::timestamptz` | 00:30 UTC | 23:30 UTC on the day before | PostgreSQL takes `T-00:30` for a POSIX zone named T, whose sign is reversed. [The reader](../crates/language/expr/src/input/time.rs) now does too, and like it refuses `T+00:30` and `T-0030`. |
+| A vertical tab beside an item of an array literal | part of the item | a space | [Our own list of spaces](../crates/language/expr/src/input/mod.rs), since Rust's leaves that one out. |
+| The `USING` column of an `INT` and a `DECIMAL(5, 2)` | `0.00` | `0` | See below. |
+| `_row` in an `UPDATE` or a `DELETE` of a table without a key | the hidden key | `42703` | [The binder](../crates/language/sql/src/bind/query/from.rs) gives that column a name that no client can write. |
+| `'7'::"char"::int4` | 7 | 55 | [The binder](../crates/language/sql/src/bind/query/expressions.rs) recognises the two casts. A `"char"` is held as a text, so where such a digit may have been passed on, a cast to integer is refused. |
 
-## What was tried
+## Why they had been left
 
-Each was reproduced and traced. No fix was built.
+The third changes what a view compiles to, which was forbidden while definitions were logged as text.
 
-The first two are one line each, but views use the same readers to cast their records. After an upgrade, a view of a table would take a row away under another value than it had added it with, and stay wrong.
-So the old readers would have to stay for old views. The third would change what a logged view compiles to, which [must not happen](../crates/language/sql/src/logged.rs).
-The fourth needs a column that `*` gives but no name finds, which the binder does not have. It harms no row that the statement does not ask for.
+The first two change how a view casts its records. We feared that after an upgrade a view of a table would take a row away under another value than it had added it with.
+That was a wrong guess. Such a view's rows are in no checkpoint, so it reads the whole table again at every start. A recent range takes away stored rows, and casts nothing again.
+So the old readers did not have to stay. A view of a stream keeps the values that it had already computed.
+
+## `USING`
+
+We first blamed the common type, which was wrong too. PostgreSQL shows the left column unless only the right needs no cast, and it counts the dropping of a declared precision as a cast.
+We had that rule, but took `DECIMAL(5, 2)` to need none.
+
+Comparing exact types would mend this case and break another: `k + 0` has a fixed scale here, and no declared one there.
+So [a column is traced](../crates/language/sql/src/bind/using.rs) to a table, a stream or a cast. A constant and a union's column count as computed, as they did before.
+A view that is rewritten for an outer join or a subquery always shows the left. Those can differ from PostgreSQL in trailing zeros, and never in value.

@@ -35,8 +35,7 @@ pub enum Premise {
         /// That one's [`emptied_at`](crate::Deployment::emptied_at), which changes when it is resumed.
         since: u64,
     },
-    /// A definition passes all the checks that its gateway made. It is applied under that gateway's
-    /// rules, whereas any other entry is applied [as the oldest were](skewproof_sql::as_logged).
+    /// A definition passes all the checks that its gateway made.
     Valid,
 }
 

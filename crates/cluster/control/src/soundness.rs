@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skewproof_join::join_graph;
-use skewproof_sql::{Define, Rebind};
 
 use crate::{Checkpoint, ControlState, Cut, Deployment, Grid, HistorySource, Layout};
 
@@ -30,7 +29,7 @@ impl ControlState {
                 [trim_point.partitions.len(), trim_point.positions.len()] == [partitions; 2]
             })
             && self.mark.offset.max(self.last_id) < COUNTER_LIMIT
-            && (Arc::ptr_eq(&self.catalog, &known.catalog) || self.catalog.is_genuine())
+            && (Arc::ptr_eq(&self.catalog, &known.catalog) || self.catalog.is_sound(&known.catalog))
             && (Arc::ptr_eq(&self.sharing, &known.sharing) || self.sharing.is_sound(&self.layout))
             && (Arc::ptr_eq(&self.layout, &known.layout) || self.layout.is_sound(&known.layout))
     }
@@ -62,7 +61,7 @@ impl Layout {
         let is_sound = |(id, deployment): (&u64, &Deployment)| {
             let view = &deployment.view;
             view.id == *id
-                && (known.views.get(id)).map_or_else(|| view.is_genuine(), |old| old.view == *view)
+                && (known.views.get(id)).map_or_else(|| view.is_sound(), |old| old.view == *view)
                 && deployment.has_sound_grids()
         };
         let mut owners = BTreeMap::new();

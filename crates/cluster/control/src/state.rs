@@ -183,16 +183,6 @@ impl ControlState {
     /// Applies the log's next entry, whose encoding is `bytes`. For a command, returns its id and
     /// its answer.
     pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
-        match &entry {
-            Entry::Conditional {
-                premise: Premise::Valid,
-                ..
-            } => self.apply_entry(entry, bytes),
-            _ => skewproof_sql::as_logged(|| self.apply_entry(entry, bytes)),
-        }
-    }
-
-    fn apply_entry(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
         let offset = self.mark.offset;
         self.mark = self.mark.after(bytes);
         if offset == 0 {
@@ -351,9 +341,7 @@ impl ControlState {
                 self.resume(provider.view.id);
             }
             // It may have been suspended while it was leaving a shared view, which still answers for it.
-            if !skewproof_sql::is_logged() {
-                self.resume(view);
-            }
+            self.resume(view);
         }
         self.review_policies(&before);
         Ok(defined)

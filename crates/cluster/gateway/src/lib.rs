@@ -338,7 +338,7 @@ impl Client {
         let answer = loop {
             // Trying it here first keeps mistakes out of the log.
             let state = self.fresh_state().await?;
-            let trial = || skewproof_sql::as_proposed(|| try_definition(&state.catalog, sql));
+            let trial = || try_definition(&state.catalog, sql);
             let (catalog, tried) = skewproof_query::within_effort(trial)?;
             if let Some(author) = &author {
                 (state.owners).check(author, (&state.catalog, &catalog), &tried)?;

@@ -109,7 +109,7 @@ impl Numeric {
     /// Reads `[sign] digits [. digits] [e exponent]`.
     pub fn parse(text: &str) -> Result<Self, SqlError> {
         let invalid = || SqlError::invalid_text("numeric", text);
-        let trimmed = text.trim_ascii();
+        let trimmed = text.trim_matches(crate::input::is_space);
         let (mantissa, exponent) = trimmed.split_once(['e', 'E']).unwrap_or((trimmed, "0"));
         let unsigned = mantissa.strip_prefix(['+', '-']).unwrap_or(mantissa);
         if ["nan", "inf", "infinity"]

@@ -15,6 +15,7 @@ mod range;
 mod ranking;
 mod selection;
 mod shared;
+mod soundness;
 mod stream;
 mod table;
 mod topic;

@@ -3,13 +3,12 @@
 use sqlparser::ast;
 
 use crate::bind::{bind_query, infer_parameters};
-use crate::logged::as_read;
 use crate::plan::{Environment, Query};
 use crate::{Catalog, Selection, SqlError, Type, contain};
 
 /// Binds and optimises `query`.
 pub fn plan_read(environment: &dyn Environment, query: &ast::Query) -> Result<Query, SqlError> {
-    contain(|| Ok(as_read(|| bind_query(environment, query))?.optimised()))
+    contain(|| Ok(bind_query(environment, query)?.optimised()))
 }
 
 /// Compiles `query`. It is `0A000` if that is not a plain read of one view.
@@ -20,5 +19,5 @@ pub fn plan_selection(catalog: &Catalog, query: &ast::Query) -> Result<Selection
 
 /// The types that their places give to the parameters of `query`, by position from 0.
 pub fn parameter_types(environment: &dyn Environment, query: &ast::Query) -> Vec<(usize, Type)> {
-    contain(|| Ok(as_read(|| infer_parameters(environment, query)))).unwrap_or_default()
+    contain(|| Ok(infer_parameters(environment, query))).unwrap_or_default()
 }

@@ -7,7 +7,6 @@
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use crate::bind::Binder;
-use crate::logged::is_logged;
 use crate::lower::parse;
 use crate::{SqlError, Type, Value, syntax};
 
@@ -23,7 +22,7 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
             alias,
             with_ordinality: false,
             ..
-        } if syntax::is_plain_table(factor) || is_logged() => (name, &args.args, alias),
+        } if syntax::is_plain_table(factor) => (name, &args.args, alias),
         TableFactor::TableFunction {
             expr: ast::Expr::Function(call),
             alias,

@@ -18,7 +18,7 @@ impl Value {
     /// The value of type `ty` that `text` stands for.
     pub fn parse(text: &str, ty: Type) -> Result<Self, SqlError> {
         let invalid = || SqlError::invalid_text(ty, text);
-        let trimmed = text.trim_ascii();
+        let trimmed = text.trim_matches(is_space);
         match ty {
             Type::Text => Ok(text.into()),
             Type::Char(length) => texts::padded(text, length),
@@ -63,6 +63,11 @@ impl Value {
     }
 }
 
+/// Whether PostgreSQL takes it for a space. Rust's ASCII spaces lack the vertical tab.
+pub(crate) fn is_space(c: char) -> bool {
+    c.is_ascii_whitespace() || c == '\x0b'
+}
+
 fn is_hexadecimal(text: &str) -> bool {
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
     matches!(unsigned.as_bytes(), [b'0', b'x' | b'X', digit, ..] if digit.is_ascii_hexdigit())
@@ -84,18 +89,20 @@ fn array(text: &str, element: Element) -> Result<Value, SqlError> {
     let inside = text
         .strip_prefix('{')
         .and_then(|rest| rest.strip_suffix('}'));
-    if text.starts_with('[') || inside.is_some_and(|rest| rest.trim_ascii().starts_with('{')) {
+    if text.starts_with('[')
+        || inside.is_some_and(|rest| rest.trim_matches(is_space).starts_with('{'))
+    {
         return Err(SqlError::unsupported(
             "an array with bounds or with several dimensions",
         ));
     }
-    let mut rest = inside.ok_or_else(malformed)?.trim_ascii_start();
+    let mut rest = inside.ok_or_else(malformed)?.trim_start_matches(is_space);
     let mut items = Vec::new();
     while !rest.is_empty() {
         if !items.is_empty() {
             rest = rest.strip_prefix(',').ok_or_else(malformed)?;
         }
-        rest = rest.trim_ascii_start();
+        rest = rest.trim_start_matches(is_space);
         if rest.chars().find(|c| matches!(c, '"' | ',' | '\\')) == Some('\\') {
             return Err(SqlError::unsupported(
                 "a backslash outside quotes in an array",
@@ -103,7 +110,7 @@ fn array(text: &str, element: Element) -> Result<Value, SqlError> {
         }
         let (item, after) = array_item(rest).ok_or_else(malformed)?;
         items.push(item.map_or(Ok(Value::Null), |item| Value::parse(&item, element.ty()))?);
-        rest = after.trim_ascii_start();
+        rest = after.trim_start_matches(is_space);
     }
     Ok(Value::Array(items.into()))
 }
@@ -112,7 +119,7 @@ fn array(text: &str, element: Element) -> Result<Value, SqlError> {
 fn array_item(text: &str) -> Option<(Option<String>, &str)> {
     let Some(quoted) = text.strip_prefix('"') else {
         let (item, rest) = text.split_at(text.find(',').unwrap_or(text.len()));
-        let item = item.trim_ascii_end();
+        let item = item.trim_end_matches(is_space);
         let is_plain = !item.is_empty() && !item.contains(['{', '}', '"', '\\']);
         let item = (!item.eq_ignore_ascii_case("null")).then(|| item.to_owned());
         return is_plain.then_some((item, rest));

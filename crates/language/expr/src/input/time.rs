@@ -39,12 +39,19 @@ pub fn parse(text: &str, ty: Type) -> Result<Value, SqlError> {
         _ if zone.is_empty() => local,
         Some(digits) => {
             let offset = offset(digits).ok_or_else(|| invalid(text, ty))?;
-            local
-                + if zone.starts_with('-') {
-                    offset
-                } else {
-                    -offset
+            match (zone.starts_with('-'), text.split_once(['T', 't'])) {
+                // Without a time, PostgreSQL reads `T-05:30` as a POSIX zone named T, which is east.
+                (true, Some((_, rest)))
+                    if rest.starts_with('-') && (digits.len() <= 2 || digits.contains(':')) =>
+                {
+                    local - offset
                 }
+                (_, Some((_, rest))) if rest.trim_ascii_start().starts_with(zone) => {
+                    return Err(invalid(text, ty));
+                }
+                (true, _) => local + offset,
+                (false, _) => local - offset,
+            }
         }
         None => match Zone::named(zone).map_err(|_| invalid(text, ty))? {
             zone if ty == Type::TimestampTz => zone.to_utc(local)?,

@@ -133,15 +133,6 @@ impl Catalog {
         direct.chain(self.plain_dependencies())
     }
 
-    /// Whether every stream and view that `view` reads is here, as it was when `view` was compiled.
-    pub fn has_sources_of(&self, view: &View) -> bool {
-        view.streams().all(|stream| match stream.view() {
-            Some(_) => (self.view(&stream.name))
-                .is_some_and(|source| source.id < view.id && source.as_stream() == **stream),
-            None => self.stream(&stream.name) == Some(stream),
-        })
-    }
-
     /// A catalog of `streams`, whose next definition gets `id`.
     pub fn before<'a>(id: u64, streams: impl IntoIterator<Item = &'a Arc<Stream>>) -> Self {
         let named = |stream: &Arc<Stream>| (stream.name.clone(), stream.clone());
@@ -150,10 +141,5 @@ impl Catalog {
             last_id: id.saturating_sub(1),
             ..Self::default()
         }
-    }
-
-    /// How many streams and views have names.
-    pub fn relations(&self) -> usize {
-        self.streams.len() + self.views.len() + self.broken.len() + self.plain.len()
     }
 }

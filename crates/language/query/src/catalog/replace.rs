@@ -32,6 +32,17 @@ impl Catalog {
         (self.replacements.iter()).flat_map(|it| it.views.iter().map(|(_, view)| view))
     }
 
+    /// This catalog with the views of `replacement` under their names. `None` unless they replace
+    /// current views, and leave every materialized view with its sources.
+    pub fn after_replacement(&self, replacement: &Replacement) -> Option<Self> {
+        let mut after = self.clone();
+        for (old, view) in &replacement.views {
+            let replaced = after.views.insert(view.name.clone(), view.clone());
+            replaced.filter(|it| it.id == *old)?;
+        }
+        Some(after).filter(|after| after.views().all(|it| after.has_sources_of(it)))
+    }
+
     /// The view that has taken the place of `view`, if one has.
     pub fn successor(&self, view: &View) -> Option<&Arc<View>> {
         let was_replaced = self.former_ids.get(&view.name)?.contains(&view.id);

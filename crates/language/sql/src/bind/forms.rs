@@ -293,7 +293,7 @@ impl Binder<'_> {
         // PostgreSQL takes the type from ELSE first, which would give a CHAR without a length.
         let ends_in_char = matches!(results.last().and_then(Term::ty), Some(Type::Char(_)));
         let has_text = results.iter().any(|it| it.ty() == Some(Type::Text));
-        if ends_in_char && has_text && !crate::is_logged() {
+        if ends_in_char && has_text {
             return Err(SqlError::unsupported(
                 "a CASE of a text with a CHAR after ELSE",
             ));

@@ -143,7 +143,7 @@ fn null_if(args: Vec<Term>) -> Built {
         (value.ty(), other.ty()),
         (Some(Type::Char(_)), Some(Type::Text)) | (None, Some(Type::Char(_)))
     );
-    let value = match is_padded_otherwise && !crate::is_logged() {
+    let value = match is_padded_otherwise {
         true => unpadded(value)?,
         false => value,
     };
@@ -171,7 +171,6 @@ fn null_if(args: Vec<Term>) -> Built {
 fn unpadded(value: Term) -> Result<Term, SqlError> {
     let refusal = || SqlError::unsupported("nullif of a CHAR and a text");
     let ty = match &value {
-        _ if !crate::logged::is_read() => return Err(refusal()),
         Term::Typed(_) => Type::Text,
         Term::Untyped(Some(text)) => match u16::try_from(text.chars().count()) {
             Ok(length @ 1..) if !text.contains(char::is_control) => Type::Char(length),

@@ -22,6 +22,7 @@ mod query;
 mod scope;
 mod signatures;
 mod term;
+mod using;
 
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
@@ -39,6 +40,7 @@ pub(crate) use scope::{Named, Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
 use term::Term;
 pub(crate) use term::unify_column;
+pub(crate) use using::{Side, shows_right};
 
 use crate::catalog::MAX_COLUMNS;
 use crate::{Expr, SortKey, SqlError, Type, Value, effort, syntax};

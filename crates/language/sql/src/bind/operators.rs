@@ -117,14 +117,13 @@ fn comparable(terms: Vec<Term>) -> Result<Vec<Expr>, SqlError> {
     let of_type = |ty| Term::from(Expr::Literal(Value::Null, ty));
     let is_exact = |ty: Type| ty.is_number() && !matches!(ty, Type::Real | Type::Double);
     let seeks_exact = terms.len() > 2 && terms[0].ty().is_some_and(is_exact);
-    let sought = (seeks_exact && crate::logged::is_read()).then(|| terms[0].clone());
+    let sought = seeks_exact.then(|| terms[0].clone());
     let (exprs, ty) = unify(compared(terms)?, |left, right| {
         missing("=", &[left, right].map(of_type))
     })?;
     // PostgreSQL rounds only the items, and then compares doubles.
-    if seeks_exact && ty == Type::Real && !crate::is_logged() {
-        let refusal = || SqlError::unsupported("an exact number among several REALs");
-        let sought = sought.ok_or_else(refusal)?.to(Type::Double)?;
+    if let Some(sought) = sought.filter(|_| ty == Type::Real) {
+        let sought = sought.to(Type::Double)?;
         let items = exprs.into_iter().skip(1).map(|it| it.cast(Type::Double));
         return Ok(std::iter::once(sought).chain(items).collect());
     }

@@ -8,7 +8,6 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, Visitor};
 
-use crate::logged::is_logged;
 use crate::{Column, SqlError, syntax, walk};
 
 /// Fails if `query`, which defines `reader`, could mean something else once the view `name` has the
@@ -83,8 +82,8 @@ fn takes_unnamed_columns(query: &ast::Query) -> bool {
                 alias.as_ref().is_some_and(|it| !it.columns.is_empty())
             };
             stop_if(match table {
-                ast::TableFactor::Table { alias, .. } => renames(alias),
-                ast::TableFactor::TableFunction { alias, .. } => renames(alias) && !is_logged(),
+                ast::TableFactor::Table { alias, .. }
+                | ast::TableFactor::TableFunction { alias, .. } => renames(alias),
                 ast::TableFactor::NestedJoin {
                     table_with_joins,
                     alias,

@@ -27,8 +27,8 @@ use crate::definition::{Definition, Kind, ViewDefinition};
 use crate::lower::{self, lower};
 use crate::tokens::{self, Source};
 use crate::{
-    Catalog, Column, Defined, Explained, Lowered, PlainView, Share, SqlError, Stream, View,
-    ViewOptions, syntax, topic,
+    Catalog, Column, Defined, Explained, Lowered, PlainView, SqlError, Stream, View, ViewOptions,
+    syntax, topic,
 };
 
 /// PostgreSQL's limit, which its wire protocol's clients assume.
@@ -36,19 +36,11 @@ pub(crate) const MAX_COLUMNS: usize = 1600;
 
 /// Binds a view's text again.
 pub trait Rebind: Sized {
-    /// Whether this is what its own SQL compiles to. Ask it of one that was decoded: the engine
-    /// indexes by a view's numbers without checking them.
-    fn is_genuine(&self) -> bool;
-
     /// Its clauses before any join is planned, with `now()` at this many microseconds after 1970.
     fn as_written(&self, now: i64) -> Result<Written, SqlError>;
 }
 
 impl Rebind for View {
-    fn is_genuine(&self) -> bool {
-        crate::as_logged(|| self.compiles_to_itself())
-    }
-
     fn as_written(&self, now: i64) -> Result<Written, SqlError> {
         self.bound()?.written_at(now)
     }
@@ -83,9 +75,6 @@ pub trait Define: Sized {
         source: &View,
         query: &str,
     ) -> Result<Arc<View>, SqlError>;
-
-    /// Whether statements could have led to this catalog. Ask it of one that was decoded.
-    fn is_genuine(&self) -> bool;
 }
 
 impl Define for Catalog {
@@ -126,7 +115,13 @@ impl Define for Catalog {
                     return Ok(with_inner(self, view));
                 }
                 let (mut grown, mut compiled) = (self.clone(), ast::Query::clone(query));
-                let lowered = lower(&mut grown, "query", ViewOptions::default(), &mut compiled)?;
+                let lowered = lower(
+                    &mut grown,
+                    "query",
+                    ViewOptions::default(),
+                    &mut compiled,
+                    false,
+                )?;
                 let view = Arc::new(View {
                     name: "query".into(),
                     sql: query.to_string(),
@@ -153,33 +148,6 @@ impl Define for Catalog {
             .filter(|view| view.id == id && view.sources() == [source.id].into()))
         .ok_or_else(|| SqlError::unsupported("a query that needs other views"))
     }
-
-    fn is_genuine(&self) -> bool {
-        let streams = self.streams.iter().all(|(name, stream)| {
-            let defined = Self::before(stream.id, []).apply(&stream.sql);
-            *name == stream.name && defined.is_ok_and(|new| new.stream.as_ref() == Some(stream))
-        });
-        let views = self.views.iter().all(|(name, view)| {
-            *name == view.name
-                && view.seed == self.seed()
-                && view.lifted.is_empty()
-                && self.has_sources_of(view)
-                && view.is_genuine()
-        });
-        let stream_ids = self.streams().map(|stream| stream.id);
-        let pending = (self.replacements.iter()).all(|it| crate::as_logged(|| self.fits(it)))
-            && (self.pending_views()).all(|view| view.seed == self.seed() && view.is_genuine());
-        let view_ids = self.views().chain(self.pending_views()).map(|view| view.id);
-        let broken_ids = self.broken_views().map(|view| view.id);
-        let other_ids = broken_ids.chain(self.plain_views().map(|view| view.id));
-        let ids: BTreeSet<_> = stream_ids.chain(view_ids).chain(other_ids).collect();
-        streams
-            && (self.plain.iter()).all(|(name, view)| *name == view.name)
-            && views
-            && pending
-            && ids.len() == self.relations() + self.pending_views().count()
-            && (ids.last().copied().unwrap_or(0)..u64::MAX / 2).contains(&self.last_id)
-    }
 }
 
 /// The steps that definitions share.
@@ -190,7 +158,12 @@ pub(crate) trait Steps: Sized {
     fn define(&mut self, source: Source) -> Result<Defined, SqlError>;
 
     /// Adds a view, after its inner views if it has any.
-    fn create_view(&mut self, view: ViewDefinition, sql: String) -> Result<Defined, SqlError>;
+    fn create_view(
+        &mut self,
+        view: ViewDefinition,
+        sql: String,
+        is_new: bool,
+    ) -> Result<Defined, SqlError>;
 
     /// Adds a view whose query needs no more lowering.
     fn add_view(
@@ -281,7 +254,7 @@ impl Steps for Catalog {
             Definition::View(view) if view.or_replace && self.find(&view.name).is_some() => {
                 defined = self.replace(&view.name, &sql)?;
             }
-            Definition::View(view) => defined = self.create_view(view, sql)?,
+            Definition::View(view) => defined = self.create_view(view, sql, true)?,
             Definition::PlainView(view) => defined = self.create_plain_view(view, sql)?,
             Definition::AlterView {
                 name,
@@ -328,7 +301,12 @@ impl Steps for Catalog {
         Ok(defined)
     }
 
-    fn create_view(&mut self, mut view: ViewDefinition, sql: String) -> Result<Defined, SqlError> {
+    fn create_view(
+        &mut self,
+        mut view: ViewDefinition,
+        sql: String,
+        is_new: bool,
+    ) -> Result<Defined, SqlError> {
         let options = crate::options::with(ViewOptions::default(), &view.options)?;
         let mut defined = Defined {
             tag: "CREATE MATERIALIZED VIEW".into(),
@@ -337,7 +315,7 @@ impl Steps for Catalog {
         };
         if self.is_free(&view.name, view.if_not_exists)? {
             let mut grown = self.clone();
-            let lowered = lower(&mut grown, &view.name, options, &mut view.query)?;
+            let lowered = lower(&mut grown, &view.name, options, &mut view.query, is_new)?;
             defined.view = Some(grown.add_view(view, sql, lowered, options)?);
             *self = grown;
         }
@@ -536,9 +514,7 @@ fn check_columns(columns: &[Column]) -> Result<(), SqlError> {
 
 /// A view's text.
 pub(crate) trait Text: Sized {
-    fn compiles_to_itself(&self) -> bool;
-
-    /// Binds its text again, even if a new view could no longer have it.
+    /// Binds its text again, as this build reads it.
     fn bound(&self) -> Result<Bound, SqlError>;
 
     /// Its statement, with the query that was compiled.
@@ -546,32 +522,9 @@ pub(crate) trait Text: Sized {
 }
 
 impl Text for View {
-    fn compiles_to_itself(&self) -> bool {
-        let mut catalog = match self.table() {
-            Some(_) => Catalog::before(self.id.saturating_sub(1), []),
-            None => Catalog::before(self.id, self.streams()),
-        };
-        catalog.seed = Some(self.seed);
-        let mut again = || match self.lowered.clone() {
-            None => Ok(catalog.apply(&self.sql)?.view),
-            lowered => {
-                let (sql, options) = (self.sql.clone(), ViewOptions::default());
-                (catalog.add_view(self.definition()?, sql, lowered, options)).map(Some)
-            }
-        };
-        let compiled = crate::contain(|| match again()? {
-            Some(view) if !self.lifted.is_empty() => Ok(Some(Arc::new(Self {
-                name: self.name.clone(),
-                ..view.shared(&self.lifted)?
-            }))),
-            view => Ok(view),
-        });
-        compiled.is_ok_and(|view| view.as_deref() == Some(self))
-    }
-
     fn bound(&self) -> Result<Bound, SqlError> {
         let catalog = Catalog::before(self.id, self.streams());
-        crate::as_logged(|| Bound::new(&catalog, &self.definition()?.query))
+        Bound::new(&catalog, &self.definition()?.query)
     }
 
     fn definition(&self) -> Result<ViewDefinition, SqlError> {

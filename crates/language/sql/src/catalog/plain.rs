@@ -11,10 +11,9 @@ use sqlparser::ast;
 
 use super::meaning::keeps_meaning;
 use super::names::Names;
-use super::{Catalog, Defined, Replace, Steps, name_columns, wrong_kind};
+use super::{Catalog, Defined, Steps, name_columns, wrong_kind};
 use crate::bind::bind_query;
 use crate::definition::{Definition, Kind, ViewDefinition};
-use crate::logged::as_read;
 use crate::{Column, PlainView, SqlError, View, contain, syntax, tokens};
 
 /// A plain view's text.
@@ -93,7 +92,6 @@ impl PlainViews for Catalog {
             if let Some(old) = self.plain_view(name) {
                 grown.check_plain_replacement(old)?;
             }
-            grown.check_pending_replacements(name)?;
             *self = grown;
         }
         Ok(Defined {
@@ -166,7 +164,7 @@ impl PlainViews for Catalog {
 pub fn plain_views_in(catalog: &Catalog, query: &ast::Query) -> Vec<Arc<PlainView>> {
     let names = Names::new(catalog);
     // What is wrong with the query is reported when it is planned.
-    let _ = contain(|| as_read(|| bind_query(&names, query)));
+    let _ = contain(|| bind_query(&names, query));
     let used = names.into_used();
     Vec::from_iter(
         used.iter()

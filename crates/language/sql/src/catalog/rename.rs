@@ -11,7 +11,6 @@ use sqlparser::ast::{self, TableAlias, TableFactor, VisitorMut};
 
 use super::{Catalog, PlainText, PlainView, Steps};
 use crate::definition::Kind;
-use crate::logged::is_logged;
 use crate::lower::{printed, quoted};
 use crate::{SqlError, quote_identifier, syntax, time_windows, walk};
 
@@ -107,12 +106,9 @@ impl VisitorMut for Renaming<'_> {
         ControlFlow::Continue(())
     }
 
-    /// TUMBLE and HOP name their relation in an argument, so they are written out first. The oldest
-    /// logs' renames left them alone, and what was built from them afterwards must keep its source.
+    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
-        if !is_logged()
-            && let Ok(Some(windows)) = time_windows::as_subquery(factor)
-        {
+        if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
             *factor = windows;
         }
         ControlFlow::Continue(())

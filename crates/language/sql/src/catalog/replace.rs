@@ -23,10 +23,6 @@ pub(super) trait Replace: Sized {
     /// Whether `replacement` replaces current views, and would leave every view, plain ones too, with its sources.
     fn fits(&self, replacement: &Replacement) -> bool;
 
-    /// Fails if a replacement would change the meaning of the new plain view `name`, and yet would not be
-    /// cancelled under the rules of the oldest logs.
-    fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError>;
-
     /// Binds the plain views of `after` again, in which `views` have replaced those of this catalog.
     fn rebind_plain_readers_in(
         &self,
@@ -39,7 +35,7 @@ pub(super) trait Replace: Sized {
     /// Applies a CREATE OR REPLACE of a name that is taken.
     fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError>;
 
-    fn create_view_from(&mut self, sql: &str) -> Result<Defined, SqlError>;
+    fn create_view_from(&mut self, sql: &str, is_new: bool) -> Result<Defined, SqlError>;
 
     /// The statements of the inner views of `view`.
     fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str>;
@@ -61,23 +57,10 @@ impl Replace for Catalog {
     }
 
     fn fits(&self, replacement: &Replacement) -> bool {
-        let mut after = self.clone();
-        let replaces = |(old, view): &(u64, Arc<View>)| {
-            let replaced = after.views.insert(view.name.clone(), view.clone());
-            replaced.is_some_and(|it| it.id == *old)
-        };
-        replacement.views.iter().all(replaces)
-            && after.views().all(|it| after.has_sources_of(it))
-            && (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
-    }
-
-    fn check_pending_replacements(&self, name: &str) -> Result<(), SqlError> {
-        let is_overlooked = |it| !self.fits(it) && crate::as_logged(|| self.fits(it));
-        if self.replacements.iter().any(is_overlooked) {
-            let message = format!("view \"{name}\" reads a view whose columns are being replaced");
-            return Err(SqlError::new("55000", message));
-        }
-        Ok(())
+        self.after_replacement(replacement)
+            .is_some_and(|mut after| {
+                (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
+            })
     }
 
     fn rebind_plain_readers_in(
@@ -116,10 +99,10 @@ impl Replace for Catalog {
         });
         // None of them is left for the new definition to read, which would make a cycle.
         staged.views.retain(|_, view| !ids.contains(&view.id));
-        let mut defined = staged.create_view_from(sql)?;
+        let mut defined = staged.create_view_from(sql, true)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
         for dependent in dependents {
-            let again = crate::logged::as_accepted(|| staged.create_view_from(&dependent.sql));
+            let again = staged.create_view_from(&dependent.sql, false);
             let again = again.map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
@@ -137,9 +120,8 @@ impl Replace for Catalog {
             }
             // The ids are not enough, since another plain view may lead to the one that was renamed.
             let written_out = |view: &View| view.lowered.as_ref().map(|it| it.query.clone());
-            let reads_another = !crate::logged::is_logged()
-                && !dependent.plain_views().is_empty()
-                && written_out(&view) != written_out(dependent);
+            let reads_another =
+                !dependent.plain_views().is_empty() && written_out(&view) != written_out(dependent);
             if reads_another || view.plain_views() != dependent.plain_views() {
                 let message = format!(
                     "cannot replace view {name}: view {} reads it, and a view that has been renamed",
@@ -160,8 +142,8 @@ impl Replace for Catalog {
         Ok(defined)
     }
 
-    fn create_view_from(&mut self, sql: &str) -> Result<Defined, SqlError> {
-        self.create_view(view_definition(sql)?, sql.into())
+    fn create_view_from(&mut self, sql: &str, is_new: bool) -> Result<Defined, SqlError> {
+        self.create_view(view_definition(sql)?, sql.into(), is_new)
     }
 
     fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str> {
@@ -171,7 +153,7 @@ impl Replace for Catalog {
     fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError> {
         let mut trial = self.clone();
         (trial.views).retain(|name, _| *name != old.name && !old.inner_views().contains(name));
-        let new = trial.create_view_from(sql)?.view;
+        let new = trial.create_view_from(sql, true)?.view;
         Ok(new.is_some_and(|new| trial.inner_definitions(&new) == self.inner_definitions(old)))
     }
 }
@@ -203,5 +185,25 @@ impl EndReplacement for Catalog {
     fn cancel_replacement(&mut self, id: u64) {
         self.replacements.retain(|it| it.id() != id);
         self.tidy_replacements();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Define;
+
+    #[test]
+    fn an_old_view_with_an_inner_order_does_not_keep_its_source_from_being_replaced() {
+        let source = "MATERIALIZED VIEW peaks AS SELECT k, max(x) AS peak FROM loads GROUP BY k";
+        let reader = "CREATE MATERIALIZED VIEW old AS \
+            SELECT * FROM (SELECT * FROM peaks ORDER BY peak LIMIT 5) s LIMIT 9";
+        let mut catalog = Catalog::default();
+        let schema = format!("CREATE STREAM loads (k INT, x INT); CREATE {source}");
+        catalog.apply_all(&schema).unwrap();
+        assert!(catalog.apply(reader).is_err());
+        catalog.create_view_from(reader, false).unwrap();
+        let replacing = format!("CREATE OR REPLACE {source} HAVING k > 0");
+        assert!(catalog.apply(&replacing).unwrap().replacement.is_some());
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
-use crate::bind::{Binder, Named, Scope, equal};
+use crate::bind::{Binder, Named, Scope, Side, equal, shows_right};
 use crate::catalog::Steps;
 use crate::{Catalog, Column, Expr, Operator, SqlError, Stream, syntax};
 
@@ -137,10 +137,11 @@ impl<'a> Join<'a> {
             let ty = ours.ty().common(theirs.ty()).unwrap_or(ours.ty());
             self.predicates
                 .push(equal(ours.clone().into(), theirs.clone().into())?);
+            let streams = Vec::from_iter(self.sources.0.iter().map(|it| &*it.stream));
+            let sides = [&ours, &theirs].map(|side| Side::in_view(self.catalog, &streams, side));
             merged.push(Named {
                 name: name.clone(),
-                // Equal decimals can print differently, and PostgreSQL shows the left one if it can.
-                expr: if theirs.ty().bare() == ty.bare() && ours.ty().bare() != ty.bare() {
+                expr: if shows_right(sides, ty) {
                     theirs.cast(ty)
                 } else {
                     ours.cast(ty)

@@ -59,11 +59,15 @@ struct Lowering<'a> {
 
 /// Rewrites the query of a new view, and adds its inner views to `catalog` with that view's
 /// `options`. `None` if the query needs no rewriting. An error may leave inner views behind.
+///
+/// Only a query that `is_new` is refused for relying on an inner order. A view that has one already
+/// must not keep its source from being replaced.
 pub(crate) fn lower(
     catalog: &mut Catalog,
     view: &str,
     options: ViewOptions,
     query: &mut ast::Query,
+    is_new: bool,
 ) -> Result<Option<Lowered>, SqlError> {
     let written = query.clone();
     let mut lowering = Lowering {
@@ -77,7 +81,7 @@ pub(crate) fn lower(
     let plain_views = with::expand(&mut lowering, query)?;
     let expanded = query.clone();
     lowering.query(query)?;
-    if crate::logged::is_proposed() {
+    if is_new {
         inner_order::check(&expanded)?;
     }
     if *query == written {

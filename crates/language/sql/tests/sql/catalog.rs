@@ -283,7 +283,7 @@ fn a_views_options_are_checked_kept_and_altered() {
         ALTER MATERIALIZED VIEW IF EXISTS w SET (on_error = 'skip')";
     catalog.apply_all(script).unwrap();
     assert_eq!(catalog.options(view.id).on_error, OnError::Fail);
-    assert!(catalog.view("v") == Some(&view) && catalog.is_genuine());
+    assert!(catalog.view("v") == Some(&view) && catalog.is_sound(&Catalog::default()));
 }
 
 #[test]
@@ -295,7 +295,7 @@ fn a_view_keeps_the_views_that_it_reads_from_being_dropped() {
         CREATE MATERIALIZED VIEW b AS SELECT mean, count(*) AS n FROM c JOIN s USING (k) GROUP BY 1;
         CREATE MATERIALIZED VIEW a AS SELECT max(b.n) FROM b, c WHERE b.mean = c.mean";
     catalog.apply_all(chain).unwrap();
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
     let id = |name| catalog.view(name).unwrap().id;
     let sources = catalog.view("a").unwrap().sources();
     assert_eq!(Vec::from_iter(sources), [id("c"), id("b")]);
@@ -338,7 +338,7 @@ fn a_subquery_that_aggregates_is_an_inner_view_which_goes_with_its_view() {
 
     catalog.apply(view).unwrap();
     assert_eq!(names(&catalog), ["v", "v#1", "v#2"]);
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
     assert!(catalog.view("v").unwrap().as_written(0).is_ok());
     assert_eq!(
         catalog.apply("DROP VIEW \"v#1\"").unwrap_err().code,
@@ -356,7 +356,7 @@ fn a_subquery_that_aggregates_is_an_inner_view_which_goes_with_its_view() {
     let replacement = catalog.apply(&format!("{replace} AND s.k > 1")).unwrap();
     catalog.complete_replacement(replacement.replacement.unwrap());
     assert_eq!(names(&catalog), ["v", "v#1", "v#2"]);
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
 
     let doubled = (1..40).map(|n| format!(", q{n} AS (SELECT a.k FROM q{0} a, q{0} b)", n - 1));
     let doubled = String::from_iter(doubled);

@@ -5,7 +5,7 @@ use std::hint::black_box;
 
 use crate::support::compile;
 use skewproof_query::View;
-use skewproof_sql::{Define, Rebind, Statement, parse};
+use skewproof_sql::{Define, Statement, parse};
 
 /// Each limit has depths on both sides of it.
 const DEPTHS: [usize; 20] = [
@@ -40,7 +40,7 @@ fn exercise(sql: &str) {
         Ok(view) => {
             let decoded: View = postcard::from_bytes(&postcard::to_stdvec(&view).expect("encodes"))
                 .expect("decodes");
-            assert!(decoded.is_genuine());
+            assert!(decoded.is_sound());
         }
         Err(error) => assert_ne!(error.code, "XX000", "{error}"),
     }

@@ -3,9 +3,10 @@
 mod catalog;
 mod compile;
 mod depth;
-mod genuine;
 mod hostile;
 mod inner_options;
+mod meanings;
 mod ranges;
 mod set_operations;
+mod soundness;
 mod support;

@@ -146,5 +146,5 @@ fn a_topics_bad_records_are_kept_as_long_as_its_good_ones() {
     catalog.apply(sql).expect("it is valid");
     let retentions = catalog.streams().map(|stream| stream.retention_micros);
     assert_eq!(Vec::from_iter(retentions), [Some(86_400 * SECOND); 2]);
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
 }

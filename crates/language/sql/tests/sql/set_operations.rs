@@ -39,7 +39,7 @@ fn only_an_operand_that_cannot_be_a_branch_gets_an_inner_view() -> Result<(), Sq
         let defined = catalog.apply(&format!("CREATE MATERIALIZED VIEW v AS {query}"))?;
         let view = defined.view.expect("it is new");
         assert_eq!(view.inner_views().len(), inner_views, "{query}");
-        assert!(catalog.is_genuine(), "{query}");
+        assert!(catalog.is_sound(&Catalog::default()), "{query}");
         assert_eq!(catalog.apply("DROP VIEW v")?.dropped.len(), 1 + inner_views);
     }
     Ok(())
@@ -90,7 +90,7 @@ fn nothing_changes_under_a_plain_view() -> Result<(), SqlError> {
         assert_eq!(catalog.apply(sql).unwrap_err().code, code, "{sql}");
     }
     catalog.apply("CREATE OR REPLACE VIEW p AS SELECT a, b, 1 AS more FROM t")?;
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
     assert_eq!(catalog.apply("DROP MATERIALIZED VIEW m")?.dropped.len(), 1);
     assert_eq!(catalog.apply("DROP TABLE t CASCADE")?.dropped.len(), 4);
     assert_eq!(catalog.apply("DROP VIEW used CASCADE")?.dropped.len(), 2);
@@ -107,7 +107,7 @@ fn a_new_plain_view_cancels_only_a_replacement_that_would_change_it() -> Result<
          CREATE VIEW named AS SELECT a, b FROM m",
     )?;
     assert_eq!(catalog.replacements().len(), 1);
-    assert!(catalog.is_genuine());
+    assert!(catalog.is_sound(&Catalog::default()));
     catalog.apply("CREATE VIEW starred (x, y) AS SELECT * FROM m")?;
     assert!(catalog.replacements().is_empty());
     Ok(())

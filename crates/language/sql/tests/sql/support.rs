@@ -52,7 +52,9 @@ pub fn compile(query: &str) -> Result<Arc<View>, SqlError> {
         .0
         .clone()
         .apply(&format!("CREATE MATERIALIZED VIEW v AS {query}"))?;
-    Ok(defined.view.expect("a view was created"))
+    let view = defined.view.expect("a view was created");
+    assert!(view.is_sound(), "{query}");
+    Ok(view)
 }
 
 /// The results of `expr` for each row, after checking that batches and rows agree on them.

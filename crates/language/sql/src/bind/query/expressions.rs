@@ -10,7 +10,7 @@ use crate::bind::functions::missing;
 use crate::bind::term::Term;
 use crate::bind::{Binder, Extension, Scope};
 use crate::plan::{Computation, Computed, FunctionBody, HostFunction, Quantifier};
-use crate::{Expr, SqlError, Type, Value, syntax};
+use crate::{Expr, Operator, SqlError, TextFunction, Type, Value, syntax};
 
 impl Extension for Planner<'_> {
     fn bind(&mut self, written: &Written, depth: usize) -> Result<Option<Term>, SqlError> {
@@ -28,6 +28,17 @@ impl Extension for Planner<'_> {
     }
 
     fn finish(&mut self, written: &Written, term: Term) -> Result<Term, SqlError> {
+        // A "char" is held as a text, so once it has been passed on, its digit would be read as a number.
+        if self.may_have_char_digit
+            && term.ty() == Some(Type::Int)
+            && as_cast(written).is_some_and(|(value, _)| {
+                as_cast(value).is_none() && !matches!(value, Written::Value(_))
+            })
+        {
+            return Err(SqlError::unsupported(
+                "a cast to integer of what may be a \"char\"",
+            ));
+        }
         self.with_ids_converted(written, term)
     }
 
@@ -249,10 +260,37 @@ impl Planner<'_> {
         Ok(Some(expr.into()))
     }
 
-    /// A cast to a type that only the host knows.
+    /// A cast to or from a type that only the host knows.
     fn host_cast(&mut self, value: &Written, to: &DataType) -> Result<Option<Term>, SqlError> {
         match type_name(to) {
-            Some(name) => self.host_call(&format!("::{name}"), &[value]),
+            Some(name) => {
+                let cast = self.host_call(&format!("::{name}"), &[value])?;
+                self.may_have_char_digit |=
+                    name == "char" && cast.as_ref().is_some_and(may_be_digit);
+                Ok(cast)
+            }
+            // The integer of a "char" is its byte.
+            None if let Some((text, from)) = as_cast(value)
+                && type_name(from).as_deref() == Some("char")
+                && let Ok(ty) = syntax::data_type(to)
+                && !ty.is_string() =>
+            {
+                if ty != Type::Int {
+                    return Err(SqlError::new(
+                        "42846",
+                        format!("cannot cast type \"char\" to {ty}"),
+                    ));
+                }
+                let byte = |it: Term| {
+                    Ok(Expr::call(
+                        Operator::Text(TextFunction::CodePoint),
+                        vec![it.settle()?],
+                        ty,
+                    )
+                    .into())
+                };
+                self.host_call("::char", &[text])?.map(byte).transpose()
+            }
             None => Ok(None),
         }
     }
@@ -315,6 +353,26 @@ fn type_name(written: &DataType) -> Option<String> {
             type_name(element).map(|name| name + "[]")
         }
         _ => None,
+    }
+}
+
+/// The operand and the type, if this is a cast.
+fn as_cast(written: &Written) -> Option<(&Written, &DataType)> {
+    match written {
+        Written::Nested(inner) => as_cast(inner),
+        Written::Cast {
+            expr, data_type, ..
+        } => Some((expr, data_type)),
+        _ => None,
+    }
+}
+
+fn may_be_digit(term: &Term) -> bool {
+    match term {
+        Term::Typed(Expr::Literal(value, _)) => {
+            matches!(value, Value::Text(text) if text.starts_with(|c: char| c.is_ascii_digit()))
+        }
+        _ => true,
     }
 }
 

@@ -10,6 +10,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use super::{Bound, Clause, Planner};
 use crate::bind::term::unify_results;
 use crate::bind::{Named, Scope, equal};
+use crate::bind::{Side, shows_right};
 use crate::plan::{ColumnId, Index, JoinKind, Plan, Relation, Source};
 use crate::{Expr, Operator, Selection, SqlError, syntax, time_windows};
 use skewproof_query::WITH_ROW_ID;
@@ -71,13 +72,11 @@ impl Planner<'_> {
             let sides = [scope.column(None, name)?, right_scope.column(None, name)?];
             let [first, second] = sides.clone().map(Into::into);
             conditions.push(equal(first, second)?);
-            let types = sides.each_ref().map(|side| side.ty().bare());
+            let types = [(&sides[0], &left), (&sides[1], &right)]
+                .map(|(side, plan)| Side::in_plan(self.environment, plan, side));
             let (mut sides, ty) = unify_results(sides.map(Into::into).into(), "JOIN/USING")?;
             let expr = match preserved {
-                // Equal values can print differently. PostgreSQL takes the side that needs no cast.
-                Preserved::Neither if types[0] != ty.bare() && types[1] == ty.bare() => {
-                    sides.swap_remove(1)
-                }
+                Preserved::Neither if shows_right(types, ty) => sides.swap_remove(1),
                 Preserved::Neither | Preserved::Left => sides.swap_remove(0),
                 Preserved::Right => sides.swap_remove(1),
                 Preserved::Both => {
@@ -218,6 +217,8 @@ impl Planner<'_> {
         if !shows_row_id {
             names.truncate(visible);
         }
+        // `*` gives the hidden key, but no client can write this name.
+        (names.iter_mut().skip(visible)).for_each(|hidden| hidden.name = WITH_ROW_ID.into());
         let columns = columns.iter().map(|_| self.new_column());
         let columns = columns.collect::<Result<_, _>>()?;
         Ok((

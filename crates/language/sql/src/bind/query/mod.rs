@@ -110,6 +110,8 @@ struct Planner<'a> {
     conversions: HashMap<(String, Expr), Expr>,
     /// Whether some text so far may be of PostgreSQL's type `name`.
     may_have_names: bool,
+    /// Whether some text so far may be a digit that was cast to `"char"`.
+    may_have_char_digit: bool,
     /// Whether the meaning of an IN list depends on which query its items come from.
     has_nested_list: bool,
     /// Whether a bare name was written by the author of a view, whatever the reader's `search_path`.
@@ -204,6 +206,7 @@ impl<'a> Planner<'a> {
             kinds: BTreeMap::new(),
             conversions: HashMap::new(),
             may_have_names: false,
+            may_have_char_digit: false,
             has_nested_list: false,
             is_in_plain_view: false,
             computed: ComputedColumns::new(),

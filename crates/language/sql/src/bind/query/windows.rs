@@ -254,9 +254,6 @@ impl Planner<'_> {
         let ty = match key_type {
             _ if key_type.is_time() => Type::Interval,
             _ if key_type.is_integer() => Type::BigInt,
-            Type::Numeric if crate::logged::is_logged() && !term.fits(Type::Numeric) => {
-                Type::Double
-            }
             Type::Decimal { .. } | Type::Numeric => {
                 (written_type.filter(|ty| ty.is_exact())).unwrap_or(Type::Numeric)
             }
