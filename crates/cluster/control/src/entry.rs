@@ -88,6 +88,8 @@ pub enum Command {
     Keep(Keep),
     /// Drops the view with this id, whose CREATE is being refused, if it is still of no use to anyone.
     Discard(ViewId),
+    /// A part of a copy of an input partition's duplicate filter.
+    LogFilter(crate::FilterPiece),
 }
 
 /// A set of changes from a coordinator. They take effect together, and only if the coordinator is

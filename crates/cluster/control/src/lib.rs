@@ -32,6 +32,7 @@ mod kept;
 mod lag;
 mod layout;
 mod lifecycle;
+mod logged_filters;
 mod lost_workers;
 mod needs;
 mod node;
@@ -63,6 +64,7 @@ pub use layout::{
     ViewId, WorkerId,
 };
 pub use lifecycle::{Lifecycle, Purpose};
+pub use logged_filters::{FilterPiece, LoggedFilter, LoggedFilters};
 pub use lost_workers::LostWorkers;
 pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};

@@ -100,6 +100,9 @@ pub struct ControlState {
     pub checkpoints: Arc<Checkpoints>,
     /// How much of the input may be trimmed.
     pub retention: Retention,
+    /// What routers can start from without the checkpoint store.
+    #[serde(default)]
+    pub logged_filters: Arc<crate::LoggedFilters>,
     /// Where in the input the tables have forgotten deletions.
     pub(crate) eras: BTreeMap<ViewId, Eras>,
     /// Recent and running migrations, oldest first.
@@ -285,6 +288,10 @@ impl ControlState {
             }
             Command::Keep(request) => {
                 self.keep(request);
+                Ok(None)
+            }
+            Command::LogFilter(piece) => {
+                Arc::make_mut(&mut self.logged_filters).add(piece);
                 Ok(None)
             }
             Command::Hold(gateway, hold) => {

@@ -242,6 +242,9 @@ pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);
 /// A node that has waited this long for one blob uses the log instead, if the log still can serve.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a router whose input has been trimmed. The leader first has time to find out that only
+/// this router cannot read the store, and to give its partitions to another.
+pub const ROUTER_STARTS_WITHOUT_STORE_AFTER: Duration = Duration::from_secs(20);
 /// A node that has waited this long for one blob tests whether the store answers it at all.
 pub const STORE_DOUBTED_AFTER: Duration = Duration::from_secs(3);
 /// A read of one blob that has neither ended nor failed for this long counts as failing.

@@ -321,7 +321,8 @@ impl Coordinator {
             }
         }
         let newest = |state: &ControlState| state.checkpoints.newest_version(Subject::Partitions);
-        let has_moved = old.retention.origin_version() != state.retention.origin_version();
+        let has_moved = (0..self.log.partitions(Topic::Input))
+            .any(|index| old.may_trim_before(index) != state.may_trim_before(index));
         if leads && (has_moved || newest(&old) != newest(&state)) {
             self.trim_input(&state);
         }
@@ -448,7 +449,7 @@ impl Coordinator {
     fn trim_input(&mut self, state: &ControlState) {
         let log = self.log.clone();
         let garbage: Vec<_> = (0..log.partitions(Topic::Input))
-            .map(|index| (Partition::input(index), state.retention.first_kept(index)))
+            .map(|index| (Partition::input(index), state.may_trim_before(index)))
             .filter(|(_, before)| *before > 0)
             .collect();
         self.jobs.start(Job::TrimInput, async move {

@@ -18,10 +18,10 @@ use skewproof_transfer::{Blobs, Destinations, Jobs, Pace, StateSender};
 use crate::archiver::Archiver;
 use crate::derived::Snapshot;
 use crate::history::History;
-use crate::origin;
 use crate::partition_reader::PartitionReader;
 use crate::recent::Recent;
 use crate::turns::Queues;
+use crate::{filters, origin};
 
 /// A check that is still running after this many more have been started is given up.
 const MAX_CHECKS: u64 = 64;
@@ -34,8 +34,8 @@ pub struct Background {
     pub pace: Pace,
     destinations: Destinations,
     queues: Queues,
-    /// The running jobs. Each returns whether it has logged a halt.
-    jobs: Jobs<Job, bool>,
+    /// The running jobs. One that may be started again returns its key.
+    jobs: Jobs<Job, Option<Job>>,
     /// The epoch of the last layout that was adopted.
     epoch: u64,
     /// How many checks of views have been started.
@@ -47,6 +47,7 @@ enum Job {
     /// A build's source, and how many times it had been taken over when this router got it.
     History(GridId, usize, Option<u32>),
     SavePartition(u32),
+    LogFilter(u32),
     /// The version at which the archiving began, and a partition.
     Archive(Version, u32),
     /// The answering of a gateway, in one of [`MAX_CHECKS`] places.
@@ -72,8 +73,8 @@ impl Background {
 
     /// Runs the jobs until one of them ends. Cancel-safe.
     pub async fn run(&mut self) {
-        if (&mut self.jobs).await {
-            self.jobs.retain(|job| *job != Job::Halt);
+        if let Some(ended) = (&mut self.jobs).await {
+            self.jobs.retain(|job| *job != ended);
         }
     }
 
@@ -141,7 +142,7 @@ impl Background {
                         outcome,
                     });
                     endpoint.hurry_report();
-                    false
+                    None
                 });
             }
         }
@@ -162,8 +163,20 @@ impl Background {
                 records,
             };
             report_saved(&endpoint, saved);
-            false
+            None
         });
+    }
+
+    /// Brings the control log's copy of a partition's filter up to the newest checkpoint.
+    pub fn log_filter(&mut self, index: u32, reader: &mut PartitionReader, state: &ControlState) {
+        let job = Job::LogFilter(index);
+        if let Some(start) = (reader.unlogged_filter(state)).filter(|_| !self.jobs.has(&job)) {
+            let (blobs, control, start) = (self.blobs.clone(), self.control.clone(), start.clone());
+            self.jobs.start(job, async move {
+                filters::log_copy(&blobs, &control, index, start).await;
+                Some(job)
+            });
+        }
     }
 
     /// Archives this router's partitions if the control state asks for that. Each is tried until
@@ -205,7 +218,7 @@ impl Background {
                     let is_done = saved.outcome.is_ok();
                     report_saved(&endpoint, saved);
                     if is_done {
-                        return false;
+                        return None;
                     }
                     tokio::time::sleep(timing::CHECKPOINT_RETRY_PAUSE).await;
                 }
@@ -233,7 +246,7 @@ impl Background {
             let answer = tokio::time::timeout(timing::REBUILD_CHECK_DEADLINE, checking).await;
             let late = |_| Reply::Refused("the checkpoint store does not answer".into());
             endpoint.reply(&caller, answer.map_or_else(late, Reply::Rebuildable));
-            false
+            None
         });
     }
 
@@ -242,7 +255,7 @@ impl Background {
         let control = self.control.clone();
         self.jobs.start(Job::Halt, async move {
             control.halt(partition, read, why).await;
-            true
+            Some(Job::Halt)
         });
     }
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::stream::{self, LocalBoxStream, StreamExt};
-use skewproof_control::{ControlState, Node, Version, timing};
+use skewproof_control::{ControlState, Node, Version};
 use skewproof_follower::{ChecksummedEntry, Control, InputReader, PartitionState};
 use skewproof_log::Log;
 use skewproof_transfer::Blobs;
-use tokio::time::timeout;
 
+use crate::filters::starting_point;
 use crate::partition_reader::PartitionReader;
 
 /// A router reads no further ahead of the cuts once the records that wait would take this much when
@@ -132,51 +132,17 @@ impl PartitionStream {
                 return Arrival::Lost(error.to_string());
             }
             let before = std::mem::replace(&mut self.state, control.state());
-            if before.retention.origin_version() == self.state.retention.origin_version() {
+            let start =
+                |it: &ControlState| (it.retention.origin_version(), it.may_trim_before(partition));
+            if start(&before) == start(&self.state) {
                 return Arrival::Lost(format!(
                     "input partition {partition} has been trimmed, and no checkpoint of it can be read"
                 ));
             }
         }
-        let (version, start) = starting_point(&self.blobs, &self.state, partition).await;
+        let sources = (&*self.log, &self.blobs, control);
+        let (version, start) = starting_point(sources, &self.state, partition).await;
         self.reader = Some(InputReader::new(self.log.clone(), partition, &start));
         Arrival::Start(version, start)
     }
-}
-
-/// Where to start reading a partition: at the newest readable checkpoint, or else at the start of
-/// the log. That is offset 0 or, if the log has been trimmed, the point called its *origin*. A
-/// checkpoint is logged only after every worker has received its version, so every frame that is
-/// still needed comes after it.
-///
-/// This waits for an unavailable store only if the log has been trimmed, since offset 0 is then no
-/// alternative.
-pub async fn starting_point(
-    blobs: &Blobs,
-    state: &ControlState,
-    partition: u32,
-) -> (Version, PartitionState) {
-    let checkpoints = state.checkpoints.all().iter().rev();
-    let origin = state.retention.origin.iter();
-    let points = (checkpoints.map(|checkpoint| (checkpoint.version, &checkpoint.partitions)))
-        .chain(origin.map(|origin| (origin.version, &origin.partitions)));
-    for (version, partitions) in points {
-        let Some(blob) = partitions.get(partition as usize) else {
-            continue;
-        };
-        let reading = blobs.read(*blob);
-        let read = match state.retention.first_kept(partition) {
-            0 => timeout(timing::STORE_TIMEOUT, reading).await,
-            _ => Ok(reading.await),
-        };
-        let Ok(read) = read else {
-            tracing::warn!("reading input partition {partition} from its start");
-            break;
-        };
-        match read {
-            Ok(reader) => return (version, reader),
-            Err(damage) => tracing::warn!("passing over a checkpoint: {damage}"),
-        }
-    }
-    (0, PartitionState::default())
 }

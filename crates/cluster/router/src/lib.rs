@@ -16,6 +16,7 @@ mod background;
 mod credit;
 mod deferred;
 mod derived;
+mod filters;
 mod frames;
 mod history;
 mod intake;
@@ -182,6 +183,9 @@ impl Router {
             self.background
                 .adopt(&self.state.layout, &self.framer.recent);
             self.background.archive(&self.state);
+            for (partition, reader) in &mut self.intake.readers {
+                self.background.log_filter(*partition, reader, &self.state);
+            }
             if let Some(version) = self.state.checkpoints.newest_version(Subject::Partitions) {
                 self.framer.recent.forget_through(version);
             }

@@ -10,10 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use skewproof_control::{ControlState, Cut, Position, Version};
+use skewproof_control::{ControlState, Cut, Position, Subject, Version};
 use skewproof_follower::{ChecksummedEntry, PartitionState};
 use skewproof_input::{Fresh, Malformed, Seen};
 use skewproof_query::Catalog;
+
+use crate::filters::Start;
 
 /// These bound one reader's part of a version. `intake.rs` bounds the bytes of all readers together.
 const MAX_UNCUT_RECORDS: usize = 256 << 10;
@@ -42,6 +44,11 @@ pub struct PartitionReader {
     /// The last version closed, and the state at its cut.
     version: Version,
     closed: PartitionState,
+    /// The last version closed that left no large statement unfinished, and the state at its cut.
+    /// Such a state is small enough for the control log.
+    without_pieces: Option<Start>,
+    /// What that was at the newest checkpoint, and at each attempt since, by their versions.
+    at_checkpoints: BTreeMap<Version, Start>,
     uncut: VecDeque<Uncut>,
     /// The duplicate filter at each version that a gateway may still ask about.
     held: BTreeMap<Version, Seen>,
@@ -69,10 +76,13 @@ pub struct Diverged {
 
 impl PartitionReader {
     pub fn new(partition: u32, version: Version, closed: PartitionState) -> Self {
+        let without_pieces = (closed.unfinished.is_empty()).then(|| (version, closed.clone()));
         Self {
             partition,
             version,
             closed,
+            at_checkpoints: BTreeMap::from_iter(without_pieces.clone().map(|it| (version, it))),
+            without_pieces,
             uncut: VecDeque::new(),
             held: BTreeMap::new(),
             pending_catalog: None,
@@ -89,6 +99,16 @@ impl PartitionReader {
 
     pub fn seen_at(&self, version: Version) -> Option<&Seen> {
         self.held.get(&version)
+    }
+
+    /// The state to copy to the control log, if the newest checkpoint is ahead of the copy there.
+    pub fn unlogged_filter(&mut self, control: &ControlState) -> Option<&Start> {
+        let newest = control.checkpoints.newest_version(Subject::Partitions);
+        let running = (control.checkpoint_attempt.as_ref()).map(|(cut, _)| cut.version);
+        (self.at_checkpoints).retain(|version, _| [newest, running].contains(&Some(*version)));
+        let logged = control.logged_filters.of(self.partition);
+        (self.at_checkpoints.get(&newest?))
+            .filter(|(_, state)| state.position.offset > logged.map_or(0, |it| it.offset()))
     }
 
     /// How far the partition has been read.
@@ -191,6 +211,14 @@ impl PartitionReader {
             });
         }
         self.version = cut.version;
+        if self.closed.unfinished.is_empty() {
+            self.without_pieces = Some((cut.version, self.closed.clone()));
+        }
+        if let Some((start, _)) =
+            (self.without_pieces.as_ref()).zip(cut.checkpoint_attempt.as_ref())
+        {
+            self.at_checkpoints.insert(cut.version, start.clone());
+        }
         self.held.insert(cut.version, self.closed.seen.clone());
         self.held.retain(|version, _| cut.hold.contains(*version));
         Ok(Closed {

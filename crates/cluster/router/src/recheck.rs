@@ -13,7 +13,7 @@ use skewproof_log::{Log, Partition};
 use skewproof_transfer::Blobs;
 use tokio::time::{Instant, sleep};
 
-use crate::intake::starting_point;
+use crate::filters::starting_point;
 
 pub async fn run(log: Arc<dyn Log>, blobs: Blobs, control: Control) -> Infallible {
     loop {
@@ -23,7 +23,7 @@ pub async fn run(log: Arc<dyn Log>, blobs: Blobs, control: Control) -> Infallibl
         let started = Instant::now();
         for (report, lacking) in state.halted.iter().flat_map(|halt| halt.losses()) {
             if let Lacking::Input { partition, read } = lacking
-                && is_whole(&log, &blobs, &state, partition, read).await
+                && is_whole((&log, &blobs, &control), &state, partition, read).await
             {
                 tracing::info!("input partition {partition} is whole again");
                 // This command is never refused.
@@ -36,8 +36,7 @@ pub async fn run(log: Arc<dyn Log>, blobs: Blobs, control: Control) -> Infallibl
 
 /// Whether a reader can start on the partition, and will find both `read` and the newest cut's prefix.
 async fn is_whole(
-    log: &Arc<dyn Log>,
-    blobs: &Blobs,
+    (log, blobs, control): (&Arc<dyn Log>, &Blobs, &Control),
     state: &ControlState,
     partition: u32,
     read: Position,
@@ -51,11 +50,11 @@ async fn is_whole(
 
     let held = log.bounds(Partition::input(partition)).await;
     let first = state.retention.first_kept(partition);
-    if !held.is_ok_and(|held| held.start <= first && end <= held.end) {
+    let Some(held) = (held.ok()).filter(|held| held.start <= first && end <= held.end) else {
         return false;
-    }
-    let (_, reader) = starting_point(blobs, state, partition).await;
-    if reader.position.offset < position.offset {
+    };
+    let (_, reader) = starting_point((&**log, blobs, control), state, partition).await;
+    if reader.position.offset.saturating_sub(1) < held.start {
         return false;
     }
     let mut reader = InputReader::at(log.clone(), partition, position.offset);

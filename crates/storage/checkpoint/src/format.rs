@@ -92,8 +92,7 @@ pub(crate) fn encode(
     value: &impl Serialize,
     most_shard_bytes: usize,
 ) -> (Blob, Vec<(String, Bytes)>) {
-    let mut bytes =
-        compress(value).expect("the value has known lengths, and a Vec takes any write");
+    let mut bytes = pack(value);
     let data_shards = bytes.len().div_ceil(most_shard_bytes);
     let blob = Blob {
         version,
@@ -119,6 +118,11 @@ pub(crate) fn encode(
     (blob, objects)
 }
 
+/// A value, encoded and compressed.
+pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
+    compress(value).expect("the value has known lengths, and a Vec takes any write")
+}
+
 fn compress(value: &impl Serialize) -> std::io::Result<Vec<u8>> {
     // Every worker does this at each checkpoint, and fresh memory is dear. So the value is encoded
     // straight into small blocks, and the output does not grow by doubling.
@@ -136,8 +140,13 @@ pub(crate) fn decode<T: DeserializeOwned>(blob: Blob, shards: &[Bytes]) -> Resul
     if crc32fast::hash(&bytes) != blob.checksum {
         return Err("its objects do not add up to its checksum".into());
     }
+    unpack(&bytes)
+}
+
+/// The value that [`pack`] made these bytes from.
+pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     let mut encoded = Vec::new();
-    let mut frame = FrameDecoder::new(&bytes[..]);
+    let mut frame = FrameDecoder::new(bytes);
     (frame.read_to_end(&mut encoded)).map_err(|error| error.to_string())?;
     postcard::from_bytes(&encoded).map_err(|error| error.to_string())
 }

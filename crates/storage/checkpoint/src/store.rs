@@ -169,6 +169,22 @@ impl Store {
         decoded.map_err(|why| Error::Damaged(format!("a blob of version {}: {why}", blob.version)))
     }
 
+    /// The bytes that a blob of `value` would hold, for a caller that keeps them elsewhere.
+    pub async fn pack<T: Serialize + Send + 'static>(
+        &self,
+        value: T,
+    ) -> Result<Bytes, Unavailable> {
+        self.compute(move || format::pack(&value).into()).await
+    }
+
+    /// The value that [`Self::pack`] made these bytes from.
+    pub async fn unpack<T: DeserializeOwned + Send + 'static>(
+        &self,
+        bytes: Bytes,
+    ) -> Result<T, Error> {
+        (self.compute(move || format::unpack(&bytes)).await?).map_err(Error::Damaged)
+    }
+
     /// Reads every object of a blob, parity included, and repairs those that need it.
     pub async fn scrub(&self, blob: Blob) -> Result<(), Error> {
         for names in blob.stripes() {

@@ -114,6 +114,11 @@ impl Unfinished {
         Ok(whole)
     }
 
+    /// Whether it holds no piece.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Keeps a piece, or returns the whole if this was the last that it lacked.
     fn add(&mut self, piece: &Piece) -> Option<Bytes> {
         let whole = self.0.entry(piece.stamp.id).or_default();
