@@ -46,6 +46,9 @@ use crate::{Blob, Checkpoint, Cut, HistorySource, Layout, Position, Subject, Ver
 const TRIM_POINTS_PER_RETENTION: i64 = 8;
 /// Beyond this many trim points, the one that is closest to its neighbours is dropped.
 const MAX_TRIM_POINTS: usize = 32;
+/// A trim point gives way to a later checkpoint whose partition states are smaller by this much. It held
+/// the pieces of a large statement, which are not worth keeping for a whole retention.
+const MAX_EXTRA_BYTES: u64 = 2 << 20;
 /// While new views hold the origin back, this many of the newest trim points are not considered. So a
 /// few views that are created together all start from the same origin.
 const POINTS_OF_GRACE: usize = 4;
@@ -170,6 +173,9 @@ impl Retention {
         let Some(shortest) = retentions.min() else {
             return self.trim_points.clear();
         };
+        let bytes = |blobs: &[Blob]| blobs.iter().map(Blob::bytes).fold(0, u64::saturating_add);
+        let most = bytes(&checkpoint.partitions).saturating_add(MAX_EXTRA_BYTES);
+        self.trim_points.retain(|it| bytes(&it.partitions) <= most);
         let is_apart =
             |last: &Arc<TrimPoint>| last.age(time_micros) >= shortest / TRIM_POINTS_PER_RETENTION;
         if self.trim_points.last().is_none_or(is_apart) {

@@ -228,6 +228,8 @@ pub const LONG_TASK: Duration = Duration::from_millis(20);
 
 // Checkpoints
 
+/// A router starts to pad a partition when a large statement there has had no new piece for this long.
+pub const NEXT_PIECE_AWAITED_FOR: Duration = Duration::from_secs(10);
 /// An attempt that outlasts its interval by this much is reported as slow.
 pub const SLOW_CHECKPOINT: Duration = Duration::from_secs(10);
 /// An attempt ends after this long, and the parts that are missing have failed.

@@ -18,6 +18,7 @@ use skewproof_transfer::{Blobs, Destinations, Jobs, Pace, StateSender};
 use crate::archiver::Archiver;
 use crate::derived::Snapshot;
 use crate::history::History;
+use crate::padding;
 use crate::partition_reader::PartitionReader;
 use crate::recent::Recent;
 use crate::turns::Queues;
@@ -52,6 +53,7 @@ enum Job {
     Archive(Version, u32),
     /// The answering of a gateway, in one of [`MAX_CHECKS`] places.
     Check(u64),
+    Pad(u32),
     Halt,
 }
 
@@ -224,6 +226,15 @@ impl Background {
                 }
             });
         }
+    }
+
+    /// Appends some empty entries to a partition, in place of any that are still on their way.
+    pub fn pad(&mut self, partition: u32) {
+        let log = self.log.clone();
+        self.jobs.start(Job::Pad(partition), async move {
+            padding::pad(&*log, partition).await;
+            None
+        });
     }
 
     /// Tells `caller` whether `view` could be built again, once `offset` control entries have been read.

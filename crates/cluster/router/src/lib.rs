@@ -21,6 +21,7 @@ mod frames;
 mod history;
 mod intake;
 mod origin;
+mod padding;
 mod partition_reader;
 mod portions;
 mod projection;
@@ -149,6 +150,7 @@ impl Router {
                     self.probe_workers();
                     self.watch_workers_if_stalled();
                     self.report_traffic();
+                    self.pad_partitions();
                     self.review_views();
                 }
                 done = self.deferred.run() => {
@@ -275,6 +277,16 @@ impl Router {
             }
         }
         Ok(())
+    }
+
+    /// A reader that is behind may yet find the missing pieces, or would not read the padding.
+    fn pad_partitions(&mut self) {
+        let is_reading = self.may_read_ahead();
+        for (partition, reader) in &mut self.intake.readers {
+            if reader.needs_padding() && is_reading && !reader.is_behind(&self.state) {
+                self.background.pad(*partition);
+            }
+        }
     }
 
     /// Probes a few workers, moving on to others while none answers, and reports whether any has answered lately.

@@ -17,6 +17,8 @@ use skewproof_query::Catalog;
 
 use crate::filters::Start;
 
+use crate::padding::Neglected;
+
 /// These bound one reader's part of a version. `intake.rs` bounds the bytes of all readers together.
 const MAX_UNCUT_RECORDS: usize = 256 << 10;
 const MAX_UNCUT_ENTRIES: usize = 1024;
@@ -55,6 +57,7 @@ pub struct PartitionReader {
     /// A catalog whose dropped streams have not yet been forgotten, and the newest version when
     /// that catalog was seen.
     pending_catalog: Option<(Version, Arc<Catalog>)>,
+    neglected: Neglected,
 }
 
 /// An entry that has been read and is in no closed version.
@@ -86,6 +89,7 @@ impl PartitionReader {
             uncut: VecDeque::new(),
             held: BTreeMap::new(),
             pending_catalog: None,
+            neglected: Neglected::default(),
         }
     }
 
@@ -138,6 +142,12 @@ impl PartitionReader {
     /// What the records that are in no closed version take once decoded.
     pub fn uncut_bytes(&self) -> usize {
         self.uncut.iter().map(|entry| entry.decoded_bytes).sum()
+    }
+
+    /// Whether it holds the pieces of a statement that seems to have been given up, and would read the padding.
+    pub fn needs_padding(&mut self) -> bool {
+        let newest = self.uncut.back().map_or(&self.closed, |entry| &entry.after);
+        self.neglected.is_overdue(newest) && self.has_room()
     }
 
     pub fn has_room(&self) -> bool {

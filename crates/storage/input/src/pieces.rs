@@ -6,6 +6,7 @@
 //!
 //! Readers drop a whole once [`MAX_GAP`] entries have followed its latest piece. That depends only on
 //! the log, so every reader agrees, and the writer can tell from its offsets that it has not happened.
+//! In a quiet partition, a router supplies those entries (see its `padding.rs`).
 
 use std::collections::BTreeMap;
 
@@ -102,6 +103,11 @@ struct Whole {
 }
 
 impl Unfinished {
+    /// How many entries have been read since the latest piece of the whole that has waited longest.
+    pub fn longest_gap(&self) -> Option<u64> {
+        self.0.values().map(|whole| whole.gap).max()
+    }
+
     /// Must be given every entry of a partition, in order. Returns the entry itself if it is no piece,
     /// and otherwise the whole that it completes, if any. The duplicate filter catches a whole that is
     /// completed twice, as it does any entry that the log repeats.
