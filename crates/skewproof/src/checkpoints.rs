@@ -1,5 +1,6 @@
 //! Where checkpoints are kept: the flags, which `up` takes too and passes on.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -28,6 +29,9 @@ pub struct Checkpoints {
     /// Declares that the store survives the loss of a machine. With Kafka, input is trimmed only then.
     #[arg(long, env = "SKEWPROOF_CHECKPOINTS_DURABLE", requires = "checkpoints")]
     checkpoints_durable: bool,
+    /// Set by `up` when the store is a plain folder within its own.
+    #[arg(long, hide = true)]
+    checkpoints_private: bool,
 }
 
 impl Checkpoints {
@@ -43,6 +47,7 @@ impl Checkpoints {
             checkpoints: Some(location),
             checkpoints_settings: settings.transpose()?,
             checkpoints_durable: self.checkpoints_durable,
+            checkpoints_private: self.checkpoints.is_none() && is_part_of_parent(folder),
         })
     }
 
@@ -64,6 +69,11 @@ impl Checkpoints {
     /// it less safe. The embedded log is on one machine too, so beside it any chosen store will do.
     pub fn may_replace_input(&self, on_kafka: bool) -> bool {
         self.checkpoints_durable || (!on_kafka && self.checkpoints.is_some())
+    }
+
+    /// Whether a clone of the log's disk has a store of its own.
+    pub fn is_cloned_with_log(&self, on_kafka: bool) -> bool {
+        self.checkpoints_private && !on_kafka
     }
 
     /// What an operator should know about the store, unless it has been declared durable.
@@ -91,6 +101,13 @@ impl Checkpoints {
             self.checkpoints_durable
                 .then(|| "--checkpoints-durable".into()),
         );
+        words.extend((self.checkpoints_private).then(|| "--checkpoints-private".into()));
         words
     }
+}
+
+/// Whether `folder` is neither a link nor a mount point. One that has yet to be made is neither.
+fn is_part_of_parent(folder: &Path) -> bool {
+    let disk = (folder.parent()).and_then(|parent| Some(parent.metadata().ok()?.dev()));
+    (folder.symlink_metadata().ok()).is_none_or(|it| it.is_dir() && Some(it.dev()) == disk)
 }

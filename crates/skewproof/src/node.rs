@@ -320,6 +320,7 @@ async fn play(args: &Args) -> Result<()> {
             }
             let policy = Policy {
                 durable_checkpoints: args.checkpoints.may_replace_input(on_kafka),
+                private_checkpoints: args.checkpoints.is_cloned_with_log(on_kafka),
                 ..args.tuning.policy()
             };
             run_coordinator(args.config()?, args.open_log(true).await?, store, policy).await?

@@ -67,6 +67,9 @@ pub struct ControlState {
     pub chain: u32,
     /// The leading coordinator and its term.
     pub leader: Option<(Node, u64)>,
+    /// The latest of those before it, oldest first.
+    #[serde(default)]
+    pub(crate) past_leaders: Arc<VecDeque<crate::PastLeader>>,
     /// The losses for which the cluster is halted, if it is.
     pub halted: Option<Halt>,
     /// The views whose input is refused because they fill a worker and cannot be suspended, with the reasons.
@@ -201,6 +204,7 @@ impl ControlState {
                 return Some((id, self.execute_if(&premise, id, command)?));
             }
             Entry::Claim { node, follows } if follows == self.chain => {
+                self.retire_leader();
                 self.leader = Some((node, offset));
             }
             Entry::Decision(decision) if self.counts(&decision) => {

@@ -239,6 +239,10 @@ pub const CHECKPOINT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The time between sweeps of the checkpoint store while nothing changes, and the least between
 /// two checks of its contents.
 pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// After a cold start, the checkpoints from before it are kept until the cluster has run for this long.
+pub const EARLIER_RUN_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A leader writes its reservation at least this often, which shows a clone that this cluster has gone on.
+pub const RESERVATION_RENEWED_EVERY: Duration = Duration::from_secs(600);
 /// Another cluster that writes to the same checkpoint folder counts as gone once it has written
 /// nothing for this long, in addition to two intervals between checkpoints.
 pub const STRANGERS_BLOBS_KEPT_FOR: Duration = Duration::from_secs(600);

@@ -2,7 +2,7 @@
 //! garbage.
 //!
 //! The leader makes a pass after each checkpoint, and also periodically. A pass starts from a
-//! control state that has been read back from the log, and lists the store only after that.
+//! control state that has been read back from the log, and looks at the store only after that.
 //!
 //! # Why deleting needs no fencing
 //!
@@ -21,8 +21,8 @@
 //! version of the running archiving. Only that one version is spared, so an archiving that waits holds
 //! back no other garbage.
 //!
-//! A slow writer can only add garbage, which a later pass finds because every pass lists the store
-//! again. If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
+//! A slow writer can only add garbage, which is found when the store is next listed (see
+//! `inventory.rs`). If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
 //! nothing. What a cluster on another copy of the log needs is spared too (see `reservations.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -32,9 +32,11 @@ use futures::{StreamExt, stream};
 use skewproof_checkpoint::{Error, Listing, Store, Unavailable};
 use skewproof_control::{Blob, CheckpointChange, ControlState, Subject, Version, timing};
 use skewproof_follower::Archive;
+use skewproof_log::Log;
 use skewproof_transfer::{Blobs, Manifest};
 use tokio::time::Instant;
 
+use crate::inventory::Inventory;
 use crate::marker;
 use crate::reservations::Reservations;
 use crate::writers::Strangers;
@@ -61,6 +63,7 @@ pub struct Janitor {
     is_durable: bool,
     strangers: Strangers,
     reservations: Reservations,
+    inventory: Inventory,
     /// The blobs that each kept manifest refers to.
     manifests: BTreeMap<Blob, BTreeSet<Blob>>,
     /// The segments of each archive that is in use, or is about to be.
@@ -87,6 +90,7 @@ impl Janitor {
             is_durable,
             strangers,
             reservations,
+            inventory: Inventory::default(),
             manifests: BTreeMap::new(),
             archives: BTreeMap::new(),
             to_scrub: VecDeque::new(),
@@ -95,24 +99,31 @@ impl Janitor {
         }
     }
 
+    /// Makes a pass on the store's own thread, since a large store must not delay versions.
     pub async fn pass(
         mut self,
+        log: Arc<dyn Log>,
         state: Arc<ControlState>,
         archived: Option<Archived>,
     ) -> (Self, Findings) {
-        let mut findings = Findings::default();
-        self.strangers.begin_pass(state.head());
-        self.reservations.begin_pass(state.head());
-        if let Err(error) = self.tend(&state, archived, &mut findings).await {
-            findings.trouble = Some(error.to_string());
-        }
-        self.blobs.report_repairs();
-        (self, findings)
+        let (store, place) = (self.blobs.store(), log.place().await.ok());
+        let pass = async move {
+            let mut findings = Findings::default();
+            self.strangers.begin_pass(state.head());
+            if let Err(error) = self.tend(&state, place, archived, &mut findings).await {
+                findings.trouble = Some(error.to_string());
+            }
+            self.blobs.report_repairs();
+            (self, findings)
+        };
+        store.in_background(pass).await
     }
 
+    /// Deletes nothing unless it knows the log's `place`.
     async fn tend(
         &mut self,
         state: &ControlState,
+        place: Option<u64>,
         archived: Option<Archived>,
         found: &mut Findings,
     ) -> Result<(), Unavailable> {
@@ -121,19 +132,22 @@ impl Janitor {
         if !self.has_seen_marker {
             self.has_seen_marker = store.unmark_if_after(state.head()).await?;
         }
-        let listing = store.list().await?;
-        let marked = renew_marker(&store, state, &listing).await;
+        let is_failing = !state.checkpoints.is_healthy();
+        self.inventory.refresh(&store, is_failing).await?;
+        self.inventory
+            .look_up(&store, marker::evidence(state))
+            .await?;
+        let marked = renew_marker(&store, state, &self.inventory.listing).await;
+        self.inventory.marked = marked;
         let mut faults = self.read_manifests(&store, state).await;
         faults.extend(self.read_archives(&store, state).await);
         let (uses, knows_all_uses) = (self.uses(state), faults.is_empty());
-        let mut suspects = BTreeSet::from_iter(self.next_to_scrub(&uses));
-        suspects.extend(uses.keys().filter(|blob| !listing.has(**blob)));
-        let scrub = async |blob| (blob, store.scrub(blob).await);
-        let scrubbed = stream::iter(suspects).map(scrub).buffered(READS_AT_ONCE);
-        let scrubbed: Vec<_> = scrubbed.collect().await;
-        faults.extend((scrubbed.into_iter()).filter_map(|(blob, end)| Some((blob, end.err()?))));
+        let needed = Vec::from_iter(uses.keys().copied());
+        self.inventory.look_up(&store, needed).await?;
+        faults.extend(self.scrub(&store, &uses).await);
 
-        let is_newest_whole = judge(state, (&listing, marked), &uses, &faults, found);
+        let listing = &self.inventory.listing;
+        let is_newest_whole = judge(state, (listing, marked), &uses, &faults, found);
         // A marker makes a loss of whatever is missing. That may still be in the original of a copy,
         // or on a disk that is not mounted. Views can be saved again, but archives cannot.
         if marked.is_none()
@@ -151,28 +165,69 @@ impl Janitor {
                 .extend(unverified.map(CheckpointChange::Verify));
         }
         if let Some(archived) = archived.filter(|_| marked.is_some() && found.trouble.is_none()) {
-            (found.changes).push(check_archives(&store, &listing, &uses, archived).await?);
+            (found.changes)
+                .push(check_archives(&store, &mut self.inventory, &uses, archived).await?);
         }
-        if knows_all_uses {
-            let views = state.needed_checkpoints().flat_map(|it| it.views.values());
-            let mut manifests = views.flat_map(|view| &view.manifests);
-            assert!(manifests.all(|blob| self.manifests.contains_key(blob)));
-            let horizon = (state.checkpoint_attempt.as_ref())
-                .map_or(state.head() + 1, |(cut, _)| cut.version);
-            let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
-            let archiving = archiving.map(|task| task.version);
-            let reserved_from = archiving.map_or(horizon, |version| horizon.min(version));
-            let (mut listing, needed) = (listing, uses.keys().map(Blob::name).collect());
-            (self.reservations)
-                .exchange(&store, &mut listing, needed, (state.head(), reserved_from))
-                .await?;
-            listing.take_out(|(version, _)| Some(version) == archiving);
-            let listing = self.strangers.spare(listing);
-            store
-                .collect(&listing, &uses.into_keys().collect(), horizon)
-                .await?;
+        match place.filter(|_| knows_all_uses) {
+            Some(place) => self.collect(&store, (state, place), &uses).await,
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Reads the blobs that lack an object, and a few others. Returns those that it could not repair.
+    async fn scrub(&mut self, store: &Store, uses: &Uses) -> Vec<(Blob, Error)> {
+        let mut suspects = BTreeSet::from_iter(self.next_to_scrub(uses));
+        let (listing, repairs) = (&self.inventory.listing, store.repairs());
+        suspects.extend(uses.keys().filter(|blob| !listing.has(**blob)));
+        let scrub = |blob| async move { (blob, store.scrub(blob).await) };
+        let scrubbed = stream::iter(suspects).map(scrub).buffered(READS_AT_ONCE);
+        let scrubbed = scrubbed.collect::<Vec<_>>().await.into_iter();
+        let faults = Vec::from_iter(scrubbed.filter_map(|(blob, end)| Some((blob, end.err()?))));
+        // Where one object has vanished unnoticed, others may have.
+        let is_surprised =
+            store.repairs() > repairs || faults.iter().any(|(it, _)| listing.has(*it));
+        if is_surprised && !self.inventory.is_fresh {
+            self.inventory.doubt();
+        }
+        faults
+    }
+
+    /// Reserves the blobs of `uses`, which must be all that are needed, and deletes garbage.
+    async fn collect(
+        &mut self,
+        store: &Store,
+        (state, place): (&ControlState, u64),
+        uses: &Uses,
+    ) -> Result<(), Unavailable> {
+        assert!(
+            needed_manifests(state)
+                .iter()
+                .all(|blob| self.manifests.contains_key(blob))
+        );
+        let horizon =
+            (state.checkpoint_attempt.as_ref()).map_or(state.head() + 1, |(cut, _)| cut.version);
+        let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
+        let archiving = archiving.map(|task| task.version);
+        let reserved_from = archiving.map_or(horizon, |version| horizon.min(version));
+        let needed = BTreeSet::from_iter(uses.keys().map(Blob::name));
+        let (inventory, reservations) = (&mut self.inventory, &mut self.reservations);
+        let exchange = reservations.exchange(
+            (store, inventory),
+            (state, place),
+            needed.clone(),
+            reserved_from,
+        );
+        if !exchange.await? {
+            inventory.doubt();
+            return Ok(());
+        }
+        let is_a_strangers = self.strangers.spared(&inventory.listing);
+        let is_garbage = |blob @ (version, _)| {
+            version < horizon
+                && Some(version) != archiving
+                && !(needed.contains(&blob) || reservations.spares(blob) || is_a_strangers(blob))
+        };
+        store.collect(&mut inventory.listing, is_garbage).await
     }
 
     /// Reads the manifests that are new to it, and returns those that could not be read.
@@ -181,10 +236,9 @@ impl Janitor {
         store: &Store,
         state: &ControlState,
     ) -> BTreeMap<Blob, Error> {
-        let views = state.needed_checkpoints().flat_map(|it| it.views.values());
-        let mut wanted = BTreeSet::from_iter(views.flat_map(|view| &view.manifests).copied());
+        let mut wanted = needed_manifests(state);
         self.manifests.retain(|blob, _| wanted.remove(blob));
-        let read = async |blob| (blob, store.get::<Manifest>(blob).await);
+        let read = |blob| async move { (blob, store.get::<Manifest>(blob).await) };
         let mut reads = stream::iter(wanted).map(read).buffered(READS_AT_ONCE);
         let mut faults = BTreeMap::new();
         while let Some((blob, manifest)) = reads.next().await {
@@ -263,23 +317,32 @@ impl Janitor {
 /// was not mounted, and the input is trimmed as soon as it is logged.
 async fn check_archives(
     store: &Store,
-    listing: &Listing,
+    inventory: &mut Inventory,
     uses: &Uses,
     (version, indexes): Archived,
 ) -> Result<CheckpointChange, Unavailable> {
-    let has = |blob: Blob| uses.contains_key(&blob) || listing.has(blob);
-    for &index in indexes.iter().filter(|index| !uses.contains_key(index)) {
-        let is_whole = has(index)
-            && match store.get::<Archive>(index).await {
-                Ok(archive) => archive.blobs().all(has),
-                Err(Error::Damaged(_)) => false,
-                Err(Error::Unavailable(why)) => return Err(why),
-            };
-        if !is_whole {
+    for &index in &indexes {
+        if uses.contains_key(&index) {
+            continue;
+        }
+        inventory.look_up(store, vec![index]).await?;
+        let mut added = match store.get::<Archive>(index).await {
+            Err(Error::Unavailable(why)) if inventory.listing.has(index) => return Err(why),
+            Err(_) => return Ok(CheckpointChange::ArchiveAgain(version)),
+            Ok(archive) => Vec::from_iter(archive.blobs().chain([index])),
+        };
+        added.retain(|blob| !uses.contains_key(blob));
+        inventory.look_up(store, added.clone()).await?;
+        if !added.iter().all(|blob| inventory.listing.has(*blob)) {
             return Ok(CheckpointChange::ArchiveAgain(version));
         }
     }
     Ok(CheckpointChange::Archived(version, indexes))
+}
+
+fn needed_manifests(state: &ControlState) -> BTreeSet<Blob> {
+    let views = state.needed_checkpoints().flat_map(|it| it.views.values());
+    views.flat_map(|view| &view.manifests).copied().collect()
 }
 
 /// Brings the store's marker up to date if it may be, and returns the version that it then has.

@@ -24,6 +24,7 @@ mod decider;
 mod excuses;
 mod gauges;
 mod histories;
+mod inventory;
 mod janitor;
 mod lag;
 mod laggards;
@@ -35,6 +36,7 @@ mod old_versions;
 mod overflows;
 mod overview;
 mod placement;
+mod predecessors;
 mod reservations;
 mod reshape_delay;
 mod room;
@@ -86,6 +88,8 @@ pub struct Policy {
     pub checkpoint_interval: Duration,
     /// Whether checkpoints are as safe as the log, so that input which they cover may be trimmed.
     pub durable_checkpoints: bool,
+    /// Whether the store lies beside the log, so that a clone of the log gets a store of its own.
+    pub private_checkpoints: bool,
     /// The longest that an in-place repartition may delay a version. If it would take longer, the
     /// cells are rebuilt instead.
     pub longest_repartition: Duration,
@@ -108,6 +112,7 @@ impl Default for Policy {
             cut_interval: None,
             checkpoint_interval: Duration::from_secs(10),
             durable_checkpoints: true,
+            private_checkpoints: false,
             longest_repartition: Duration::from_millis(400),
             replanning: Arc::new(ByTraffic),
             entries_between_snapshots: 2048,
@@ -133,7 +138,11 @@ pub async fn run(
         Blobs::new(store, endpoint.clone()),
         policy.durable_checkpoints,
         Strangers::new(writers.clone(), policy.checkpoint_interval),
-        Reservations::new(log.clone(), endpoint.node().incarnation, writers.clone()),
+        Reservations::new(
+            endpoint.node().incarnation,
+            writers.clone(),
+            policy.private_checkpoints,
+        ),
     );
     let coordinator = Coordinator {
         decider: Decider::new(
@@ -433,7 +442,7 @@ impl Coordinator {
         let may_act = self.decider.term().is_some() && state.halted.is_none();
         if let Some(janitor) = self.janitor.take_if(|_| is_due && may_act) {
             self.last_pass = Some((now, newest));
-            let pass = janitor.pass(state.clone(), archived.clone());
+            let pass = janitor.pass(self.log.clone(), state.clone(), archived.clone());
             self.jobs.start(Job::TendStore, async { Some(pass.await) });
         }
     }

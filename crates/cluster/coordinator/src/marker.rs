@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use skewproof_checkpoint::Listing;
-use skewproof_control::{Checkpoint, ControlState, Subject, TrimPoint, Version};
+use skewproof_control::{Blob, Checkpoint, ControlState, Subject, TrimPoint, Version};
 
 /// The version of the newest blob that `state` refers to.
 pub fn newest_version(state: &ControlState) -> Version {
@@ -23,6 +23,16 @@ pub fn newest_version(state: &ControlState) -> Version {
 pub fn may_archive(state: &ControlState) -> bool {
     let retentions = BTreeSet::from_iter(state.catalog.streams().map(|it| it.retention_micros));
     retentions.len() > 1 || !state.retention.archives.is_empty()
+}
+
+/// The blobs that [`next_version`] looks for.
+pub fn evidence(state: &ControlState) -> Vec<Blob> {
+    let checkpoints = state.checkpoints.all().iter().map(|it| &it.partitions);
+    let origin = state.retention.origin.iter().map(|it| &it.partitions);
+    let lists = checkpoints
+        .chain(origin)
+        .chain([&*state.retention.archives]);
+    lists.flatten().copied().collect()
 }
 
 /// The version to give a marker that has `marked`, if that should change.

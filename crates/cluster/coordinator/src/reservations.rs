@@ -1,10 +1,7 @@
 //! Lets clusters that run on copies of one log share a checkpoint folder.
 //!
-//! Nothing in a log tells it from its copy, but its [place](Log::place) does. So each leader keeps
-//! a [`Reservation`] in the folder, under its log's place, and spares what any other reservation
-//! covers. A reservation never expires, since a cluster may be down for any time. An ordinary
-//! restart finds its own reservation and replaces it. A log that has been moved leaves one behind,
-//! with one set of checkpoints.
+//! Each leader keeps a [`Reservation`] in the folder, under a name that no other leader uses, and
+//! spares what any other reservation covers. `predecessors.rs` decides which of them it may release.
 //!
 //! # Why an old reservation is enough
 //!
@@ -13,156 +10,179 @@
 //! latter, it cannot need what this cluster's own nodes have written, and those blobs are deleted
 //! as usual. The other cluster's garbage is left for it to delete.
 //!
-//! # Two logs in one place
+//! # Why none is overlooked
 //!
-//! A clone of a whole disk has its original's place, and so has a log that is restored into the
-//! same Kafka topics. A leader then finds a reservation under its own name that its history cannot
-//! explain. It saves that reservation under another name before it writes its own.
+//! A leader writes its reservation, then announces it, and only then deletes a predecessor's. So if a
+//! listing has missed both, the announcement has changed since it began, and that pass deletes nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use skewproof_checkpoint::{BlobName, Listing, Reservation, Store, Unavailable};
-use skewproof_control::Version;
-use skewproof_log::Log;
+use skewproof_control::{ControlState, Version, timing};
+use tokio::time::Instant;
 
+use crate::inventory::Inventory;
+use crate::predecessors::{Standing, Successor};
 use crate::writers::{Writers, writer_among};
 
 pub struct Reservations {
-    log: Arc<dyn Log>,
-    /// This coordinator's incarnation.
-    author: u64,
+    /// Whether a clone of the log would get a store of its own.
+    is_store_private: bool,
     heard: Writers,
-    /// The nodes that this cluster's earlier reservations named, for as long as they have blobs.
+    /// The nodes that released reservations named, for as long as they have blobs.
     inherited: BTreeSet<u64>,
-    /// The newest version when the first pass began.
-    first_head: Option<Version>,
-    /// The name under which this coordinator has written a reservation, once it has.
-    written: Option<String>,
-    /// The other clusters' reservations by name, as they were last read.
+    own: Reservation,
+    /// When `own` was written, unless it has changed or vanished since.
+    written_at: Option<Instant>,
+    is_announced: bool,
+    /// The reservations that it honours, by name, as they were last read.
     others: BTreeMap<String, Reservation>,
+    /// The lines that it has logged.
+    said: BTreeSet<String>,
 }
 
 impl Reservations {
-    pub fn new(log: Arc<dyn Log>, author: u64, heard: Writers) -> Self {
+    pub fn new(author: u64, heard: Writers, is_store_private: bool) -> Self {
         Self {
-            log,
-            author,
+            is_store_private,
             heard,
             inherited: BTreeSet::new(),
-            first_head: None,
-            written: None,
+            own: Reservation {
+                author,
+                ..Reservation::default()
+            },
+            written_at: None,
+            is_announced: false,
             others: BTreeMap::new(),
+            said: BTreeSet::new(),
         }
     }
 
-    /// Notes that the janitor begins a pass, which may fail, while `head` is the newest version.
-    pub fn begin_pass(&mut self, head: Version) {
-        self.first_head.get_or_insert(head);
-    }
-
-    /// Says in the store what this cluster needs while `head` is its newest version. Then takes
-    /// what other clusters need out of `listing`.
+    /// Says in the store what this cluster needs, and reads what others do. `place` is that of the log.
+    /// Returns whether [`Self::spares`] can be relied on.
     pub async fn exchange(
         &mut self,
-        store: &Store,
-        listing: &mut Listing,
+        (store, inventory): (&Store, &Inventory),
+        (state, place): (&ControlState, u64),
         needed: BTreeSet<BlobName>,
-        (head, horizon): (Version, Version),
-    ) -> Result<(), Unavailable> {
-        let place = self.log.place().await;
-        let name = Reservation::name(place.map_err(|error| Unavailable(error.to_string()))?);
-        let previous = self.own_reservation(store, &name).await?;
-        (self.inherited).extend(previous.iter().flat_map(|reservation| &reservation.writers));
-        let blobs = listing.blobs();
-        let writer = |(_, id): &BlobName| writer_among(&self.inherited, *id);
-        self.inherited = blobs.iter().filter_map(writer).collect();
-        let reservation = Reservation {
-            author: self.author,
-            head,
-            needed,
-            horizon,
-            writers: &self.heard.all() | &self.inherited,
-        };
-        if previous
-            .is_none_or(|it| it.needed != reservation.needed || it.writers != reservation.writers)
-        {
-            // A store that is full must still be cleared, and the previous reservation still holds.
-            match store.put_reservation(&name, &reservation).await {
-                Ok(()) => self.written = Some(name.clone()),
-                Err(error) => tracing::debug!("cannot renew {name}: {error}"),
+        horizon: Version,
+    ) -> Result<bool, Unavailable> {
+        let (name, listing) = (
+            Reservation::name(place, self.own.author),
+            &inventory.listing,
+        );
+        let mut released = Vec::new();
+        if inventory.is_fresh {
+            if listing.reservations().all(|it| *it != name) {
+                (self.written_at, self.is_announced) = (None, false);
             }
+            let current = self.read_others(store, listing, &name).await;
+            released = self.release(&current, state, place);
+            let writer = |(_, id): BlobName| writer_among(&self.inherited, id);
+            self.inherited = listing.blobs().filter_map(writer).collect();
         }
-        self.read_others(store, listing, &name).await;
-        listing.take_out(|blob| {
-            (self.others.values()).any(|other| is_left_to(other, &reservation, blob))
-        });
+        let knows_all = inventory.has_every_reservation(store).await;
+        let writers = &self.heard.all() | &self.inherited;
+        if (&needed, &writers) != (&self.own.needed, &self.own.writers) {
+            (self.own.needed, self.own.writers, self.written_at) = (needed, writers, None);
+        }
+        (self.own.head, self.own.horizon) = (state.head(), horizon);
+        match self.publish(store, &name).await {
+            Ok(()) if released.is_empty() => {}
+            Ok(()) => store.delete_reservations(&released).await?,
+            // A store that is full must still be cleared, and the previous reservation still holds.
+            Err(error) => tracing::debug!("cannot renew {name}: {error}"),
+        }
+        Ok(knows_all)
+    }
+
+    /// Whether another reservation covers `blob`.
+    pub fn spares(&self, blob @ (version, id): BlobName) -> bool {
+        let has_written = |it: &Reservation| writer_among(&it.writers, id).is_some();
+        self.others.values().any(|other| {
+            other.needed.contains(&blob)
+                || (!has_written(&self.own) && (has_written(other) || version >= other.horizon))
+        })
+    }
+
+    async fn publish(&mut self, store: &Store, name: &str) -> Result<(), Unavailable> {
+        if (self.written_at).is_none_or(|at| at.elapsed() >= timing::RESERVATION_RENEWED_EVERY) {
+            store.put_reservation(name, &self.own).await?;
+            self.written_at = Some(Instant::now());
+        }
+        if !self.is_announced {
+            let head = self.own.head;
+            store
+                .announce(format!("{name} at version {head}\n"))
+                .await?;
+            self.is_announced = true;
+        }
         Ok(())
     }
 
-    /// The reservation under this cluster's name, unless it is damaged or turns out to be another's.
-    async fn own_reservation(
-        &mut self,
-        store: &Store,
-        name: &str,
-    ) -> Result<Option<Reservation>, Unavailable> {
-        let read = match store.reservation(name).await {
-            Err(_) => store.reservation(name).await,
-            read => read,
-        };
-        let Ok(Some(reservation)) = read else {
-            return Ok(None);
-        };
-        let is_known =
-            reservation.author == self.author || self.heard.all().contains(&reservation.author);
-        let may_be_earlier =
-            Some(reservation.head) <= self.first_head && self.written.as_deref() != Some(name);
-        if is_known || may_be_earlier {
-            return Ok(Some(reservation));
-        }
-        let aside = format!("{name}-{:016x}", reservation.author);
-        store.put_reservation(&aside, &reservation).await?;
-        self.note(aside, reservation);
-        Ok(None)
-    }
-
-    /// A reservation is forgotten only when a read finds it gone, since a listing may be out of date.
-    async fn read_others(&mut self, store: &Store, listing: &Listing, own: &str) {
-        self.others.remove(own);
+    /// Returns the names of those that it could read. A reservation is forgotten only when a read finds
+    /// it gone too, since a listing may be out of date.
+    async fn read_others(&mut self, store: &Store, listing: &Listing, own: &str) -> Vec<String> {
         let names = listing.reservations().chain(self.others.keys());
-        for name in BTreeSet::from_iter(names.filter(|name| *name != own).cloned()) {
+        let names = BTreeSet::from_iter(names.filter(|name| *name != own).cloned());
+        let mut current = Vec::new();
+        for name in names {
             match store.reservation(&name).await {
-                Ok(Some(reservation)) => self.note(name, reservation),
+                Ok(Some(reservation)) => {
+                    current.push(name.clone());
+                    self.others.insert(name, reservation);
+                }
                 Ok(None) if listing.reservations().all(|it| *it != name) => {
                     self.others.remove(&name);
                 }
                 _ if self.others.contains_key(&name) => {}
-                // Until it can be read, it may need anything.
                 Ok(None) | Err(_) => {
+                    tracing::warn!(
+                        "all older checkpoints are kept until {name} can be read, or is deleted"
+                    );
                     let everything = Reservation {
-                        needed: listing.blobs(),
+                        needed: listing.blobs().collect(),
                         ..Reservation::default()
                     };
-                    self.note(name, everything);
+                    self.others.insert(name, everything);
                 }
             }
         }
+        current
     }
 
-    fn note(&mut self, name: String, reservation: Reservation) {
-        if !self.others.contains_key(&name) {
-            tracing::warn!(
-                "another copy of this log has used this cluster's checkpoint folder, and its \
-                 checkpoints are kept: delete the object {name} there once that copy is gone for good"
-            );
+    /// Stops honouring those of the named reservations that have had their time, and returns their names.
+    fn release(&mut self, names: &[String], state: &ControlState, place: u64) -> Vec<String> {
+        let successor = Successor {
+            state,
+            place,
+            heard: self.heard.all(),
+            is_store_private: self.is_store_private,
+        };
+        let standings = successor.judge(names.iter().map(|name| (name, &self.others[name])));
+        let mut released = Vec::new();
+        for (name, standing) in standings {
+            let news = match standing {
+                Standing::Released => {
+                    let writers = self.others.remove(&name).map(|it| it.writers);
+                    self.inherited.extend(writers.into_iter().flatten());
+                    released.push(name);
+                    continue;
+                }
+                Standing::Foreign => format!(
+                    "another copy of this log has used this cluster's checkpoint folder, and its \
+                     checkpoints are kept: delete the object {name} there once that copy is gone for good"
+                ),
+                Standing::EarlierRun if state.checkpoints.failures.is_empty() => continue,
+                Standing::EarlierRun => format!(
+                    "checkpoints from before a restart are kept in case this cluster is a clone: if it \
+                     is none, and the store is short of room, delete the object {name} there"
+                ),
+            };
+            if self.said.insert(news.clone()) {
+                tracing::warn!("{news}");
+            }
         }
-        self.others.insert(name, reservation);
+        released
     }
-}
-
-/// Whether the cluster that made `own` must leave `blob` to the one that made `other`.
-fn is_left_to(other: &Reservation, own: &Reservation, blob @ (version, id): BlobName) -> bool {
-    let has_written = |reservation: &Reservation| writer_among(&reservation.writers, id).is_some();
-    other.needed.contains(&blob)
-        || (!has_written(own) && (has_written(other) || version >= other.horizon))
 }

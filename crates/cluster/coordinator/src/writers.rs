@@ -9,13 +9,13 @@
 //! history, and until it has long stopped writing, all strangers' blobs are kept. That includes those
 //! from before the log was copied, which the original still needs.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use skewproof_checkpoint::Listing;
+use skewproof_checkpoint::{BlobName, Listing};
 use skewproof_control::{Node, Version, timing};
+use skewproof_net::lock;
 use tokio::time::Instant;
 
 /// More ids than a process ever uses, and so few that two nodes' ranges hardly ever meet.
@@ -23,19 +23,15 @@ const IDS_OF_A_NODE: u64 = 1 << 40;
 
 /// The incarnations of the nodes that this coordinator has ever heard. Clones share them.
 #[derive(Clone, Default)]
-pub struct Writers(Rc<RefCell<BTreeSet<u64>>>);
+pub struct Writers(Arc<Mutex<BTreeSet<u64>>>);
 
 impl Writers {
     pub fn add(&self, node: &Node) {
-        self.0.borrow_mut().insert(node.incarnation);
+        lock(&self.0).insert(node.incarnation);
     }
 
     pub fn all(&self) -> BTreeSet<u64> {
-        self.0.borrow().clone()
-    }
-
-    fn has_written(&self, id: u64) -> bool {
-        writer_among(&self.0.borrow(), id).is_some()
+        lock(&self.0).clone()
     }
 }
 
@@ -72,11 +68,12 @@ impl Strangers {
         self.first_head.get_or_insert(head);
     }
 
-    /// The part of a pass's listing whose garbage may be deleted.
-    pub fn spare(&mut self, listing: Listing) -> Listing {
-        let mut own = listing.clone();
-        let mut blobs = own.take_out(|(_, id)| !self.writers.has_written(id));
-        blobs.retain(|(version, _)| Some(*version) > self.first_head);
+    /// Looks for strangers' later blobs in a pass's listing, and returns which blobs to spare.
+    pub fn spared(&mut self, listing: &Listing) -> impl Fn(BlobName) -> bool + use<> {
+        let known = self.writers.all();
+        let is_strange = move |(_, id): BlobName| writer_among(&known, id).is_none();
+        let is_later = |blob: &BlobName| Some(blob.0) > self.first_head && is_strange(*blob);
+        let blobs = BTreeSet::from_iter(listing.blobs().filter(is_later));
         if !blobs.is_subset(&self.later_blobs) && self.seen_at.replace(Instant::now()).is_none() {
             tracing::warn!(
                 "unknown nodes have written to this cluster's checkpoint folder, and their objects \
@@ -85,14 +82,13 @@ impl Strangers {
         }
         self.later_blobs = blobs;
         self.seen_at.take_if(|at| at.elapsed() >= self.kept_for);
-        if self.seen_at.is_some() { own } else { listing }
+        let is_wary = self.seen_at.is_some();
+        move |blob| is_wary && is_strange(blob)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use skewproof_checkpoint::{MemoryObjects, Store};
 
     use super::*;
@@ -103,19 +99,19 @@ mod tests {
             Store::new(Arc::new(MemoryObjects::default())),
             Writers::default(),
         );
-        writers.0.borrow_mut().insert(0);
+        lock(&writers.0).insert(0);
         let mut strangers = Strangers::new(writers, Duration::ZERO);
         let own = store.put(1, 1, "own").await.unwrap();
         let old = store.put(1, u64::MAX, "a stranger's").await.unwrap();
         strangers.begin_pass(1);
-        assert!(strangers.spare(store.list().await.unwrap()).has(old));
+        assert!(!strangers.spared(&store.list().await.unwrap())(old.name()));
         strangers.begin_pass(9);
         for version in [2, 3] {
             store.put(version, u64::MAX, "later").await.unwrap();
-            let listing = strangers.spare(store.list().await.unwrap());
-            assert!(listing.has(own) && !listing.has(old));
+            let is_spared = strangers.spared(&store.list().await.unwrap());
+            assert!(!is_spared(own.name()) && is_spared(old.name()));
             tokio::time::sleep(timing::STRANGERS_BLOBS_KEPT_FOR).await;
         }
-        assert!(strangers.spare(store.list().await.unwrap()).has(old));
+        assert!(!strangers.spared(&store.list().await.unwrap())(old.name()));
     }
 }

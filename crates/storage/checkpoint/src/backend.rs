@@ -234,6 +234,18 @@ impl Objects for Backend {
         .await
     }
 
+    async fn exists(&self, key: &str) -> Result<bool, Unavailable> {
+        let (objects, key) = (self.objects().await?, key.into());
+        self.run(async move {
+            match objects.head(&key).await {
+                Ok(_) => Ok(true),
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                Err(error) => Err(error.into()),
+            }
+        })
+        .await
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {
         let (objects, files, folder) = (self.objects().await?, self.file(folder), folder.into());
         self.run(async move {

@@ -68,11 +68,22 @@ impl Blob {
 
     /// The names of each stripe's objects. The last of a stripe is its parity.
     pub(crate) fn stripes(self) -> impl Iterator<Item = Vec<String>> + Send {
-        (0..self.data_shards.div_ceil(STRIPE_WIDTH)).map(move |stripe| {
-            let width = STRIPE_WIDTH.min(self.data_shards - stripe * STRIPE_WIDTH);
-            let name = |place| format!("{}-{:016x}.{stripe}.{place}", self.version, self.id);
-            (0..=width).map(name).collect()
-        })
+        let name = move |place| shard_name(self.name(), place);
+        (self.stripe_numbers()).map(move |stripe| self.shards_in(stripe).map(name).collect())
+    }
+
+    /// All its shards, in order.
+    pub(crate) fn shards(self) -> impl Iterator<Item = ShardPlace> {
+        (self.stripe_numbers()).flat_map(move |stripe| self.shards_in(stripe))
+    }
+
+    fn stripe_numbers(self) -> std::ops::Range<u32> {
+        0..self.data_shards.div_ceil(STRIPE_WIDTH)
+    }
+
+    fn shards_in(self, stripe: u32) -> impl Iterator<Item = ShardPlace> {
+        let width = STRIPE_WIDTH.min(self.data_shards - stripe * STRIPE_WIDTH);
+        (0..=width).map(move |place| (stripe, place))
     }
 
     fn shard_length(&self) -> u64 {
@@ -80,10 +91,19 @@ impl Blob {
     }
 }
 
-/// The version and id of the blob that an object belongs to, if its name is a shard's.
-pub(crate) fn blob_of(name: &str) -> Option<(u64, u64)> {
-    let (version, id) = name.split_once('.')?.0.split_once('-')?;
-    Some((version.parse().ok()?, u64::from_str_radix(id, 16).ok()?))
+/// A shard's stripe, and its place there.
+pub(crate) type ShardPlace = (u32, u32);
+
+pub(crate) fn shard_name((version, id): BlobName, (stripe, place): ShardPlace) -> String {
+    format!("{version}-{id:016x}.{stripe}.{place}")
+}
+
+/// The blob that an object belongs to, and where, if its name is a shard's.
+pub(crate) fn shard_of(name: &str) -> Option<(BlobName, ShardPlace)> {
+    let (blob, shard) = name.split_once('.')?;
+    let ((version, id), (stripe, place)) = (blob.split_once('-')?, shard.split_once('.')?);
+    let blob = (version.parse().ok()?, u64::from_str_radix(id, 16).ok()?);
+    Some((blob, (stripe.parse().ok()?, place.parse().ok()?)))
 }
 
 /// A value's address, and the name and content of each of its objects.

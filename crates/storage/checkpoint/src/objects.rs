@@ -1,4 +1,4 @@
-//! The four things that a [`Store`](crate::Store) needs from object storage.
+//! What a [`Store`](crate::Store) needs from object storage.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -19,6 +19,11 @@ pub trait Objects: Send + Sync + 'static {
 
     /// An object's bytes, or `None` if there is no such object.
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable>;
+
+    /// Whether there is such an object.
+    async fn exists(&self, key: &str) -> Result<bool, Unavailable> {
+        Ok(self.get(key).await?.is_some())
+    }
 
     /// The keys in a folder, including every one whose `put` returned before this was called.
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable>;

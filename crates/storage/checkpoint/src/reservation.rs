@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::format::{self, Shard};
 
 pub(crate) const PREFIX: &str = "reservation-";
+/// The object that changes whenever a reservation is made, so that nobody has to list the folder to find out.
+pub(crate) const ANNOUNCEMENT: &str = "newest-reservation";
 
 /// A blob's version and id, which are all that its objects' names tell of it.
 pub type BlobName = (u64, u64);
@@ -31,9 +33,14 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    /// The name of the reservation for the log at `place`.
-    pub fn name(place: u64) -> String {
+    /// How the names of the reservations for the log at `place` begin.
+    pub fn prefix(place: u64) -> String {
         format!("{PREFIX}{place:016x}")
+    }
+
+    /// The name of one leader's reservation.
+    pub fn name(place: u64, author: u64) -> String {
+        format!("{}-{author:016x}", Self::prefix(place))
     }
 
     pub(crate) fn seal(&self, name: &str) -> Bytes {

@@ -61,6 +61,12 @@ impl Objects for Spread {
         Ok(found.into_iter().min_by_key(version).flatten())
     }
 
+    async fn exists(&self, key: &str) -> Result<bool, Unavailable> {
+        let copies = self.copies(key);
+        let found = try_join_all(copies.iter().map(|(server, key)| server.exists(key))).await?;
+        Ok(!found.contains(&false))
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {
         let listings = try_join_all(self.0.iter().map(|server| server.list(folder))).await?;
         let (marker, mut is_marked, mut all) = (format!("{folder}/{MARKER}"), true, Vec::new());
@@ -91,8 +97,6 @@ impl Objects for Spread {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
     use crate::{Error, MemoryObjects, Store};
 
@@ -118,9 +122,9 @@ mod tests {
             assert!(!listing.is_marked() && !listing.has(blob));
         }
 
-        let listing = right.list().await.unwrap();
+        let mut listing = right.list().await.unwrap();
         assert!(listing.is_marked() && listing.has(blob));
-        right.collect(&listing, &BTreeSet::new(), 2).await.unwrap();
+        right.collect(&mut listing, |_| true).await.unwrap();
         assert!(servers.iter().all(|server| server.contents().len() == 1));
     }
 }

@@ -8,26 +8,29 @@
 //! bucket look the same as a loss. Each cluster therefore keeps a *marker* among its objects, and
 //! only a store whose marker is as recent as a blob can show that the blob is damaged.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::Handle;
 
 use crate::format::{self, Blob, FORMAT, Shard};
 use crate::marker::{self, MARKER};
-use crate::{Listing, Objects, Reservation, Unavailable};
+use crate::reservation::ANNOUNCEMENT;
+use crate::{BlobName, Listing, Objects, Reservation, Unavailable};
 
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
 pub(crate) const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The same for a request about all of a cluster's objects.
-const BULK_TIMEOUT: Duration = Duration::from_secs(300);
+/// The same for listing all of a cluster's objects, which a bucket does a thousand at a time.
+const LIST_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The same for deleting [`BLOBS_A_DELETION`] blobs.
+const DELETE_TIMEOUT: Duration = Duration::from_secs(300);
+const BLOBS_A_DELETION: usize = 1000;
 const WRITES_AT_ONCE: usize = 4;
 /// A shard counts as lost only if it is missing or damaged in this many further reads.
 const REREADS: usize = 8;
@@ -209,7 +212,7 @@ impl Store {
             return Ok(marked.is_some());
         }
         tracing::warn!("the store's marker is newer than the log, so it is deleted");
-        within(BULK_TIMEOUT, self.objects.delete(vec![self.key(MARKER)])).await?;
+        self.delete(vec![MARKER.into()]).await?;
         Ok(false)
     }
 
@@ -242,27 +245,73 @@ impl Store {
         self.read(name).await?.map(unseal).transpose()
     }
 
-    /// The cluster's objects.
-    pub async fn list(&self) -> Result<Listing, Unavailable> {
-        let keys = within(BULK_TIMEOUT, self.objects.list(&self.folder)).await?;
-        let prefix = self.key("");
-        let names = keys.iter().filter_map(|key| key.strip_prefix(&prefix));
-        Ok(Listing(names.map(String::from).collect()))
+    /// Deletes the reservations with these names.
+    pub async fn delete_reservations(&self, names: &[String]) -> Result<(), Unavailable> {
+        self.delete(names.to_vec()).await
     }
 
-    /// Deletes the listed blobs that were written for versions before `horizon` and are not `live`.
+    /// Tells whoever else uses the folder to look for new reservations. `words` must never repeat.
+    pub async fn announce(&self, words: String) -> Result<(), Unavailable> {
+        self.write_verified(ANNOUNCEMENT, words.into()).await
+    }
+
+    /// What was last [announced](Self::announce).
+    pub async fn announcement(&self) -> Result<Option<Bytes>, Unavailable> {
+        self.read(ANNOUNCEMENT).await
+    }
+
+    /// All the cluster's objects. Its cost grows with their number.
+    pub async fn list(&self) -> Result<Listing, Unavailable> {
+        let keys = within(LIST_TIMEOUT, self.objects.list(&self.folder)).await?;
+        let prefix = self.key("");
+        Ok(Listing::new(
+            keys.iter().filter_map(|key| key.strip_prefix(&prefix)),
+        ))
+    }
+
+    /// Whether every object of `blob` exists, parity included. It reads none of them.
+    pub async fn holds(&self, blob: Blob) -> Result<bool, Unavailable> {
+        for names in blob.stripes() {
+            let keys = Vec::from_iter(names.iter().map(|name| self.key(name)));
+            let asked = try_join_all(keys.iter().map(|key| self.objects.exists(key)));
+            if within(OBJECT_TIMEOUT, asked).await?.contains(&false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Deletes the listed blobs that are garbage, and takes them out of `listing`.
     pub async fn collect(
         &self,
-        listing: &Listing,
-        live: &BTreeSet<Blob>,
-        horizon: u64,
+        listing: &mut Listing,
+        is_garbage: impl Fn(BlobName) -> bool,
     ) -> Result<(), Unavailable> {
-        let garbage = listing.garbage(live, horizon);
-        if garbage.is_empty() {
-            return Ok(());
+        let garbage = Vec::from_iter(listing.blobs().filter(|blob| is_garbage(*blob)));
+        for blobs in garbage.chunks(BLOBS_A_DELETION) {
+            let names = Vec::from_iter(blobs.iter().flat_map(|blob| listing.objects_of(*blob)));
+            self.delete(names).await?;
+            blobs.iter().for_each(|blob| listing.remove(*blob));
         }
-        let keys = garbage.into_iter().map(|name| self.key(name)).collect();
-        within(BULK_TIMEOUT, self.objects.delete(keys)).await
+        Ok(())
+    }
+
+    async fn delete(&self, names: Vec<String>) -> Result<(), Unavailable> {
+        let keys = names.iter().map(|name| self.key(name)).collect();
+        within(DELETE_TIMEOUT, self.objects.delete(keys)).await
+    }
+
+    /// Runs `work` on the store's own thread, if it has one, so that its caller's thread stays free.
+    pub async fn in_background<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let Some(runtime) = &self.threads else {
+            return work.await;
+        };
+        let (task, outcome) = work.remote_handle();
+        runtime.spawn(task);
+        outcome.await
     }
 
     /// Fills the gap in a whole stripe, if it has one, and returns the object that belongs there.

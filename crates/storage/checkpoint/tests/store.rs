@@ -1,6 +1,5 @@
 //! What a store promises, with its objects in memory and in a folder.
 
-use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
@@ -120,10 +119,14 @@ async fn collection_spares_live_blobs_later_blobs_and_other_clusters() {
     let foreign = other.put(1, 4, 'd').await.unwrap();
 
     let listing = store.list().await.unwrap();
-    for _ in 0..2 {
-        let collected = store.collect(&listing, &BTreeSet::from([live]), 5).await;
+    for mut listing in [listing.clone(), listing] {
+        let collected = store
+            .collect(&mut listing, |it| it.0 < 5 && it != live.name())
+            .await;
         collected.unwrap();
+        assert!(listing.has(live) && !listing.has(dead));
     }
+    assert!(store.holds(live).await.unwrap() && !store.holds(dead).await.unwrap());
     let left = store.list().await.unwrap();
     assert!(left.is_marked() && left.has(live) && left.has(later) && !left.has(dead));
     assert_eq!(other.get::<char>(foreign).await.unwrap(), 'd');
