@@ -69,6 +69,9 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
+- [A second home for the duplicate filter](logged-filters.md): the control log, against the input log and the workers.
+- [Every cold start may be a clone](cold-starts.md): which reservations to keep, and for how long.
+- [An inventory of the store](inventory.md): what listing millions of objects cost, and three kinds of garbage that stayed.
 - [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
 - [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
 - [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.

@@ -19,6 +19,8 @@ For Kafka, it is the addresses and the prefix.
   until ten minutes have passed without another (`coordinator/src/writers.rs`).
 
 ## What remains
+[Later, every cold start was taken for a possible clone.](cold-starts.md)
+
 A clone of a whole disk keeps the place too, as does a clone of Kafka that is reached by the same addresses in another network. If the original has stopped, and has
 made no checkpoint since it was cloned, then the log, the place and the store are exactly what the original would find at a restart. No rule can keep the
 checkpoints in one case and delete them in the other. The same holds for an original that comes back and finds such a clone stopped, at an earlier version than its own.

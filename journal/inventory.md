@@ -1,0 +1,36 @@
+# An inventory of the store
+
+The janitor keeps an inventory, lists the store at a pace of 100 objects a second, and runs on the store's own thread.
+
+## Millions of objects
+
+An archive has about 2,300 objects for each GB. Every 5 s the leader listed them all, and sorted, copied and parsed the names on the thread that cuts versions.
+
+- New blobs are looked up by name. If they are more than a 32nd of all blobs, listing is cheaper, and is done instead. Either way the cost follows what is new.
+- An emptied, unmounted or old store shows in the marker, which every pass reads.
+- A copy's new reservation must be seen before anything is deleted. A folder cannot be listed by a prefix, so a leader rewrites one small object when it has made one, and a change there causes a listing.
+- Tracking what each interrupted attempt wrote was rejected: a dead node reports nothing. Such garbage waits for the next listing, and listings speed up while checkpoints fail.
+
+**The price:** a single object that vanishes from a store of a million is found within three hours, and not 5 s. Nothing is verified or deleted while a listing runs.
+Each pass still walks all the needed blobs, and each reservation names them all.
+
+## An archiving that waited kept all garbage
+
+The janitor spared every blob from the archiving's version on. The store filled, so the archiving could not end. An archiving writes under exactly one version, and only that one is spared now.
+
+## An interrupted statement went into every checkpoint
+
+Its pieces were dropped after 4,096 more entries, which a quiet partition may never get. Each of up to 32 trim points kept them too.
+
+| option | verdict |
+|---|---|
+| Expire by the entries' times | The times come from different gateways. The writer cannot know that another's clock has expired its pieces, and would acknowledge a dropped statement. |
+| A router logs "give up this statement" | Exact in a replay, but the writer would have to read the partition back before it acknowledges. |
+| Save the pieces' offsets, and not their bytes | Small checkpoints, but a new format, and the pieces would hold back trimming for ever instead. |
+| **The router appends the 4,096 entries** | The rule and the writer's check stay as they are. It costs 4,096 empty entries, over 20 s, once. |
+
+Padding alone leaves the three or four checkpoints of those 30 s as trim points, for a whole retention. So a trim point also gives way to a later checkpoint whose partition states are 2 MiB smaller.
+
+## A server without `DeleteObjects`
+
+`object_store` 0.13 deletes only in bulk. When that fails, each object is deleted through a URL that the library signs. That needs no setting.
