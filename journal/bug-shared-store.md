@@ -24,7 +24,6 @@ For Kafka, it is the addresses and the prefix.
 A clone of a whole disk keeps the place too, as does a clone of Kafka that is reached by the same addresses in another network. If the original has stopped, and has
 made no checkpoint since it was cloned, then the log, the place and the store are exactly what the original would find at a restart. No rule can keep the
 checkpoints in one case and delete them in the other. The same holds for an original that comes back and finds such a clone stopped, at an earlier version than its own.
-`tests/known_issues/test_known_issues_identity.py` shows the first case.
 
 Nor can an original know of a copy that has never run. It deletes the checkpoints from before that copy was made, so a backup must include them.
 

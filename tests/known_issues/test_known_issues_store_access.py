@@ -1,9 +1,5 @@
 """The leader and a worker both lack the checkpoint store. See journal/bug-worker-without-store.md."""
 
-import subprocess
-
-import pytest
-
 from support.checkpoints import QUICK, Counts
 from support.harness import Cluster, eventually
 from support.stalls import known_issue
@@ -22,14 +18,3 @@ def test_a_recovery_goes_on_beside_a_leader_and_a_worker_that_cannot_read_the_st
         states = lambda: cluster.sql("SELECT DISTINCT state FROM skewproof.views")
         eventually(lambda: states() == [("lagging",)], seconds=10)
         eventually(lambda: states() == [("live",)], seconds=20)
-
-
-@known_issue("a store that cannot be opened is taken for a mistake in the settings")
-def test_a_worker_starts_while_a_file_stands_in_its_stores_place(tmp_path):
-    """See journal/bug-file-for-a-store.md."""
-    with Cluster(tmp_path, "--no-restart", workers=2) as cluster:
-        cluster.kill("worker-1")
-        (tmp_path / "checkpoints").rename(tmp_path / "away")
-        (tmp_path / "checkpoints").touch()
-        with pytest.raises(subprocess.TimeoutExpired):
-            subprocess.run(cluster.node("worker-1")["command"], timeout=5)

@@ -166,6 +166,9 @@ def test_nothing_is_given_up_while_a_backup_is_half_restored_to_the_stores_own_p
         shutil.copytree(own, backup)
         if restore == "over later checkpoints":
             shutil.copytree(home, tmp_path / "log")
+            # Otherwise the restart would keep the backup's checkpoints for a week.
+            for reservation in own.glob("reservation-*"):
+                reservation.unlink()
             cluster.start()
             cluster.sql("DROP STREAM still CASCADE FORCE")
             for sent in range(1, 30):

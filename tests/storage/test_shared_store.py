@@ -10,7 +10,7 @@ from support.identity import await_checkpoints, back_up, checkpointed, define, s
 
 
 def reservations(store):
-    return list(store.glob("*/reservation-" + "?" * 16))
+    return list(store.glob("*/reservation-" + "?" * 16 + "-" + "?" * 16))
 
 
 def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
@@ -50,7 +50,7 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
         originals = Counts(original)
         originals.await_trimming()
     shutil.copytree(tmp_path / "original/log", tmp_path / "copy/log")
-    [originals_reservation] = reservations(store)
+    assert len(reservations(store)) == 1
     copys = shallow_copy(originals)
     copys.counts = originals.counts.copy()
 
@@ -59,8 +59,8 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
             counts.check()
             counts.await_checkpoints(6)
 
-    # A restart has left no reservation behind. Each checkpoint writes at least 14 objects.
-    assert len(reservations(store)) == 2
+    # Each of the four runs has left one reservation. Each checkpoint writes at least 14 objects.
+    assert len(reservations(store)) == 4
     with small(tmp_path / "original", *flags) as originals.cluster:
         originals.check()
         before = set(objects(store))
@@ -73,7 +73,8 @@ def test_each_finds_its_only_copy_after_the_other_has_run_and_the_store_shrinks_
         copys.check()
         while checkpoints(copys.cluster)[None][0] <= newest:
             copys.await_checkpoints(1)
-    originals_reservation.unlink()
+    for reservation in reservations(store):
+        reservation.unlink()
     before = set(objects(store))
     with small(tmp_path / "copy", *flags) as copys.cluster:
         copys.check()
@@ -101,3 +102,56 @@ def test_a_clone_of_the_logs_disk_keeps_the_checkpoints_of_an_original_that_has_
                 await_checkpoints(copy, 1)
             await_checkpoints(copy, 5)
     assert originals <= set(objects(store))
+
+
+def test_a_clone_of_a_stopped_clusters_disk_keeps_the_checkpoints_in_the_store_that_they_share(tmp_path):
+    flags = ["--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200]
+    with small(tmp_path / "original", *flags) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        original.kill("coordinator-0")
+        clone(original, tmp_path / "copy")
+    originals = set(objects(tmp_path / "store"))
+    with small(tmp_path / "copy", *flags) as copy:
+        await_checkpoints(copy, 5)
+    assert originals <= set(objects(tmp_path / "store"))
+
+
+def test_a_clone_that_keeps_restarting_spares_the_originals_only_copy_and_the_store_stops_growing(tmp_path):
+    store = tmp_path / "store"
+    flags = [*QUICK, "--checkpoints", store]
+    with small(tmp_path / "original", *flags) as original:
+        originals = Counts(original)
+        originals.await_trimming()
+        original.kill("coordinator-0")
+        clone(original, tmp_path / "clone")
+    clones = shallow_copy(originals)
+    clones.counts = originals.counts.copy()
+    left_by_runs = []
+    for _ in range(12):
+        before = set(objects(store))
+        with small(tmp_path / "clone", *flags) as clones.cluster:
+            clones.check()
+            clones.await_checkpoints(4)
+            eventually(lambda: len(reservations(store)) <= 9)
+        left_by_runs.append(set(objects(store)) - before)
+    with small(tmp_path / "clone", *flags) as clones.cluster:
+        clones.await_checkpoints()
+        # Five runs have given way. Later runs may still need a part of what they wrote.
+        eventually(lambda: sum(not left <= set(objects(store)) for left in left_by_runs) >= 5)
+    with small(tmp_path / "original", *flags) as originals.cluster:
+        originals.check()
+
+
+def test_a_new_leader_of_a_running_cluster_keeps_nothing_for_the_old_one(tmp_path):
+    store = tmp_path / "store"
+    with small(tmp_path / "cluster", *QUICK, "--checkpoints", store) as cluster:
+        counts = Counts(cluster)
+        counts.await_checkpoints()
+        [old] = eventually(lambda: reservations(store))
+        before = set(objects(store))
+        cluster.kill("coordinator-0")
+        cluster.revive("coordinator-0")
+        eventually(lambda: len(reservations(store)) == 1 and not old.exists())
+        # Only the pages of the view that never changes may still be those from before.
+        eventually(lambda: counts.await_checkpoints(1) or len(before & set(objects(store))) < 14)

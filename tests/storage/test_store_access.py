@@ -63,3 +63,23 @@ def test_a_recovery_soon_goes_on_beside_a_router_whose_requests_hang(tmp_path):
         cluster.revive("router-1")
         errors = "SELECT count(*) > 0 FROM skewproof.checkpoints WHERE error LIKE 'router-0 cannot read%'"
         eventually(lambda: cluster.sql(errors) == [(True,)], seconds=15)
+
+
+def test_nodes_start_while_a_file_stands_in_their_stores_place_and_use_the_folder_once_it_is_back(tmp_path):
+    store, names = tmp_path / "checkpoints", ["coordinator-0", "router-0", "worker-0"]
+    with Cluster(tmp_path, *QUICK, "--no-restart", workers=1) as cluster:
+        counts = Counts(cluster)
+        counts.await_trimming()
+        for name in names:
+            cluster.kill(name)
+        store.rename(tmp_path / "away")
+        store.touch()
+        for name in names:
+            cluster.revive(name)
+        eventually(lambda: "cannot be used as a folder" in (checkpoints(cluster)[None][1] or ""))
+        assert all(process.poll() is None for process in cluster.by_hand)
+        # A link replaces the file in one step, so no node can make a new folder in between.
+        (tmp_path / "link").symlink_to(tmp_path / "away")
+        (tmp_path / "link").replace(store)
+        counts.check()
+        counts.await_checkpoints()
