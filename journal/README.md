@@ -154,6 +154,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
+- [A subscriber to millions of rows kept starting again](bug-large-subscriber.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)

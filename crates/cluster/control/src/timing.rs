@@ -337,7 +337,7 @@ pub const HOLD_LOGGING_INTERVAL: Duration = Duration::from_millis(250);
 pub const HOLD_LOGGING_PERIOD: Duration = READ_DEADLINE.saturating_mul(2);
 /// How long a query of streams' health waits for the routers and the coordinator.
 pub const HEALTH_TIMEOUT: Duration = Duration::from_secs(5);
-/// A reader's cache is dropped after this long unused.
+/// A reader's cache is dropped after this long unused, unless its version is still held.
 pub const READER_LIFETIME: Duration = Duration::from_secs(30);
 
 // Reading the log

@@ -1,8 +1,8 @@
 //! Numbers a view's lanes, and remembers which of them has each costly selection.
 //!
 //! A lane is one series of rounds (see [`Lane`]). Every new subscriber goes to the shared lane, which
-//! passes it on if its selection has moved. Lanes apart run on other tasks than shared ones do, so
-//! their work on the gateway delays no cheap selection either.
+//! passes it on if its selection has moved. Lanes apart run on threads of their own, so their work on
+//! the gateway delays nothing else there.
 //!
 //! The reads that are kept for polls have a second set of lanes and tasks, just like the first. There
 //! may be thousands of them, each cheap by itself, and no client's subscription should wait for them.
@@ -12,6 +12,8 @@ use std::collections::HashMap;
 use skewproof_control::ViewId;
 use skewproof_query::Selection;
 use skewproof_serve::{Lane, Leaver, Presence};
+
+use crate::Thread;
 
 /// The number of the shared lane. The lanes apart follow it.
 pub const SHARED: usize = 0;
@@ -55,6 +57,14 @@ pub fn task(view: ViewId, lane: usize) -> usize {
             Lane::Shared => view as usize % SHARED_TASKS,
             Lane::Apart => SHARED_TASKS + (view as usize % APART_TASKS + lane) % APART_TASKS,
         }
+}
+
+/// Where a task runs. A round of a lane apart may merge millions of rows without a pause.
+pub fn thread(task: usize) -> Thread {
+    match task % TASKS_IN_A_SET {
+        ..SHARED_TASKS => Thread::Shared,
+        _ => Thread::Own,
+    }
 }
 
 /// The selections that have left a shared lane. It only keeps equal selections together, so a wrong

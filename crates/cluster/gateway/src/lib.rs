@@ -120,6 +120,15 @@ type MarkerQueue = mpsc::Sender<oneshot::Sender<()>>;
 /// Something that must be polled for a [`Client`] to work. If one fails, the client is broken.
 pub type Task = BoxFuture<'static, anyhow::Result<()>>;
 
+/// Where a [`Task`] may be polled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thread {
+    /// Beside other tasks.
+    Shared,
+    /// By itself, because one poll can take many seconds.
+    Own,
+}
+
 fn halted(state: &ControlState) -> Result<(), SqlError> {
     let error = |why| SqlError::new("XX001", format!("the cluster has halted: {why}"));
     state.halted.as_ref().map(error).map_or(Ok(()), Err)
@@ -156,7 +165,7 @@ impl Client {
         endpoint: Endpoint,
         inbox: mpsc::Receiver<Bytes>,
         log: Arc<dyn Log>,
-    ) -> (Self, Vec<Task>) {
+    ) -> (Self, Vec<(Thread, Task)>) {
         let (control, follower) = Control::new(log.clone(), endpoint.clone());
         log.prepare(Topic::Input);
         let backlog = Arc::new(Backlog::new(log));
@@ -193,7 +202,7 @@ impl Client {
         };
         let client = Self(Arc::new(shared));
         let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();
-        let mut tasks = vec![
+        let tasks = [
             client.clone().listen(follower, inbox).boxed(),
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
@@ -202,8 +211,13 @@ impl Client {
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
         let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
-        tasks.extend(requests.into_iter().map(advance));
-        tasks.extend(poll_tasks(&client));
+        let mut tasks = Vec::from(tasks.map(|task| (Thread::Shared, task)));
+        tasks.extend(
+            (0..)
+                .map(lanes::thread)
+                .zip(requests.into_iter().map(advance)),
+        );
+        tasks.extend(poll_tasks(&client).map(|task| (Thread::Shared, task)));
         (client, tasks)
     }
 

@@ -29,8 +29,11 @@ use crate::{hangup, lock};
 /// Opens every connection. No HTTP request starts like this, so a web page cannot speak to a node.
 const GREETING: [u8; 8] = *b"\0skewprf";
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
-/// A queue holds this much, or one message of any size.
+/// A queue holds this much.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// A message of any size counts as at most this much. So one large message fits beside the small ones
+/// that are always on their way, and neither has the other dropped.
+const MAX_BYTES_COUNTED: usize = MAX_QUEUED_BYTES / 4 * 3;
 const MAX_QUEUED_MESSAGES: usize = 4096;
 /// Smaller messages are copied together and written with one system call.
 const BATCH_BYTES: usize = 64 << 10;
@@ -90,7 +93,7 @@ impl Outbound {
         let Peer { queue, room } = &peers[to];
         let room = room
             .clone()
-            .try_acquire_many_owned(message.len().min(MAX_QUEUED_BYTES) as u32);
+            .try_acquire_many_owned(message.len().min(MAX_BYTES_COUNTED) as u32);
         let queued = room.map(|_room| Queued {
             message,
             urgency,
@@ -270,6 +273,23 @@ mod tests {
     use super::*;
     use crate::Reply;
     use crate::message::{Body, Envelope, MESSAGES};
+
+    #[tokio::test]
+    async fn a_message_larger_than_the_queue_is_sent_between_small_ones()
+    -> Result<(), Box<dyn Error>> {
+        let listener = Listener::from(tokio::net::TcpListener::bind("127.0.0.1:0").await?);
+        let (address, outbound) = (listener.address()?.to_string(), Outbound::new(None));
+        let (sender, mut inbox) = mpsc::channel(1024);
+        tokio::spawn(listen(listener, sender, false));
+        let lengths = [1, MAX_QUEUED_BYTES + 1, 2];
+        for length in lengths {
+            outbound.send(&address, vec![0xff; length].into(), Urgency::Now);
+        }
+        for length in lengths {
+            assert_eq!(inbox.recv().await.map(|it| it.len()), Some(length));
+        }
+        Ok(())
+    }
 
     #[tokio::test]
     async fn the_sender_of_a_long_message_is_heard_while_it_arrives() -> Result<(), Box<dyn Error>>

@@ -7,7 +7,8 @@
 //!
 //! A worker, router or coordinator runs its logic and its sockets on one thread, so receiving a
 //! frame costs one wake-up. Heartbeats run on the caller's runtime, where long work cannot delay
-//! them.
+//! them. A gateway runs on the caller's runtime, so its heartbeats and its costly subscriptions have
+//! threads of their own.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -19,12 +20,13 @@ use skewproof_checkpoint::Store;
 use skewproof_control::{Node, Role};
 use skewproof_coordinator as coordinator;
 use skewproof_coordinator::Policy;
-use skewproof_gateway::Client;
+use skewproof_gateway::{Client, Task, Thread};
 use skewproof_log::Log;
 use skewproof_net::{Endpoint, Machine, Note, Outbound, keep_notes, listen, read_note};
 use skewproof_router as router;
 use skewproof_security::{Listener, NodeTls};
 use skewproof_worker as worker;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 
 const INBOX_MESSAGES: usize = 2048;
@@ -86,17 +88,15 @@ pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result
     let memory_limit = config.memory_limit;
     let (setup, inbox) = NodeSetup::new(config, Role::Gateway)?;
     let endpoint = setup.open()?;
-    tokio::spawn(endpoint.clone().heartbeats(setup.machine()));
+    start_heartbeats(endpoint.clone(), &setup)?;
     let (client, tasks) = Client::new(endpoint, inbox, log);
     if let Some(bytes) = memory_limit {
         client.limit_read_memory(bytes as usize);
     }
-    for task in tasks {
+    for (thread, task) in tasks {
+        let ended = start(thread, task)?;
         tokio::spawn(async move {
-            if let Err(error) = tokio::spawn(task)
-                .await
-                .unwrap_or_else(|panic| Err(panic.into()))
-            {
+            if let Err(error) = ended.await.context("a task panicked").flatten() {
                 tracing::error!("the gateway cannot go on: {error:#}");
                 std::process::exit(1);
             }
@@ -105,16 +105,46 @@ pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result
     Ok(client)
 }
 
+/// Starts a gateway's task, and returns its outcome. Spare threads in the runtime would not make a long
+/// poll harmless: if the thread that was watching the sockets and timers takes it, no other takes over.
+fn start(thread: Thread, task: Task) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
+    let (runtime, (finished, outcome)) = (Handle::current(), oneshot::channel());
+    let task = async move { drop(finished.send(task.await)) };
+    match thread {
+        Thread::Shared => drop(runtime.spawn(task)),
+        Thread::Own => spawn_thread("lane-apart", move || runtime.block_on(task))?,
+    }
+    Ok(outcome)
+}
+
+/// Sends a gateway's heartbeats from a runtime of their own. They keep its readers' versions readable,
+/// so they must go on however busy it is.
+fn start_heartbeats(endpoint: Endpoint, setup: &NodeSetup) -> anyhow::Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let host = {
+        let _entered = runtime.enter();
+        setup.machine()
+    };
+    spawn_thread("heartbeats", move || {
+        runtime.block_on(endpoint.heartbeats(host))
+    })
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(())
+}
+
 async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
     config: NodeConfig,
     role: Role,
     run: impl FnOnce(Endpoint, mpsc::Receiver<Bytes>) -> F + Send + 'static,
 ) -> anyhow::Result<()> {
     let (setup, inbox) = NodeSetup::new(config, role)?;
-    let (heartbeat_host, caller) = (setup.machine(), tokio::runtime::Handle::current());
+    let (heartbeat_host, caller) = (setup.machine(), Handle::current());
     let (finished, result) = oneshot::channel();
     let start = move || {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let mut runtime = Builder::new_current_thread();
         if role == Role::Worker {
             runtime.max_blocking_threads(NAME_LOOKUPS);
         }
@@ -124,9 +154,7 @@ async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
             run(endpoint, inbox).await
         })
     };
-    std::thread::Builder::new()
-        .name(role.name().into())
-        .spawn(move || drop(finished.send(start())))?;
+    spawn_thread(role.name(), move || drop(finished.send(start())))?;
     result.await.context("the node's thread panicked")?
 }
 
@@ -189,5 +217,51 @@ impl NodeSetup {
             &self.config.coordinators,
             self.machine(),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    use skewproof_log::{MemoryLog, Partitions};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    #[tokio::test]
+    async fn a_gateway_sends_heartbeats_while_its_runtime_is_held_up() -> anyhow::Result<()> {
+        let (coordinator, dir) = (TcpListener::bind("127.0.0.1:0")?, tempfile::tempdir()?);
+        let config = NodeConfig {
+            name: "gateway-0".into(),
+            listen: "127.0.0.1:0".parse()?,
+            advertise: "127.0.0.1:0".into(),
+            coordinators: vec![coordinator.local_addr()?.to_string()],
+            dir: dir.path().into(),
+            memory_limit: None,
+            tls: None,
+        };
+        let (hear, heard) = channel();
+        std::thread::spawn(move || {
+            let several_heartbeats = &mut [0; 1000];
+            hear.send((coordinator.accept()).and_then(|mut it| it.0.read_exact(several_heartbeats)))
+        });
+        let _client = run_client(config, Arc::new(MemoryLog::new(Partitions { input: 1 }))).await?;
+        // This blocks the runtime's only thread.
+        Ok(heard.recv_timeout(PATIENCE)??)
+    }
+
+    #[tokio::test]
+    async fn timers_go_on_during_a_long_poll_of_a_lane_apart() -> anyhow::Result<()> {
+        let (release, released) = channel();
+        let long_poll = async move { Ok(released.recv_timeout(PATIENCE)?) };
+        let outcome = start(Thread::Own, Box::pin(long_poll))?;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        release.send(())?;
+        outcome.await?
     }
 }

@@ -445,9 +445,7 @@ impl Cells {
             if is_behind || self.views[&hosted.view].is_recovering {
                 (hosted.readers.values_mut()).for_each(|(_, used)| *used = now);
             }
-            hosted
-                .readers
-                .retain(|_, (_, used)| now < *used + timing::READER_LIFETIME);
+            hosted.forget_idle_readers(now);
         }
     }
 

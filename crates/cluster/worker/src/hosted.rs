@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use skewproof_control::{
-    CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId,
+    CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId, timing,
 };
 use skewproof_hypercube::StoredRows;
 use skewproof_join::{Cell, Inputs, Program};
@@ -462,6 +462,16 @@ impl Hosted {
         Some((&mut self.contents.as_mut()?.cell, &mut self.readers))
     }
 
+    /// Drops the caches of the subscriptions that have gone. One whose gateway still holds the version
+    /// that it last asked about is only busy with that answer, and would have to start again.
+    pub fn forget_idle_readers(&mut self, now: Instant) {
+        if let Some((cell, readers)) = self.idle() {
+            readers.retain(|_, (responder, used)| {
+                now < *used + timing::READER_LIFETIME || cell.at(responder.version()).is_some()
+            });
+        }
+    }
+
     /// The newest version whose reads need not wait for this cell.
     pub fn readable(&self) -> Version {
         let before_first = self.from.saturating_sub(1);
@@ -596,13 +606,46 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_cell_that_is_left_only_in_an_older_grid_waits_for_no_later_version() {
+    fn hosted() -> Hosted {
         let mut catalog = Catalog::default();
         let script = "CREATE STREAM s (a INT); CREATE MATERIALIZED VIEW v AS SELECT a FROM s";
         catalog.apply_all(script).unwrap();
         let program = Program::new(catalog.view("v").unwrap().clone());
-        let mut hosted = Hosted::new(program, &grid(Version::MAX));
+        Hosted::new(program, &grid(Version::MAX))
+    }
+
+    #[test]
+    fn a_subscription_is_remembered_for_as_long_as_its_version_is_held() {
+        let (mut hosted, start) = (hosted(), Instant::now());
+        let apply = |hosted: &mut Hosted, version, pinned: &[Version]| {
+            let cut = Rc::new(CutInfo {
+                version,
+                time_micros: 0,
+                hold: Hold {
+                    from: version,
+                    pinned: pinned.to_vec(),
+                    ..Hold::default()
+                },
+                checkpoint_attempt: None,
+            });
+            hosted.receive(cut, Vec::new(), Vec::new(), start).unwrap();
+            hosted.run(Input::Version, || true).unwrap();
+        };
+        apply(&mut hosted, 1, &[]);
+        let (mut responder, (cell, readers)) = (Responder::default(), hosted.idle().unwrap());
+        let mut answering = responder.begin(1, skewproof_serve::Request::default());
+        responder.resume(&mut answering, cell, |_| true).unwrap();
+        readers.insert(7, (responder, start));
+        for (version, pinned) in [(2, &[1][..]), (3, &[])] {
+            apply(&mut hosted, version, pinned);
+            hosted.forget_idle_readers(start + 10 * timing::READER_LIFETIME);
+            assert_eq!(hosted.readers.len(), pinned.len());
+        }
+    }
+
+    #[test]
+    fn a_cell_that_is_left_only_in_an_older_grid_waits_for_no_later_version() {
+        let mut hosted = hosted();
         for version in 1..=3 {
             let cut = Rc::new(CutInfo {
                 version,

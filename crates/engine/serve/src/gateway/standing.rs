@@ -329,7 +329,8 @@ impl Standing {
         if !read().any(SharedSelection::awaits_scan) {
             Duration::ZERO
         } else if read().all(SharedSelection::awaits_scan) {
-            MAX_SCAN_TIME
+            // Each version may bring more changes than the last, so a fixed time might never do.
+            took.max(MAX_SCAN_TIME)
         } else {
             took.clamp(MIN_SCAN_TIME, MAX_SCAN_TIME)
         }

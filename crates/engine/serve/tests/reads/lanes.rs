@@ -94,6 +94,29 @@ fn a_scan_that_a_reader_waits_for_gets_a_share_of_the_time_although_versions_are
 }
 
 #[test]
+fn a_scan_ends_although_each_version_brings_many_pages_of_changes() {
+    let mut world = world(heavy_tail);
+    world.grid.limits = PageLimits {
+        rows_scanned: 20,
+        ..PageLimits::default()
+    };
+    world.grid.round_trip = Duration::ZERO;
+    world.grid.time_for_a_byte = Duration::from_millis(1);
+    let mut all = world.subscribe("SELECT * FROM v");
+    world.grid.seal(2);
+    world.grid.lags = true;
+    for _ in 0..8 {
+        world.insert("a", (0..GROUPS).map(|k| record(k, 0, k % 15, 0)).collect());
+        world.grid.seal(2);
+        world.grid.advance(&mut world.standing).expect("no faults");
+    }
+    assert!(!all.read().is_empty());
+    world.grid.lags = false;
+    world.publish();
+    check(&world, &mut all);
+}
+
+#[test]
 fn selections_that_stream_or_have_slow_expressions_leave_the_shared_lane() {
     let mut world = world(heavy_tail);
     let mut readers = [

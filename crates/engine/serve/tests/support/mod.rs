@@ -95,6 +95,8 @@ pub struct Grid {
     pub lags: bool,
     /// How far each round trip moves the clock.
     pub round_trip: Duration,
+    /// How far each byte of a response does.
+    pub time_for_a_byte: Duration,
     pub on_error: OnError,
     pub limits: PageLimits,
     pub max_listed_values: usize,
@@ -115,6 +117,7 @@ impl Grid {
             version: 0,
             lags: false,
             round_trip: Duration::from_secs(1),
+            time_for_a_byte: Duration::ZERO,
             on_error: OnError::Fail,
             limits: PageLimits::default(),
             max_listed_values: usize::MAX,
@@ -341,6 +344,7 @@ impl Cells for Grid {
             slowest = slowest.max(spent);
             network.cost.requests += 1;
             network.cost.request_bytes += request.len();
+            network.clock += self.time_for_a_byte * bytes.len() as u32;
             network.cost.response_bytes += bytes.len();
             network.cost.largest_response = bytes.len().max(network.cost.largest_response);
             responses.push(postcard::from_bytes(&bytes).expect("decodes"));

@@ -172,7 +172,7 @@ impl World {
             Role::Gateway => {
                 let (handle, tasks) = Client::new(endpoint, inbox, log);
                 client = Some(handle);
-                tasks.into_iter().map(FutureExt::boxed_local).collect()
+                Vec::from_iter(tasks.into_iter().map(|(_, task)| task.boxed_local()))
             }
         };
         for task in tasks {

@@ -103,6 +103,11 @@ impl Responder {
         }
     }
 
+    /// The version of the last request. The next can be answered only while the cell retains it.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     /// Takes a request for `version`, and does none of its work yet. One that is not
     /// [standing](Request::is_standing) makes it forget its watches, so it should have a responder
     /// of its own.
