@@ -198,7 +198,7 @@ impl Copier {
         let progress = self.progress(description)?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let saved = &watch::Sender::default();
-        let mut lag = Lag::new(readers.any(), &self.topic.name, description.partitions);
+        let mut lag = Lag::connect(access, description.partitions)?;
         std::thread::scope(|scope| {
             let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
             let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {

@@ -2,6 +2,9 @@
 //!
 //! It runs on a thread beside the copier's. So the lag keeps growing while the cluster refuses the
 //! copier's records, and a partition that has lost its leader is reported without holding up the rest.
+//!
+//! It has a consumer of its own, which is told where partitions really end. The copier's are told only
+//! where the oldest open transaction starts, so the messages that wait behind one would not count.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,6 +15,7 @@ use skewproof_net::CopyProgress;
 
 use crate::breaks::TopicConsumer;
 use crate::readers::offsets_of;
+use crate::topics::Access;
 
 pub const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 /// A copier is behind if it has not reached where the topic ended this many measurements ago.
@@ -22,7 +26,7 @@ pub type Saved = BTreeMap<i32, u64>;
 
 /// Compares the ends of a gateway's partitions with what it has saved, each summed over them.
 pub struct Lag<'a> {
-    consumer: &'a TopicConsumer,
+    consumer: TopicConsumer,
     topic: &'a str,
     all_partitions: i32,
     /// The latest ends, oldest first.
@@ -30,13 +34,13 @@ pub struct Lag<'a> {
 }
 
 impl<'a> Lag<'a> {
-    pub fn new(consumer: &'a TopicConsumer, topic: &'a str, all_partitions: i32) -> Self {
-        Self {
-            consumer,
-            topic,
+    pub fn connect(access: Access<'a>, all_partitions: i32) -> Result<Self> {
+        Ok(Self {
+            consumer: access.connect(&[("isolation.level", "read_uncommitted")])?,
+            topic: &access.topic.name,
             all_partitions,
             ends: VecDeque::new(),
-        }
+        })
     }
 
     /// Fails too while a partition is shorter than what has been copied from it. That lasts until
