@@ -13,12 +13,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use rdkafka::bindings as c;
 use rdkafka::client::{Client, ClientContext};
-use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{Offset, TopicPartitionList};
-
-use crate::breaks::TopicConsumer;
 
 #[derive(Clone)]
 pub struct Description {
@@ -58,22 +54,6 @@ impl<T> Drop for Owned<T> {
 pub fn leader_epoch(message: &BorrowedMessage) -> i32 {
     // SAFETY: the message is alive, and came from a consumer.
     unsafe { c::rd_kafka_message_leader_epoch(message.ptr()) }
-}
-
-/// The epoch of a partition's present leader, or -1 if the brokers do not say.
-pub fn present_epoch(
-    consumer: &TopicConsumer,
-    topic: &str,
-    partition: i32,
-    time_limit: Duration,
-) -> Result<i32> {
-    let mut wanted = TopicPartitionList::new();
-    wanted.add_partition_offset(topic, partition, Offset::End)?;
-    let found = consumer.offsets_for_times(wanted, time_limit)?;
-    ensure!(found.count() == 1, "the answer is to another question");
-    found.elements()[0].error()?;
-    // SAFETY: the list is alive, and has one element.
-    Ok(unsafe { c::rd_kafka_topic_partition_get_leader_epoch((*found.ptr()).elems) })
 }
 
 pub fn describe(

@@ -50,8 +50,6 @@ pub enum Found {
 /// The partition as it is now.
 pub trait Source {
     fn at(&mut self, offset: u64) -> Result<Found>;
-    /// The epoch of its present leader.
-    fn present_epoch(&mut self) -> Result<i32>;
 }
 
 /// What to do with a message.
@@ -110,8 +108,6 @@ pub struct History {
     later: Option<Later>,
     /// The last message that was found bygone, and the later one that showed it.
     bygone: Option<[Fingerprint; 2]>,
-    /// The leader's epoch, once it has been needed.
-    present_epoch: Option<i32>,
     unsaved: BTreeMap<TopicNote, u64>,
     /// Why messages around the last one may have been missed.
     doubt: Option<&'static str>,
@@ -143,12 +139,6 @@ impl History {
             }
         }
         history
-    }
-
-    /// How far a build that kept no notes had copied. It marked all earlier epochs as held.
-    pub fn inherited(&self) -> TopicPlace {
-        let ranges = self.held.get(&0).and_then(|ranges| ranges.first());
-        TopicPlace::from_number(ranges.map_or(0, |range| range.end))
     }
 
     /// The notes to save with the messages that have been found new since the last call.
@@ -348,10 +338,6 @@ impl History {
         span: Span,
         source: &mut impl Source,
     ) -> Result<bool> {
-        let inherited = self.inherited();
-        if span.generation == 0 && span.epoch < inherited.epoch() {
-            return self.is_new_beyond(inherited, message, source);
-        }
         let copied = self.spans.entry(span).or_default();
         let Some((offset, matches)) = copied.last.map(unpack_last) else {
             return Ok(false);
@@ -369,28 +355,6 @@ impl History {
             );
         }
         Ok(is_new)
-    }
-
-    /// Nothing says how far the epochs before the `inherited` place were copied. A message of theirs
-    /// at a later offset is new if epochs have gone back, and otherwise from a tail that has come back.
-    fn is_new_beyond(
-        &mut self,
-        inherited: TopicPlace,
-        message: Fingerprint,
-        source: &mut impl Source,
-    ) -> Result<bool> {
-        if message.offset < inherited.offset() {
-            return Ok(false);
-        }
-        if self.present_epoch.is_none() {
-            self.present_epoch = Some(source.present_epoch()?);
-            if self.present_epoch > Some(inherited.epoch()) {
-                self.doubt = Some(
-                    "a lost tail has come back: any of it that an earlier build had not copied is missed",
-                );
-            }
-        }
-        Ok(self.present_epoch <= Some(inherited.epoch()))
     }
 }
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use crate::describe::present_epoch;
 use crate::history::{Found, Source};
 use crate::readers::Readers;
 use crate::topics::{Access, BROKER_TIMEOUT};
@@ -132,11 +131,5 @@ impl Source for InPartition<'_, '_> {
             Some(found) => Ok(found),
             None => self.lookups.at(self.partition, offset),
         }
-    }
-
-    fn present_epoch(&mut self) -> Result<i32> {
-        let topic = &self.lookups.access.topic.name;
-        let consumer = self.lookups.readers()?.any();
-        present_epoch(consumer, topic, self.partition, BROKER_TIMEOUT)
     }
 }

@@ -168,11 +168,8 @@ impl Stretch {
         };
         let history = History::new(saved.iter().filter(is_ours));
         let note = Producer::TopicNote(topic, partition, Arc::new(TopicNote::Position));
-        let position = match saved.iter().find(|it| it.producer == note) {
-            Some(it) => TopicPlace::from_number(it.next_sequence),
-            None if history.inherited() == TopicPlace::UNSEEN => TopicPlace::UNSEEN,
-            None => place(0, history.inherited().offset())?,
-        };
+        let position = saved.iter().find(|it| it.producer == note);
+        let position = TopicPlace::from_number(position.map_or(0, |it| it.next_sequence));
         let mut stretch = Self {
             topic,
             partition,

@@ -53,10 +53,6 @@ impl Source for &Partition {
             None => Found::Nothing,
         })
     }
-
-    fn present_epoch(&mut self) -> Result<i32> {
-        Ok(self.epoch)
-    }
 }
 
 /// A stream and its rejects, with the second column of each of their records.
@@ -256,42 +252,6 @@ fn a_deposed_leaders_answer_starts_no_generation() -> Result<()> {
             .push(partition.messages[40], &mut &deposed, |_| None)
             .is_err()
     );
-    Ok(())
-}
-
-/// A stream that a build without notes had copied up to `reached`.
-fn inherit(reached: TopicPlace) -> Result<Cluster> {
-    let mut cluster = Cluster::new()?;
-    cluster.admit(Records {
-        stream: cluster.streams[0].id,
-        producer: cluster.resume(0)?.producer(TopicNote::Generation(0)),
-        sequence: reached.number(),
-        skipped: reached.number(),
-        batch: batch_of(&cluster.streams[0], &[])?,
-    })?;
-    Ok(cluster)
-}
-
-#[test]
-fn a_tail_that_a_build_without_notes_had_left_behind_is_reported_and_not_repeated() -> Result<()> {
-    let mut cluster = inherit(place(5, 100)?)?;
-    cluster.copy(&Partition::default().with(2, 0..130).with(6, 130..140))?;
-    assert_eq!(cluster.records(0), Vec::from_iter(130..140));
-    assert_eq!(cluster.records(1), [100]);
-    Ok(())
-}
-
-#[test]
-fn what_a_build_without_notes_had_copied_is_not_copied_again() -> Result<()> {
-    let partition = Partition::default().with(2, 0..50).with(5, 50..100);
-    // Epochs rise, or go back as after a restore.
-    for epoch in [5, 6, 2, 3] {
-        let mut cluster = inherit(place(5, 100)?)?;
-        assert_eq!(cluster.shown(), [100]);
-        cluster.copy(&partition.with(epoch, 100..130))?;
-        cluster.copy(&partition.with(epoch, 100..160).with(7, 160..170))?;
-        assert_eq!(cluster.records(0), Vec::from_iter(100..170));
-    }
     Ok(())
 }
 
