@@ -50,6 +50,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Tables](tables.md): a table as a view that keeps each key's greatest record, what "last" means, and when a deletion is forgotten.
 - [A retention for each stream](retention-by-archive.md): copying the long-lived records out of a shared log.
 - [Following a database](change-capture.md): Debezium's events, their types, and what its restarts repeat.
+- [Declaring how a topic is written](declared-spellings.md): why a table no longer learns from earlier messages, what it rejects instead, and how `ALTER TABLE` gets the rejected changes back.
+- [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
 
 ## Many users
 

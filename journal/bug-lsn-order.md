@@ -6,7 +6,7 @@ Seven rows stayed wrong for good, with nothing in the rejects. A table without a
 **The cause.** An LSN says where a change was written, and not when it was committed. A transaction that is open across the snapshot has lower LSNs than the snapshot's rows, so its changes lost to them.
 The same can happen to an insertion that waits for its key to be deleted, to changes that share an LSN, and to everything after a source is restored. Debezium's times and transaction ids are no better.
 
-**The fix.** Only the topic has the order of commits, so the version [now follows the topic](../crates/front/connectors/src/changes/lsn.rs). It is the LSN or, if that is greater, one more than the partition's previous version,
+**The fix.** Only the topic has the order of commits, so the version [now follows the topic](../crates/front/connectors/src/lsn.rs). It is the LSN or, if that is greater, one more than the partition's previous version,
 which is saved in a note with the records. A topic that is made again goes on above the old one. [Debezium's other fields](../crates/language/query/src/captured.rs) are refused as a version, by the gateway, so old logs still apply.
 
 | Option | Outcome |

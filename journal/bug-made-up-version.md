@@ -5,7 +5,7 @@
 **The cause.** Debezium then fills a deleted row's other columns with zeros, or with their defaults. The deletion's version is lower than its row's, so it loses.
 [The first fix](bug-misread-changes.md) rejected a deletion that had only zeros beside its key. It missed defaults and flattened events, and rejected sound deletions of rows that really were all zero.
 
-**The fix.** No event says which kind it is, but its row does. The copier [looks up the version](../crates/front/connectors/src/deletions.rs) of each row that such a deletion names, and rejects the deletion, with the remedy, only if it would lose.
+**The fix.** No event says which kind it is, but its row does. The copier [looks up the version](../crates/front/connectors/src/checks.rs) of each row that such a deletion names, and rejects the deletion, with the remedy, only if it would lose.
 Deleting the row whatever its version was considered, and would be wrong: when Debezium repeats events, an old deletion would remove a newer row for good.
 
 **The tests.** The case `default` and `test_only_a_captured_deletion_that_would_leave_its_row_is_rejected`, in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).

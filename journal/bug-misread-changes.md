@@ -5,7 +5,7 @@
 | What the source does | What the table holds | The cause |
 |---|---|---|
 | It deletes a row, and the table's version column is one of the source's `NOT NULL` columns. | The row, for ever | Under the default replica identity, `before` has 0 in that column, so the deletion is older than the row. |
-| It has a `TIMESTAMP(0)` to `TIMESTAMP(3)`, and the events have no schema. | A time in January 1970 | Debezium writes milliseconds, and [microseconds are assumed](../crates/front/connectors/src/changes/logical.rs). |
+| It has a `TIMESTAMP(0)` to `TIMESTAMP(3)`, and the events have no schema. | A time in January 1970 | Debezium writes milliseconds, and [microseconds are assumed](../crates/front/connectors/src/changes/values.rs). |
 | It updates a row that has a large array or `BYTEA`, which stays as it was. | Debezium's placeholder | [Only the placeholder of a text is known](../crates/front/connectors/src/changes/mod.rs). |
 | It holds the JSON document `null`. | NULL | The document is passed on as a field of NDJSON, where `null` is NULL. |
 

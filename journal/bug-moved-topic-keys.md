@@ -5,7 +5,7 @@ The table lacked the row, with nothing in the rejects. So it did if an upgrade f
 
 **The cause.** Versions rise only within a partition, and a snapshot's can run ahead of the source's LSN. A change that might lose was compared with its row, but a read hides the deletions that a table remembers.
 
-**The fix.** [The comparison](../crates/front/connectors/src/deletions.rs) now reads those too, so the insertion is rejected by name, with the remedy. It covers every version up to the highest in any partition's note,
+**The fix.** [The comparison](../crates/front/connectors/src/checks.rs) now reads those too, so the insertion is rejected by name, with the remedy. It covers every version up to the highest in any partition's note,
 and the first 8,192 events of each partition whenever a copier starts, as it does after an upgrade and when partitions are added.
 
 | Option | Outcome |
@@ -17,8 +17,8 @@ and the first 8,192 events of each partition whenever a copier starts, as it doe
 
 **The cost.** For those first events, each fetch waits for the one before it and reads its rows. A deletion that would lose to another deletion is rejected too, though nothing is lost. No format changes.
 
-## What remains
+## What this fix left
 
 A topic has no order between its partitions. If a key's old partition is copied later than its new one, the older change is applied last. It wins in a table without a version column, and in one that is versioned by LSN if its version was raised far enough.
 Nothing in a row says which partition it came from, and timestamps are the producer's own, so the change looks like any other. A change can also lose unnoticed after those first 8,192 events, to a version that was unknown when the copier started.
-[`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows both, and is expected to fail. Add partitions only while Debezium is stopped and the table has caught up.
+Both were fixed later, by [merging the partitions](merging-partitions.md).

@@ -17,8 +17,8 @@ A deletion removed the row whose key was 0, and left its own. Nothing was reject
 **What the first fix broke.** It took one zero for a sign. A tester of the fix found that the rows of tenant 0, in a key of a tenant and a code, could then not be deleted, even with `REPLICA IDENTITY FULL`.
 Debezium makes up all the columns or none, so all must be zeros now. The test is `test_a_deletion_with_one_zero_in_its_key_is_applied`.
 
-## What remains
+## What this fix left
 
 An update without `before` does not say what the table's key was, so one that changes it still leaves the old row. Rejecting every such update would stop the many tables whose key never changes,
-and rejecting those that find no row would lose the rows of a compacted topic. [`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows it, and is expected to fail.
+and rejecting those that find no row would lose the rows of a compacted topic. Both this and the next were [settled later](declared-spellings.md).
 A made-up key that has a column's default, and not only zeros, also still deletes the row that has that very key, as another test there shows. Give the table its source's primary key.

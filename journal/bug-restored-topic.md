@@ -36,7 +36,7 @@ deleted the fingerprinted offsets before any copier returns, what is left of tha
 ## The test
 
 `test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup` in `tests/topics/test_kafka_rewritten_topics.py`, and
-`test_later_records_count_after_a_rewrite_that_changes_no_epoch` beside it. `stretch/tests.rs` also covers streams that an earlier build had copied.
+`test_later_records_count_after_a_rewrite_that_changes_no_epoch` beside it.
 
 ## The cost
 

@@ -2,11 +2,11 @@
 
 **How it showed.** Testers of the connectors compared tables with PostgreSQL, through Debezium. These differences were listed as limits, but each is a wrong answer with nothing in the rejects.
 
-**The cause.** The same message is sent for two states of the source. **The fix** is to reject it by name where the two would leave different rows, unless [the topic's other messages](../crates/front/connectors/src/changes/habits.rs) show which is meant.
+**The cause.** The same message is sent for two states of the source. **The fix** is to reject it by name where the two would leave different rows, unless the topic's other messages show which is meant.
 
 | What the source has | What the table held | Now |
 |---|---|---|
-| A large array that an update leaves unchanged, of a type for which Debezium has no placeholder | NULL | An update that has no `before` is [rejected](../crates/front/connectors/src/unchanged.rs) if it has null where its row holds an array, and the schema or the column's earlier arrays show such a type. |
+| A large array that an update leaves unchanged, of a type for which Debezium has no placeholder | NULL | An update that has no `before` is [rejected](../crates/front/connectors/src/checks.rs) if it has null where its row holds an array, and the schema or the column's earlier arrays show such a type. |
 | An array of several dimensions | An array of nulls | Rejected |
 | -26588.24, whose base 64 is `"1234"`, without a schema, in a `NUMERIC` column | 1234 | Rejected, if the column's last clear string was in base 64 |
 | 1234, written in digits, without a schema, in a `DECIMAL(10, 0)` column | -2658824 | Read as digits, if the column's last clear string was |
@@ -28,9 +28,9 @@ A tester of the fix ran ordinary topics through it and through the release befor
 
 The tests are `test_a_sound_event_is_not_rejected` and `test_a_null_is_not_doubted_in_a_column_that_has_shown_no_array`.
 
-## What remains
+## What this fix left
 
-For each of these, another source gives the very same topic, and is far more common. Rejecting the event would reject that source's ordinary rows. [`test_known_issues_input.py`](../tests/known_issues/test_known_issues_input.py) shows each, and is expected to fail.
+For each of these, another source gives the very same topic, and is far more common. Rejecting the event would reject that source's ordinary rows. All but the first two were [settled later by declarations](declared-spellings.md), which replaced the learning above.
 
 | What the source has | Its topic is the same as for | What to do |
 |---|---|---|

@@ -52,42 +52,34 @@ def test_a_table_equals_its_source_or_rejects_the_event(cluster, kafka, case):
     check_captured(cluster, kafka, *CAPTURED[case])
 
 
-# The type of v, the events, and the source's v as text.
+# The type of v, the option that tells the events from another source's, the events, and the source's v as text.
 SOUND = {
-    "texts": ("JSONB", cleared(["a", None]), None),
-    "integers": ("JSONB", cleared([1]), None),
-    "texts with a schema": ("JSONB", cleared(["a"], {"type": "string"}), None),
-    "uuids with a schema": ("JSONB", cleared(["a"], {"type": "string", "name": "io.debezium.data.Uuid"}), None),
-    "a year": ("NUMERIC", [put("1981")], "1981"),
-    "a serial number": ("NUMERIC", [put("10000001")], "10000001"),
+    "texts": ("JSONB", ", nulls = 'exact'", cleared(["a", None]), None),
+    "integers": ("JSONB", ", nulls = 'exact'", cleared([1]), None),
+    "texts with a schema": ("JSONB", ", nulls = 'exact'", cleared(["a"], {"type": "string"}), None),
+    "integers with a schema": ("JSONB", "", cleared([1], {"type": "int32"}), None),
+    "uuids with a schema": ("JSONB", "", cleared(["a"], {"type": "string", "name": "io.debezium.data.Uuid"}), None),
+    "a document": ("JSONB", "", cleared('{"a": 1}'), None),
+    "a year": ("NUMERIC", ", decimals = 'digits'", [put("1981")], "1981"),
+    "a serial number": ("NUMERIC", ", decimals = 'digits'", [put("10000001")], "10000001"),
 }
 
 
 @pytest.mark.parametrize("case", SOUND)
 def test_a_sound_event_is_not_rejected(cluster, kafka, case):
-    kind, events, value = SOUND[case]
-    assert not check_captured(cluster, kafka, kind, "", events, [(value,)])
+    kind, option, events, value = SOUND[case]
+    assert not check_captured(cluster, kafka, kind, option, events, [(value,)])
 
 
 def test_a_schema_shows_that_an_array_has_no_placeholder(cluster, kafka):
     check_captured(cluster, kafka, "JSONB", "", cleared([1], {"type": "int16"}), [("[1]",)])
 
 
-def test_a_null_is_not_doubted_in_a_column_that_has_shown_no_array(cluster, kafka):
-    topic = Topic(kafka, partitions=1)
-    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
-    # The copier has not met this document, as after a restart.
-    cluster.sql(f"INSERT INTO {table} VALUES (1, '[0.5]')")
-    topic.write([json.dumps(put(None, "u")), json.dumps({"id": 2})])
-    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
-    assert cluster.sql(f"SELECT count(v) FROM {table}") == [(0,)]
-
-
 def test_a_deletion_with_one_zero_in_its_key_is_applied(cluster, kafka):
     topic, rows = Topic(kafka, partitions=1), [{"n": n, "tenant": 0, "code": n} for n in (1, 2)]
     for op, part, row in [("c", "after", rows[0]), ("d", "before", rows[0]), ("c", "after", rows[1])]:
         topic.write([json.dumps({"op": op, part: row})], key=lambda _: json.dumps({"n": row["n"]}))
-    table = new_table(cluster, f"(tenant INT, code INT, PRIMARY KEY (tenant, code)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    table = new_table(cluster, f"(tenant INT, code INT, PRIMARY KEY (tenant, code)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', replica_identity = 'full')")
     cluster.await_rows(f"SELECT max(code) FROM {table}", [(2,)])
     assert cluster.sql(f"SELECT code FROM {table}") == [(2,)]
 
@@ -95,20 +87,20 @@ def test_a_deletion_with_one_zero_in_its_key_is_applied(cluster, kafka):
 def test_a_null_is_rejected_only_where_it_may_stand_for_an_unchanged_array(cluster, kafka):
     topic = Topic(kafka, partitions=1)
     source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
-    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB, doc JSONB, n NUMERIC) WITH ({source})")
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v JSONB, doc JSONB, n NUMERIC) WITH ({source}, decimals = 'digits')")
 
     def event(op, key, v, before=None, doc=None, n="1234"):
         return json.dumps({"op": op, "before": before, "after": {"id": key, "v": v, "doc": doc, "n": n}})
 
     olds = {1: [0.5], 2: None, 3: [], 4: [0.5], 5: [0.5], 6: [0.5]}
-    topic.write([event("c", key, v, doc="[1]", n="1.5") for key, v in olds.items()])
+    topic.write([event("c", key, v, doc="{}", n="1.5") for key, v in olds.items()])
     cluster.await_rows(f"SELECT count(*) FROM {table}", [(6,)])
     whole, deletion = {"id": 4, "v": [0.5]}, json.dumps({"op": "d", "before": {"id": 6}})
     updates = [event("u", key, None) for key in (1, 2, 3)]
     topic.write([*updates, event("u", 4, None, whole), event("r", 5, None), deletion, event("c", 6, None), event("u", 6, None), event("c", 7, None)])
     cluster.await_rows(f"SELECT max(id) FROM {table}", [(7,)])
     rows = cluster.sql(f"SELECT id, v::text, doc::text, n::text FROM {table} ORDER BY 1")
-    assert rows == [(1, "[0.5]", "[1]", "1.5"), *((key, None, None, "1234") for key in range(2, 8))]
+    assert rows == [(1, "[0.5]", "{}", "1.5"), *((key, None, None, "1234") for key in range(2, 8))]
     cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%REPLICA IDENTITY FULL'", [(6,)])
 
 
@@ -131,22 +123,29 @@ def test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_even
     assert follow_another_key(cluster, kafka, key, events) == ([0, 7] if is_rejected else ids, is_rejected)
 
 
-def test_flattened_events_without_schemas_are_read_as_debeziums(cluster, kafka):
+@pytest.mark.parametrize(
+    "option, read",
+    [("", {1: "1.50", 3: "1.25"}), (", decimals = 'digits'", {0: "1234.00", 2: "1234.00", 3: "1.25", 4: "1234.00"}), (", decimals = 'base64'", {0: "-26588.24", 1: "1.50", 2: "-26588.24", 4: "-26588.24"})],
+)
+def test_flattened_events_without_schemas_are_read_as_debeziums(cluster, kafka, option, read):
     topic = Topic(kafka, partitions=1)
-    table = new_table(cluster, f"(id INT PRIMARY KEY, j JSONB, d DECIMAL(10, 2)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
-    decimals = ["1234", "AJY=", "1234", "1.25", "1234"]
+    table = new_table(cluster, f"(id INT PRIMARY KEY, j JSONB, d DECIMAL(10, 2)) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'{option})")
+    decimals = ["1234", "AJY=", "1234", "1.25", "1234", None]
     topic.write([json.dumps({"id": id, "j": '{"a": 1}', "d": d, "__deleted": "false"}) for id, d in enumerate(decimals)])
-    cluster.await_rows(f"SELECT max(id) FROM {table}", [(4,)])
-    assert cluster.sql(f"SELECT j->>'a', d::text FROM {table} ORDER BY id") == [("1", d) for d in ("1234.00", "1.50", "-26588.24", "1.25", "1234.00")]
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(5,)])
+    assert cluster.sql(f"SELECT id, j->>'a', d::text FROM {table} ORDER BY id") == [(id, "1", d) for id, d in (read | {5: None}).items()]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected ORDER BY 1", [(id,) for id in range(5) if id not in read])
 
 
 def test_a_key_in_quotes_among_plain_keys_deletes_no_other_row(cluster, kafka):
     assert follow_bare_keys(cluster, kafka, [("a", "{}"), ('"a"', None)]) == ([("a",)], [(1,)])
-    assert follow_bare_keys(cluster, kafka, [('"a"', "{}"), ("b", "{}"), ('"a"', None)]) == ([("b",)], [])
+    assert follow_bare_keys(cluster, kafka, [("a", "{}"), ('"a"', None)], ", message_key = 'text'") == ([("a",)], [])
+    assert follow_bare_keys(cluster, kafka, [('"a"', "{}"), ("b", "{}"), ('"a"', None)], ", message_key = 'json'") == ([("b",)], [])
 
 
 DECIMAL_KEY, ENVELOPE = "id DECIMAL(10,0) PRIMARY KEY, v TEXT", "id INT PRIMARY KEY, schema TEXT, payload JSONB"
 WRAPPED = {"schema": {"type": "struct", "fields": []}, "payload": {"schema": "s", "payload": 4}}
+OPTIONS = {"digits": ", format = 'upsert'", "base-64": ", decimals = 'base64'"}
 # The columns, the messages as keys and values, the rows as text, and the offsets that are rejected.
 UPSERTS = {
     "digits": (DECIMAL_KEY, [({"id": "1234"}, {"v": "a"}), ({"id": "1234"}, None)], [], []),
@@ -172,7 +171,7 @@ def test_a_message_that_could_be_read_in_two_ways(cluster, kafka, case):
     (columns, messages, rows, rejected), topic = UPSERTS[case], Topic(kafka, partitions=1)
     for key, value in [*messages, (-1, {"id": -1})]:
         topic.write([value and json.dumps(value)], key=lambda _: json.dumps(key))
-    table = new_table(cluster, f"({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    table = new_table(cluster, f"({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'{OPTIONS.get(case, '')})")
     cluster.await_rows(f"SELECT count(*) FROM {table} WHERE id = -1", [(1,)])
     texts = ", ".join(f"{name}::text" for name in re.findall(r"(?:^|, )(\w+)", columns))
     assert cluster.sql(f"SELECT {texts} FROM {table} WHERE id <> -1 ORDER BY 1") == rows

@@ -92,14 +92,15 @@ def change(op, before, after=None):
     }
 
 
-def follow_another_key(cluster, kafka, key, events):
+def follow_another_key(cluster, kafka, key, events, options=""):
     """The table's values of id, and whether the last event is rejected."""
     topic, events = Topic(kafka, partitions=1), [change("r", None, (1, 0)), change("r", None, (2, 7)), *events]
     for event in events:
         topic.write([json.dumps(event)], key=lambda _: json.dumps({"n": (event["after"] or event["before"])["n"]}))
     topic.write(["the end"])
     table = new_table(
-        cluster, f"(n INT, id INT, PRIMARY KEY ({key})) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')"
+        cluster,
+        f"(n INT, id INT, PRIMARY KEY ({key})) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'{options})",
     )
     cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(events) + 1,)])
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(events),)])
@@ -107,12 +108,14 @@ def follow_another_key(cluster, kafka, key, events):
     return [id for (id,) in cluster.sql(f"SELECT id FROM {table} ORDER BY 1")], bool(rejected)
 
 
-def follow_bare_keys(cluster, kafka, messages):
+def follow_bare_keys(cluster, kafka, messages, options=""):
     """The table's keys, and the offsets that are rejected."""
     topic = Topic(kafka, partitions=1)
     for key, value in [*messages, ("end", "the end")]:
         topic.write([value], key=lambda _: key)
-    table = new_table(cluster, f"(k TEXT PRIMARY KEY) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+    table = new_table(
+        cluster, f"(k TEXT PRIMARY KEY) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'{options})"
+    )
     cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(messages) + 1,)])
     cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(messages),)])
     return cluster.sql(f"SELECT k FROM {table}"), cluster.sql(f"SELECT kafka_offset FROM {table}_rejected ORDER BY 1")[:-1]

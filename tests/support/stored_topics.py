@@ -29,3 +29,12 @@ def check(cluster: Cluster, rounds: int) -> None:
     cluster.await_rows("SELECT count(*) FROM s_rejected", [(rounds,)])
     last = rounds - 1
     cluster.await_rows("SELECT * FROM followed ORDER BY id", [(key, last) for key in range(KEYS) if key != last % KEYS])
+
+
+def check_altering(cluster: Cluster, rounds: int) -> None:
+    """The table has copied each message once, and copies each once more when it is given a declaration."""
+    records = "SELECT records FROM skewproof.streams WHERE stream = 'followed'"
+    cluster.await_rows(records, [(rounds * (KEYS + 1),)])
+    cluster.sql("ALTER TABLE followed SET (epoch = 'us')")
+    cluster.await_rows(records, [(2 * rounds * (KEYS + 1),)])
+    check(cluster, rounds)

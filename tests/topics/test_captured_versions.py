@@ -99,7 +99,7 @@ def test_the_tombstone_after_a_deletion_deletes_no_other_row(tmp_path, kafka, ve
     topic = Topic(kafka, partitions=1)
     source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', format = 'debezium'"
     with Cluster(tmp_path, workers=1) as cluster:
-        create(cluster, f"CREATE TABLE t (id INT PRIMARY KEY, v INT, __source_lsn BIGINT) WITH ({source}{version})")
+        create(cluster, f"CREATE TABLE t (id INT PRIMARY KEY, v INT, __source_lsn BIGINT) WITH ({source}{version}, message_key = 'other', replica_identity = 'full')")
         topic.write([event("c", 1, 2, 10), event("c", 2, 5, 11), event("d", 1, 2, 12)], key=lambda _: "2")
         cluster.await_rows("SELECT id FROM t", [(2,)])
         cluster.crash()
@@ -107,6 +107,7 @@ def test_the_tombstone_after_a_deletion_deletes_no_other_row(tmp_path, kafka, ve
         topic.write([None, event("c", 3, 2, 13)], key=lambda _: "2")
         cluster.await_rows("SELECT max(id) FROM t", [(3,)])
         assert cluster.sql("SELECT id FROM t ORDER BY id") == [(2,), (3,)]
+        assert cluster.sql("SELECT * FROM t_rejected") == []
 
 
 def test_an_insertion_follows_a_deletion_from_before_an_upgrade(cluster, kafka):

@@ -9,6 +9,8 @@ import subprocess
 import uuid
 from pathlib import Path
 
+import pytest
+
 from support.change_events import create
 from support.harness import PATIENCE, ROOT, Cluster, eventually, reserve_port
 from support.postgres import Postgres
@@ -83,7 +85,7 @@ def stop_unless_writing(process, path):
 
 
 @contextlib.contextmanager
-def debezium(directory, kafka, server, prefix, schemas):
+def debezium(directory, kafka, server, prefix, schemas, more=None):
     """Runs the engine, and kills it afterwards, so that the next run repeats some events."""
     settings = {
         "name": "relay",
@@ -98,6 +100,7 @@ def debezium(directory, kafka, server, prefix, schemas):
         "offset.flush.interval.ms": 0,
         "poll.interval.ms": 50,
         "converter.schemas.enable": schemas,
+        **(more or {}),
     }
     command = ["java", "-cp", f"{directory}/jars/*", ROOT / "tests/topics/debezium/Relay.java", kafka.bootstrap]
     with subprocess.Popen([*command, *(f"{name}={value}" for name, value in settings.items())]) as engine:
@@ -108,14 +111,18 @@ def debezium(directory, kafka, server, prefix, schemas):
             engine.kill()
 
 
+def copy_jars(directory):
+    copy = ["dependency:copy-dependencies", f"-DoutputDirectory={directory}/jars"]
+    subprocess.run(["mvn", "-q", "-B", "-f", ROOT / "tests/topics/debezium/pom.xml", *copy], check=True)
+
+
 def is_streaming(server):
     with server.connect() as connection:
         return connection.execute("SELECT 1 FROM pg_stat_replication WHERE state = 'streaming'").fetchall()
 
 
 def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_of_both(tmp_path, kafka):
-    copy = ["dependency:copy-dependencies", f"-DoutputDirectory={tmp_path}/jars"]
-    subprocess.run(["mvn", "-q", "-B", "-f", ROOT / "tests/topics/debezium/pom.xml", *copy], check=True)
+    copy_jars(tmp_path)
     prefix = f"shop-{uuid.uuid4().hex}"
     with (
         Postgres("wal_level=logical", port=reserve_port()) as server,
@@ -126,7 +133,7 @@ def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_
             for table, columns in TABLES.items():
                 topic = Topic(kafka, partitions=3, name=f"{prefix}.public.{table}")
                 connection.execute(f"CREATE TABLE {table} ({columns})")
-                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', epoch = 'us')")
         cluster.sql(f"CREATE MATERIALIZED VIEW sales AS {SALES}")
 
         change(server)  # These rows arrive in Debezium's first snapshot.
@@ -148,3 +155,36 @@ def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_
                 await_same_answers(server, cluster)
         for table in TABLES:
             assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
+
+
+KINDS = "id INT PRIMARY KEY, coarse TIMESTAMP{}, fine TIMESTAMP, price DECIMAL(10,2), amount NUMERIC, document JSONB, day DATE, code UUID"
+UNUSUAL = """INSERT INTO kinds VALUES
+    (1, '2024-05-01 10:00:00.123', '1970-01-20 20:15:57.600123', 1.5, 0.001, '{"a": [1]}', '1969-12-31', gen_random_uuid()),
+    (2, '56302-03-03 16:02:03', NULL, NULL, NULL, NULL, NULL, NULL),
+    (3, NULL, NULL, -26588.24, NULL, NULL, NULL, NULL),
+    (4, NULL, NULL, NULL, NULL, '"7"', NULL, NULL),
+    (5, NULL, NULL, NULL, NULL, NULL, NULL, gen_random_uuid())"""
+AS_TEXT = "SELECT id, coarse::text, fine::text, price::text, amount::text, document::text, day::text, code::text FROM kinds ORDER BY id"
+FLATTENING = {"transforms": "flatten", "transforms.flatten.type": "io.debezium.transforms.ExtractNewRecordState"}
+
+
+@pytest.mark.parametrize(
+    "schemas, more, unclear", [("true", FLATTENING, []), ("false", {}, [1, 2, 3]), ("false", FLATTENING, [1, 2, 3, 4])], ids=["flattened", "no schemas", "both"]
+)
+def test_debeziums_unclear_values_are_rejected_until_they_are_declared(tmp_path, kafka, schemas, more, unclear):
+    copy_jars(tmp_path)
+    prefix = f"shop-{uuid.uuid4().hex}"
+    topic = Topic(kafka, partitions=2, name=f"{prefix}.public.kinds")
+    with Postgres("wal_level=logical", port=reserve_port()) as server, Cluster(tmp_path / "cluster", workers=1) as cluster:
+        with server.connect() as connection:
+            connection.execute(f"CREATE TABLE kinds ({KINDS.format('(3)')})")
+            connection.execute(UNUSUAL)
+            rows = connection.execute(AS_TEXT).fetchall()
+        create(cluster, f"CREATE TABLE kinds ({KINDS.format('')}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        with debezium(tmp_path, kafka, server, prefix, schemas, more):
+            cluster.await_rows("SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = 'kinds'", [(len(rows),)])
+        assert cluster.sql(AS_TEXT) == [row for row in rows if row[0] not in unclear]
+        cluster.await_rows("SELECT count(*) FROM kinds_rejected WHERE error LIKE '%say % = %'", [(len(unclear),)])
+        form = "flattened" if more else "debezium"
+        cluster.sql(f"ALTER TABLE kinds SET (format = '{form}', epoch = 'us, coarse=ms', decimals = 'base64')")
+        cluster.await_rows(AS_TEXT, rows)

@@ -35,6 +35,7 @@ def test_it_opens_whole_and_carries_on(name, tmp_path):
                 stored_topics.check(cluster, facts.rounds)
                 stored_topics.send(kafka, range(facts.rounds, rounds))
                 stored_topics.check(cluster, rounds)
+                stored_topics.check_altering(cluster, rounds)
 
             stored_work.await_checkpoint(cluster, after=before)
             cluster.crash()

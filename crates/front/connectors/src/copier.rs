@@ -8,10 +8,11 @@
 //!
 //! A table also needs each partition's records in order. The records of one fetch are saved in one
 //! entry, and only after all earlier offsets have been. So whichever gateway copies them, each
-//! offset first enters the log after those before it.
+//! offset first enters the log after those before it. Unless the table has a version column of its
+//! source's own, it needs the partitions [merged](crate::merge) too, so all are in one gateway's share.
 //!
 //! A partition that has no leader when an attempt starts is left out of it. The copier says that it
-//! fails meanwhile, and starts again once that partition has a leader.
+//! fails meanwhile, and starts again once that partition has a leader. A merge waits for it instead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,33 +20,31 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use futures::future::try_join_all;
-use rdkafka::Message as _;
 use rdkafka::consumer::Consumer;
 use skewproof_gateway::Client;
 use skewproof_input::{Producer, Progress, Records};
 use skewproof_net::{CopyProgress, Copying};
-use skewproof_query::{Catalog, Row, Stream, Topic, Value, View};
+use skewproof_query::{Catalog, Stream, Table, Topic};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::changes::{Changes, LsnOrder, Preceding};
+use crate::checks::Checks;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
-use crate::deletions::{Deletions, KEYS_IN_A_READ, Rows, highest_of, rows_of, with_deletions};
 use crate::describe::{Description, describe};
+use crate::feed::Feed;
+use crate::gathering::{Gathering, Partition};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
-use crate::lookups::{Known, Lookups};
+use crate::lookups::Lookups;
 use crate::overlap::{self, Overlap};
-use crate::readers::{Readers, Reading, is_unexpanded};
-use crate::stretch::{Message, Stretch, most_messages};
+use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
+use crate::recent::Recent;
+use crate::sequence::Sequence;
+use crate::stretch::Stretch;
 use crate::topics::{Access, BROKER_TIMEOUT};
-use crate::unchanged::Unchanged;
-use crate::{Share, Topics};
+use crate::{Share, Topics, rows};
 
-/// Messages are gathered for this long, or until they may take this many bytes once decoded.
-const GATHERING: Duration = Duration::from_millis(50);
-const FULL_BYTES: usize = 6 << 20;
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the cluster may take to show what it has saved.
@@ -68,6 +67,8 @@ pub struct Copier {
 
 /// A handle on a running copier. Dropping it stops the copier.
 pub struct Running {
+    /// The definition that it copies by.
+    pub stream: Arc<Stream>,
     _sender: mpsc::Sender<()>,
     state: watch::Receiver<Option<Copying>>,
 }
@@ -78,19 +79,6 @@ impl Running {
         self.state.borrow().clone()
     }
 }
-
-/// One partition that is being copied.
-struct Partition {
-    stretch: Stretch,
-    overlap: Overlap,
-    /// What was looked up for the sake of its first message, until that has come.
-    known: Known,
-    /// [`Reading::breaks`] at its last message.
-    breaks: u64,
-    preceding: Preceding,
-}
-
-type Partitions = BTreeMap<i32, Partition>;
 
 /// Why an attempt has ended, if it did not fail.
 #[derive(PartialEq)]
@@ -150,6 +138,7 @@ impl Copier {
     pub fn start(self) -> Result<Running> {
         let (_sender, receiver) = mpsc::channel();
         let (stop, state) = (Stop(receiver), self.state.subscribe());
+        let stream = self.stream.clone();
         let thread = std::thread::Builder::new().name("copier".into());
         thread.spawn(move || {
             let (mut pause, mut distance) = (Duration::ZERO, overlap::STEP);
@@ -179,7 +168,11 @@ impl Copier {
                 );
             }
         })?;
-        Ok(Running { _sender, state })
+        Ok(Running {
+            stream,
+            _sender,
+            state,
+        })
     }
 
     fn report(&self, state: Result<CopyProgress>) {
@@ -190,11 +183,17 @@ impl Copier {
     /// It starts `distance` offsets before those that the cluster lacks.
     fn attempt(&self, access: Access, distance: u64, stop: &Stop) -> Result<Ended> {
         self.stream.check_captured_version()?;
-        let readers = &Readers::connect(access, &[])?;
+        let readers = &Readers::connect(
+            access,
+            self.is_in_order().then_some(REPORTS_ENDS).as_slice(),
+        )?;
         let describe = &|| describe(readers.any().client(), &self.topic.name, BROKER_TIMEOUT);
         let description = &describe()?;
         let left_out = description.leaderless.iter().copied();
-        let left_out = &Vec::from_iter(left_out.filter(|it| self.share.holds(self.stream.id, *it)));
+        let left_out = &Vec::from_iter(left_out.filter(|it| self.holds(*it)));
+        if let Some(partition) = left_out.first().filter(|_| self.is_in_order()) {
+            bail!("partition {partition} has no leader");
+        }
         let progress = self.progress(description)?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let saved = &watch::Sender::default();
@@ -207,9 +206,14 @@ impl Copier {
                 }
             })?;
             let mut lookups = Lookups::new(access);
-            let (partitions, reading) =
-                self.resume(readers, &mut lookups, description, &progress, distance)?;
-            saved.send_replace(starts(&partitions));
+            let (gathering, feed) = self.resume(
+                (access, readers),
+                &mut lookups,
+                description,
+                &progress,
+                distance,
+            )?;
+            saved.send_replace(gathering.starts());
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
             let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
@@ -230,63 +234,70 @@ impl Copier {
                 let none_is_back = left_out.iter().all(|it| now.leaderless.contains(it));
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
-            let may_save = |partitions: &mut Partitions| {
-                Ok(self.compare_with_rows(description, partitions)? && is_unchanged()?)
+            let may_save = |gathering: &mut Gathering| {
+                Ok(self.compare_with_rows(description, gathering)? && is_unchanged()?)
             };
-            self.copy(reading, lookups, partitions, may_save, saved, stop)
+            self.copy(feed, lookups, gathering, may_save, saved, stop)
         })
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
     fn copy(
         &self,
-        mut reading: Reading,
+        mut feed: Feed,
         mut lookups: Lookups,
-        mut partitions: Partitions,
-        may_save: impl Fn(&mut Partitions) -> Result<bool>,
+        mut gathering: Gathering,
+        may_save: impl Fn(&mut Gathering) -> Result<bool>,
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
-        let (mut checked, mut changes) = (Instant::now(), Changes::new(&self.stream));
+        let mut checked = Instant::now();
         while !stop.comes_within(Duration::ZERO) {
-            self.gather(
-                &mut reading,
-                &mut lookups,
-                &mut partitions,
-                changes.as_mut(),
-            )?;
-            if partitions
-                .values()
-                .any(|it| it.overlap == Overlap::TooShort)
-            {
+            gathering.gather(&self.stream, &mut feed, &mut lookups)?;
+            if gathering.has_started_too_late() {
                 return Ok(Ended::StartedTooLate);
             }
-            let is_idle = partitions.values().all(|it| it.stretch.is_empty());
+            let is_idle = gathering.stretches().all(|it| it.is_empty());
             if is_idle && checked.elapsed() < IDLE_CHECK_INTERVAL {
                 continue;
             }
-            if !(are_continuous(&mut partitions, &mut lookups)? && may_save(&mut partitions)?) {
+            if !(gathering.is_continuous(&mut lookups)? && may_save(&mut gathering)?) {
                 break;
             }
             checked = Instant::now();
             let (mut bad, mut good) = (Vec::new(), Vec::new());
-            for it in partitions.values_mut() {
-                let sorted = it.stretch.take(&self.stream, &self.rejects)?;
+            for stretch in gathering.stretches() {
+                let sorted = stretch.take(&self.stream, &self.rejects)?;
                 bad.push(sorted.bad);
                 good.push(sorted.good);
+            }
+            // A change is skipped if another partition's supersedes it, so both go in one entry.
+            if self.stream.table.as_ref().is_some_and(Table::is_ordered) {
+                good = vec![good.into_iter().flatten().collect()];
             }
             if !(self.save(&bad, stop) && self.save(&good, stop)) {
                 break;
             }
-            saved.send_replace(starts(&partitions));
+            saved.send_replace(gathering.starts());
         }
         Ok(Ended::StoppedOrChanged)
     }
 
+    /// Whether this is a table whose rows depend on the order in which its topic is copied.
+    fn is_in_order(&self) -> bool {
+        let is_ordered = self.stream.table.as_ref().is_some_and(Table::is_ordered);
+        is_ordered || self.stream.lsn_version().is_some()
+    }
+
+    /// Whether a partition is in our share.
+    fn holds(&self, partition: i32) -> bool {
+        let partition = if self.is_in_order() { 0 } else { partition };
+        self.share.holds(self.stream.id, partition)
+    }
+
     /// The partitions of our share that can be read.
     fn partitions(&self, topic: &Description) -> impl Iterator<Item = i32> {
-        (0..topic.partitions)
-            .filter(|it| self.share.holds(self.stream.id, *it) && !topic.leaderless.contains(it))
+        (0..topic.partitions).filter(|it| self.holds(*it) && !topic.leaderless.contains(it))
     }
 
     /// The stream's progress, with all that has been saved from our partitions so far. A span that
@@ -309,103 +320,49 @@ impl Copier {
         Ok(shown.context("the cluster does not say what it has copied")??)
     }
 
-    fn table_view(&self) -> Result<Arc<View>> {
-        let catalog = self.client.catalog();
-        let view = catalog.view(&self.stream.name).filter(|view| {
-            view.streams().any(|it| it.id == self.stream.id) && view.table().is_some()
-        });
-        view.cloned().context("the table is gone")
-    }
-
-    /// The highest version among the rows, if it is an LSN, and otherwise 0.
-    fn highest_lsn(&self) -> Result<u64> {
-        let Some(at) = self.stream.lsn_version() else {
-            return Ok(0);
+    /// Rejects each gathered change whose doubts its row confirms. Returns false if the row may be one
+    /// which another gateway has just copied from the same messages.
+    fn compare_with_rows(&self, topic: &Description, gathering: &mut Gathering) -> Result<bool> {
+        let messages = gathering.stretches().flat_map(Stretch::messages);
+        let Some(checks) = Checks::among(messages.collect(), &self.stream)? else {
+            return Ok(true);
         };
-        let selection = highest_of(at, &self.table_view()?);
-        let rows = self.runtime.block_on(self.client.select(&selection))?;
-        Ok(match rows.first().and_then(|row| row.first()) {
-            Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
-            _ => 0,
-        })
-    }
-
-    /// Rejects each gathered change that may have left out a part of its row, or whose doubtful
-    /// version would lose to that row. Returns false if the row may be one which another gateway has just
-    /// copied from the same messages.
-    fn compare_with_rows(&self, topic: &Description, partitions: &mut Partitions) -> Result<bool> {
-        let (stream, mut has_rejected) = (&self.stream, false);
-        if let Some(unchanged) = Unchanged::among(gathered(partitions), stream)? {
-            let view = self.table_view()?;
-            let rows = self.look_up(topic, &unchanged.keys(), &unchanged.columns, &view)?;
-            has_rejected |= unchanged.reject_the_unclear(rows, stream);
+        let (keys, mut rows) = (checks.keys(), rows::Rows::new());
+        if !keys.is_empty() {
+            self.runtime.block_on(self.until_shown(topic))?;
+            let found = rows::look_up(&self.client, &self.stream, &keys, &checks.columns);
+            rows = self.runtime.block_on(found)?;
         }
-        if let Some(deletions) = Deletions::among(gathered(partitions), stream)? {
-            let mut view = self.table_view()?;
-            if stream.lsn_version().is_some() {
-                view = with_deletions(&view);
-            }
-            let version = view.table().and_then(|table| table.version);
-            let rows = self.look_up(topic, &deletions.keys(), version.as_slice(), &view)?;
-            has_rejected |= deletions.reject_the_losers(rows, stream);
-        }
-        if !has_rejected {
+        if !checks.judge(rows, &self.stream) {
             return Ok(true);
         }
         let saved = self.progress(topic)?;
-        Ok(!(partitions.values()).any(|it| it.stretch.is_overtaken(&saved)))
-    }
-
-    /// Some columns of these keys' rows, after all that has been saved from our partitions.
-    fn look_up(
-        &self,
-        topic: &Description,
-        keys: &[&Row],
-        columns: &[usize],
-        view: &Arc<View>,
-    ) -> Result<Rows> {
-        let mut rows = Rows::new();
-        self.runtime.block_on(self.until_shown(topic))?;
-        for keys in keys.chunks(KEYS_IN_A_READ) {
-            let selection = rows_of(keys, columns, view).context("it is not a table")?;
-            for mut key in self.runtime.block_on(self.client.select(&selection))? {
-                let values = key.split_off(key.len() - columns.len());
-                rows.insert(key, values);
-            }
-        }
-        Ok(rows)
+        Ok(!gathering.stretches().any(|it| it.is_overtaken(&saved)))
     }
 
     /// Starts to read before the first offset that the cluster lacks, in each of our partitions.
     fn resume<'a>(
         &self,
-        readers: &'a Readers,
+        (access, readers): (Access<'a>, &'a Readers),
         lookups: &mut Lookups,
         topic: &Description,
         progress: &[Progress],
         distance: u64,
-    ) -> Result<(Partitions, Reading<'a>)> {
+    ) -> Result<(Gathering, Feed<'a>)> {
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
-        let (mut likely, highest_lsn) = (BTreeMap::new(), self.highest_lsn()?);
+        let mut likely = BTreeMap::new();
+        let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
         let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
+        let is_merged = self.is_in_order() && held.len() > 1;
+        let recent = is_merged.then(|| Recent::new(held.len()));
+        let distance = distance.saturating_add(recent.as_ref().map_or(0, |it| it.depth as u64));
         for (&partition, offsets) in &held {
-            let stretch = Stretch::resume(topic.id, partition, progress, offsets.start)?;
+            let rereads = self.topic.rereads;
+            let stretch = Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             starts.insert(partition, start);
             likely.extend((stretch.history.likely_lookups(start)).map(|it| (partition, it)));
-            partitions.insert(
-                partition,
-                Partition {
-                    stretch,
-                    overlap,
-                    known: Known::new(),
-                    breaks: 0,
-                    preceding: Preceding {
-                        order: LsnOrder::resume(topic.id, partition, progress, highest_lsn),
-                        deleted_key: None,
-                    },
-                },
-            );
+            partitions.insert(partition, Partition::new(stretch, overlap));
         }
         let reading = readers.start(&starts)?;
         for (partition, known) in lookups.ahead(&likely, &held) {
@@ -413,62 +370,13 @@ impl Copier {
                 .entry(partition)
                 .and_modify(|it| it.known = known);
         }
-        Ok((partitions, reading))
-    }
-
-    fn gather(
-        &self,
-        reading: &mut Reading,
-        lookups: &mut Lookups,
-        partitions: &mut Partitions,
-        mut changes: Option<&mut Changes>,
-    ) -> Result<()> {
-        let deadline = Instant::now() + GATHERING;
-        let (mut room, mut bytes) = (most_messages(&self.stream), 0);
-        while room > 0
-            && bytes < FULL_BYTES
-            && let Some((fingerprint, message)) = reading.next(deadline)?
-        {
-            let it = partitions.get_mut(&message.partition());
-            let Partition {
-                stretch,
-                overlap,
-                known,
-                breaks,
-                preceding,
-            } = it.context("a message came from another partition")?;
-            if std::mem::replace(breaks, reading.breaks()) != *breaks {
-                stretch.history.doubt_previous();
-            }
-            let (millis, value) = (message.timestamp().to_millis(), message.payload());
-            let read = |place| {
-                let mut read = match &mut changes {
-                    None => Message::new(place, millis, value),
-                    Some(changes) => Message::of_change(
-                        place,
-                        millis,
-                        (message.key(), value),
-                        changes,
-                        preceding,
-                    )?,
-                };
-                (room, bytes) = (room - 1, bytes + read.weigh(&self.stream));
-                Some(read)
-            };
-            let source = &mut lookups.of(message.partition(), std::mem::take(known));
-            let is_new = stretch.push(fingerprint, source, read)?.is_new();
-            overlap.meet(!is_new);
-            if let Some(changes) = changes.as_mut().filter(|_| !is_new) {
-                changes.pass_over(message.key(), value, preceding);
-            }
-        }
-        for (partition, next) in reading.positions()? {
-            if let Some(it) = partitions.get_mut(&partition) {
-                it.overlap.reach(next);
-                it.stretch.reach(next)?;
-            }
-        }
-        Ok(())
+        let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent);
+        let gathering = Gathering::new(partitions, sequence);
+        let feed = match is_merged {
+            true => Feed::merged(reading, access, &gathering.starts())?,
+            false => Feed::as_fetched(reading),
+        };
+        Ok((gathering, feed))
     }
 
     /// Retries until each partition's requests are saved. Returns false if the copier was stopped
@@ -486,26 +394,4 @@ impl Copier {
         }
         true
     }
-}
-
-/// Whether no partition has been rewritten among the messages that have been gathered from it.
-fn are_continuous(partitions: &mut Partitions, lookups: &mut Lookups) -> Result<bool> {
-    let offsets = (partitions.iter())
-        .filter_map(|(index, it)| Some((*index, it.stretch.history.first_unchecked()?)));
-    let mut known = lookups.together(&offsets.collect());
-    for (index, it) in partitions {
-        let source = &mut lookups.of(*index, known.remove(index).unwrap_or_default());
-        if !it.stretch.history.is_continuous(source)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-fn gathered(partitions: &mut Partitions) -> Vec<&mut Message> {
-    Vec::from_iter(partitions.values_mut().flat_map(|it| it.stretch.messages()))
-}
-
-fn starts(partitions: &Partitions) -> Saved {
-    Saved::from_iter((partitions.iter()).map(|(partition, it)| (*partition, it.stretch.start())))
 }

@@ -56,6 +56,18 @@ pub fn leader_epoch(message: &BorrowedMessage) -> i32 {
     unsafe { c::rd_kafka_message_leader_epoch(message.ptr()) }
 }
 
+/// Whether the message has a header of this name. The crate's own way to list them panics at a name
+/// that is not UTF-8.
+pub fn has_header(message: &BorrowedMessage, name: &CStr) -> bool {
+    let (mut headers, mut value, mut size) = (std::ptr::null_mut(), std::ptr::null(), 0);
+    let ok = c::rd_kafka_resp_err_t::RD_KAFKA_RESP_ERR_NO_ERROR;
+    // SAFETY: the message is alive and owns the headers, which are used only if there are any.
+    unsafe {
+        c::rd_kafka_message_headers(message.ptr(), &mut headers) == ok
+            && c::rd_kafka_header_get_last(headers, name.as_ptr(), &mut value, &mut size) == ok
+    }
+}
+
 pub fn describe(
     client: &Client<impl ClientContext>,
     topic: &str,

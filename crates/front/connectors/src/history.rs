@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
-use skewproof_input::{FirstMessage, Producer, Progress, Span, TopicNote, TopicPlace};
+use skewproof_input::{FirstMessage, Progress, Span, TopicNote, TopicPlace};
 
 use crate::agreement::Fingerprint;
 
@@ -114,15 +114,11 @@ pub struct History {
 }
 
 impl History {
-    /// From the progress of one partition's producer and notes.
-    pub fn new<'a>(saved: impl IntoIterator<Item = &'a Progress>) -> Self {
+    /// From the progress of one partition's generations and notes.
+    pub fn new<'a>(saved: impl IntoIterator<Item = (TopicNote, &'a Progress)>) -> Self {
         let mut history = Self::default();
-        for progress in saved {
+        for (note, progress) in saved {
             let (value, spans) = (progress.next_sequence, &mut history.spans);
-            let note = match &progress.producer {
-                Producer::TopicNote(_, _, note) => **note,
-                _ => TopicNote::Generation(0),
-            };
             match note {
                 TopicNote::Generation(generation) => {
                     let ranges = std::iter::once(0..value).chain(progress.beyond.iter().cloned());

@@ -76,7 +76,7 @@ impl<'a> Lag<'a> {
     /// The ends of these partitions, in the same order.
     fn ends_of(&self, partitions: &Saved) -> Result<Vec<u64>> {
         let partitions = Vec::from_iter(partitions.keys().copied());
-        let ends = offsets_of(self.consumer, self.topic, &partitions, Offset::End)?;
+        let ends = offsets_of(&self.consumer, self.topic, &partitions, Offset::End)?;
         Ok(ends.into_values().collect())
     }
 }

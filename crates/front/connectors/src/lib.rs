@@ -12,18 +12,25 @@
 mod agreement;
 mod breaks;
 mod changes;
+mod checks;
 mod contact;
 mod copier;
-mod deletions;
 mod describe;
+mod feed;
+mod gathering;
 mod history;
 mod lag;
 mod lookups;
+mod lsn;
+mod merge;
+mod message;
 mod overlap;
 mod readers;
+mod recent;
+mod rows;
+mod sequence;
 mod stretch;
 mod topics;
-mod unchanged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -142,7 +149,7 @@ pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> 
         let catalog = client.catalog();
         let streams = catalog.streams().filter(|stream| stream.topic.is_some());
         let streams: BTreeMap<_, _> = streams.map(|stream| (stream.id, stream)).collect();
-        copiers.retain(|(id, _), _| streams.contains_key(id));
+        copiers.retain(|(id, _), copier| streams.get(id) == Some(&&copier.stream));
         // Only its own share is reported, so that a partition which nobody can read does not make
         // every gateway seem to fail.
         let own = team.as_ref().map(|team| team.own);

@@ -1,7 +1,7 @@
 //! Reads a topic twice, over separate connections, and gives what [both readings agree](crate::agreement) on.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,9 @@ use crate::topics::{Access, BROKER_TIMEOUT};
 
 /// How long one consumer is waited for before the other is looked at.
 const TURN: Duration = Duration::from_millis(10);
+
+/// The setting that [`Reading::is_at_end`] needs.
+pub const REPORTS_ENDS: (&str, &str) = ("enable.partition.eof", "true");
 
 /// Two consumers of one topic.
 pub struct Readers {
@@ -129,7 +132,10 @@ impl Readers {
         }
         Ok(Reading {
             consumers: &self.consumers,
+            topic: &self.topic,
             agreement: Agreement::default(),
+            at_end: Default::default(),
+            is_dry: false,
         })
     }
 
@@ -142,7 +148,11 @@ impl Readers {
 /// The messages of some partitions.
 pub struct Reading<'a> {
     consumers: &'a [TopicConsumer; 2],
+    topic: &'a str,
     agreement: Agreement,
+    /// For each consumer, the partitions whose end it has met since their last message.
+    at_end: [BTreeSet<i32>; 2],
+    is_dry: bool,
 }
 
 impl<'a> Reading<'a> {
@@ -152,9 +162,12 @@ impl<'a> Reading<'a> {
         deadline: Instant,
     ) -> Result<Option<(Fingerprint, BorrowedMessage<'a>)>> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            let Some((consumer, message)) = self.poll(left.min(TURN))? else {
+            let polled = self.poll(left.min(TURN))?;
+            self.is_dry = polled.is_none();
+            let Some((consumer, message)) = polled else {
                 continue;
             };
+            self.at_end[consumer].remove(&message.partition());
             let fingerprint = fingerprint(&message)?;
             if (self.agreement).confirms(consumer, message.partition(), fingerprint)? {
                 return Ok(Some((fingerprint, message)));
@@ -168,14 +181,37 @@ impl<'a> Reading<'a> {
         self.consumers.iter().map(|it| it.context().count()).sum()
     }
 
+    /// Whether both consumers last met this partition's end. They tell only with [`REPORTS_ENDS`].
+    pub fn is_at_end(&self, partition: i32) -> bool {
+        self.at_end.iter().all(|it| it.contains(&partition))
+    }
+
+    /// Whether the consumers had no message ready when they were last asked.
+    pub fn is_dry(&self) -> bool {
+        self.is_dry
+    }
+
+    /// Stops fetching a partition, or goes on after the last message that each consumer gave of it.
+    pub fn set_paused(&self, partition: i32, is_paused: bool) -> Result<()> {
+        let mut list = TopicPartitionList::new();
+        list.add_partition(self.topic, partition);
+        Ok(self.consumers.iter().try_for_each(|it| match is_paused {
+            true => it.pause(&list),
+            false => it.resume(&list),
+        })?)
+    }
+
     /// A message from either consumer, but rather from the one that is behind.
-    fn poll(&self, wait: Duration) -> Result<Option<(usize, BorrowedMessage<'a>)>> {
+    fn poll(&mut self, wait: Duration) -> Result<Option<(usize, BorrowedMessage<'a>)>> {
         let behind = self.agreement.behind()?;
         let turns = [behind, 1 - behind].map(|consumer| (consumer, Duration::ZERO));
         for (consumer, wait) in turns.into_iter().chain([(behind, wait)]) {
             if consumer == behind || !self.agreement.is_far_ahead(consumer) {
                 match self.consumers[consumer].poll(wait) {
                     Some(Ok(message)) => return Ok(Some((consumer, message))),
+                    Some(Err(KafkaError::PartitionEOF(partition))) => {
+                        self.at_end[consumer].insert(partition);
+                    }
                     Some(Err(error)) if !is_transient(&error) => return Err(error.into()),
                     _ => {}
                 }

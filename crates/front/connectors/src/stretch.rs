@@ -6,129 +6,36 @@
 //!
 //! A message's number is its [`TopicPlace`], so one that is written at an offset whose first message
 //! the partition has lost is not taken for a repeat. [`History`] says which messages are new.
+//!
+//! A table reads its topic again after it has been altered. Each *reading* has generations and notes of
+//! its own, so every message is new to it. It begins by taking all the numbers of the earlier readings,
+//! so that a gateway which has not heard of it can add nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
-use skewproof_http::{decode_objects, decoded_bytes};
-use skewproof_input::{Producer, Progress, Records, Span, TopicNote, TopicPlace};
-use skewproof_query::{Row, Stream, Value, to_array};
+use skewproof_http::decode_objects;
+use skewproof_input::{Producer, Progress, Records, SEQUENCE_LIMIT, Span, TopicNote, TopicPlace};
+use skewproof_query::{Row, Stream, to_array};
 
 use crate::agreement::Fingerprint;
-use crate::changes::{Changes, Preceding};
 use crate::history::{History, Source, Verdict, place};
+use crate::message::Message;
 
-const MAX_MESSAGE_BYTES: usize = 8 << 20;
-/// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
-const MAX_DECODED_BYTES: usize = 16 << 20;
-const MAX_VALUES: usize = 1 << 18;
-const MAX_MESSAGES: usize = 8192;
-/// How much of a bad record, and of its error, is kept.
-const QUOTED_BYTES: usize = 400;
-/// The years 1970 to 9999.
-const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
-
-pub fn most_messages(stream: &Stream) -> usize {
-    MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
-}
-
-pub struct Message {
-    place: TopicPlace,
-    millis: Option<i64>,
-    /// The value, or why there is none to decode.
-    value: Result<Vec<u8>, String>,
-    /// The start of the value as the topic has it, if `value` is a table's record made from that.
-    original: Option<Vec<u8>>,
-    /// Whether it must be compared with its row.
-    pub has_doubtful_version: bool,
-    /// The columns whose null may stand for an array that its row holds.
-    pub unclear_nulls: Vec<usize>,
-    /// Whether it is a deletion whose key may be made up.
-    pub has_doubtful_key: bool,
-    /// What [`crate::changes::LsnOrder`] gave it.
-    lsn_version: Option<u64>,
-}
-
-impl Message {
-    pub fn new(place: TopicPlace, millis: Option<i64>, value: Option<&[u8]>) -> Self {
-        let value = match value {
-            None => Err("expected a value, found a tombstone: a stream cannot delete".into()),
-            Some(value) if value.len() > MAX_MESSAGE_BYTES => Err(format!(
-                "expected at most {MAX_MESSAGE_BYTES} bytes, found {}",
-                value.len()
-            )),
-            Some(value) => Ok(value.into()),
-        };
-        Self {
-            place,
-            millis,
-            value,
-            original: None,
-            has_doubtful_version: false,
-            unclear_nulls: Vec::new(),
-            has_doubtful_key: false,
-            lsn_version: None,
-        }
-    }
-
-    /// A message of a table's topic, unless it changes nothing.
-    pub fn of_change(
-        place: TopicPlace,
-        millis: Option<i64>,
-        (key, value): (Option<&[u8]>, Option<&[u8]>),
-        changes: &mut Changes,
-        preceding: &mut Preceding,
-    ) -> Option<Self> {
-        let message = match changes.record(key, value, preceding).transpose()? {
-            Ok(change) => Self {
-                has_doubtful_version: change.has_doubtful_version,
-                lsn_version: change.lsn_version,
-                unclear_nulls: change.unclear_nulls,
-                has_doubtful_key: change.has_doubtful_key,
-                ..Self::new(place, millis, Some(&change.json))
-            },
-            Err(why) => Self {
-                value: Err(why),
-                ..Self::new(place, millis, None)
-            },
-        };
-        let original = value
-            .or(key)
-            .map(|it| it[..it.len().min(QUOTED_BYTES)].to_vec());
-        Some(Self {
-            original,
-            ..message
-        })
-    }
-
-    /// The room that its record takes. One that would take too much is rejected.
-    pub fn weigh(&mut self, stream: &Stream) -> usize {
-        let bytes = decoded_bytes(stream, self.bytes(), MAX_MESSAGE_BYTES);
-        if bytes > MAX_DECODED_BYTES {
-            let start = self.bytes().iter().take(QUOTED_BYTES).copied().collect();
-            self.original.get_or_insert(start);
-            self.reject(&format!(
-                "expected at most {MAX_DECODED_BYTES} bytes once decoded, found {bytes}"
-            ));
-        }
-        bytes
-    }
-
-    pub fn reject(&mut self, why: &str) {
-        self.value = Err(why.into());
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        self.value.as_deref().unwrap_or_default()
-    }
-}
+/// Each reading of a topic numbers its messages in its own block of this many generations.
+const GENERATIONS_OF_A_READING: u32 = 1 << 16;
 
 /// What has been fetched from one partition and not yet saved.
 pub struct Stretch {
     topic: u128,
     partition: i32,
+    /// The first generation of this reading. The history counts from there.
+    base: u32,
+    /// The generations of earlier readings whose numbers have yet to be taken.
+    unclosed: BTreeSet<u32>,
     pub history: History,
     /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
     /// been fetched.
@@ -157,22 +64,46 @@ pub struct Sorted {
 
 impl Stretch {
     /// Goes on from the progress that a stream has `saved`, in a partition that now starts at `first`.
-    pub fn resume(topic: u128, partition: i32, saved: &[Progress], first: u64) -> Result<Self> {
-        let is_ours = |it: &&Progress| match it.producer {
-            Producer::Topic {
-                id,
-                partition: index,
+    /// The stream has begun to read its topic again `rereads` times.
+    pub fn resume(
+        (topic, partition): (u128, i32),
+        rereads: u16,
+        saved: &[Progress],
+        first: u64,
+    ) -> Result<Self> {
+        let base = u32::from(rereads) * GENERATIONS_OF_A_READING;
+        let ours = saved.iter().filter_map(|it| {
+            let (id, index, note) = match &it.producer {
+                Producer::Topic { id, partition } => (*id, *partition, TopicNote::Generation(0)),
+                Producer::TopicNote(id, partition, note) => (*id, *partition, **note),
+                _ => return None,
+            };
+            ((id, index) == (topic, partition)).then_some((note, it))
+        });
+        let ours = BTreeMap::from_iter(ours);
+        let value = |note| ours.get(&note).map_or(0, |it| it.next_sequence);
+        let is_open = |it: &u32| value(TopicNote::Generation(*it)) < SEQUENCE_LIMIT;
+        ensure!(
+            is_open(&base),
+            "this gateway has not heard that the table was altered"
+        );
+        let used = ours
+            .keys()
+            .filter_map(|it| generation_of(&mut { *it }).copied());
+        let earlier = (0..base).step_by(GENERATIONS_OF_A_READING as usize);
+        let earlier = earlier.chain(used.filter(|it| *it < base));
+        let history = History::new(ours.iter().filter_map(|(&(mut note), &it)| {
+            if let Some(generation) = generation_of(&mut note) {
+                *generation = generation.checked_sub(base)?;
             }
-            | Producer::TopicNote(id, index, _) => (id, index) == (topic, partition),
-            _ => false,
-        };
-        let history = History::new(saved.iter().filter(is_ours));
-        let note = Producer::TopicNote(topic, partition, Arc::new(TopicNote::Position));
-        let position = saved.iter().find(|it| it.producer == note);
-        let position = TopicPlace::from_number(position.map_or(0, |it| it.next_sequence));
+            Some((note, it))
+        }));
+        let position = TopicPlace::from_number(value(TopicNote::Position));
         let mut stretch = Self {
             topic,
             partition,
+            base,
+            unclosed: earlier.filter(is_open).collect(),
             history,
             taken: position,
             position,
@@ -185,6 +116,10 @@ impl Stretch {
             let (next, last) = (position.offset(), first - 1);
             let notice = format!("offsets {next} to {last} were deleted before they were copied");
             stretch.give_notice(last, notice)?;
+        }
+        if !stretch.unclosed.is_empty() {
+            stretch.position = place(position.epoch() + 1, first)?;
+            stretch.taken = stretch.position;
         }
         stretch.reach(first)?;
         Ok(stretch)
@@ -202,7 +137,10 @@ impl Stretch {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.taken == self.position && self.notices.is_empty() && self.pieces.is_empty()
+        self.taken == self.position
+            && self.unclosed.is_empty()
+            && self.notices.is_empty()
+            && self.pieces.is_empty()
     }
 
     /// The messages that have not been taken, in their order.
@@ -243,16 +181,8 @@ impl Stretch {
     }
 
     fn give_notice(&mut self, offset: u64, notice: String) -> Result<()> {
-        self.notices.push(Message {
-            place: place(self.position.epoch(), offset)?,
-            millis: None,
-            value: Err(notice),
-            original: None,
-            has_doubtful_version: false,
-            unclear_nulls: Vec::new(),
-            has_doubtful_key: false,
-            lsn_version: None,
-        });
+        let place = place(self.position.epoch(), offset)?;
+        self.notices.push(Message::bad(place, None, notice));
         Ok(())
     }
 
@@ -269,7 +199,7 @@ impl Stretch {
             return Ok(sorted);
         }
         for notice in std::mem::take(&mut self.notices) {
-            let batch = batch_of(rejects, &[self.reject(&notice, "")])?;
+            let batch = batch_of(rejects, &[notice.as_reject(self.partition, "")])?;
             let (producer, at) = (self.producer(TopicNote::Notices), notice.place.number());
             (sorted.bad).extend(number(rejects, &producer, &batch, &[at], at..at + 1));
         }
@@ -281,26 +211,28 @@ impl Stretch {
         let mut notes = self.history.take_notes();
         notes.insert(TopicNote::Position, self.position.number());
         notes.extend(highest_version.map(|it| (TopicNote::HighestVersion, it)));
+        let notes = Vec::from_iter(
+            notes
+                .into_iter()
+                .map(|(it, value)| (self.producer(it), value)),
+        );
+        let closed = std::mem::take(&mut self.unclosed).into_iter();
+        let closed = closed.map(|it| (self.stored(TopicNote::Generation(it)), SEQUENCE_LIMIT));
         let no_rows = batch_of(stream, &[])?;
-        for (note, value) in notes {
-            (sorted.good).extend(number(
-                stream,
-                &self.producer(note),
-                &no_rows,
-                &[],
-                0..value,
-            ));
+        for (producer, value) in notes.into_iter().chain(closed) {
+            (sorted.good).extend(number(stream, &producer, &no_rows, &[], 0..value));
         }
         Ok(sorted)
     }
 
     fn sort(
         &self,
-        piece: Piece,
+        mut piece: Piece,
         stream: &Stream,
         rejects: &Stream,
         sorted: &mut Sorted,
     ) -> Result<()> {
+        piece.messages.retain(|it| !it.is_superseded);
         let values: Vec<_> = piece.messages.iter().map(Message::bytes).collect();
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
@@ -309,7 +241,7 @@ impl Stretch {
                 None => good.push(message.place.number()),
                 Some(fault) => {
                     bad.push(message.place.number());
-                    rows.push(self.reject(message, &fault));
+                    rows.push(message.as_reject(self.partition, &fault));
                 }
             }
         }
@@ -325,31 +257,30 @@ impl Stretch {
         Ok(())
     }
 
-    fn producer(&self, note: TopicNote) -> Producer {
+    /// The producer of a note whose generation counts from this reading's first.
+    fn producer(&self, mut note: TopicNote) -> Producer {
+        if let Some(generation) = generation_of(&mut note) {
+            *generation += self.base;
+        }
+        self.stored(note)
+    }
+
+    fn stored(&self, note: TopicNote) -> Producer {
         let (id, partition) = (self.topic, self.partition);
         match note {
             TopicNote::Generation(0) => Producer::Topic { id, partition },
             note => Producer::TopicNote(id, partition, Arc::new(note)),
         }
     }
+}
 
-    /// A row in the columns of [`skewproof_query::Topic::rejects`].
-    fn reject(&self, message: &Message, fault: &str) -> Row {
-        let quote = |bytes: &[u8]| {
-            let text = String::from_utf8_lossy(&bytes[..bytes.len().min(QUOTED_BYTES)]);
-            Value::from(text.replace('\0', "\u{fffd}").as_str())
-        };
-        let millis = message.millis.filter(|at| PLAUSIBLE_MILLIS.contains(at));
-        let error = message.value.as_ref().err().map_or(fault, String::as_str);
-        let record = (message.original.as_ref()).or(message.value.as_ref().ok());
-        let record = record.map_or(Value::Null, |record| quote(record));
-        vec![
-            Value::Int(self.partition.into()),
-            Value::Int(message.place.offset().cast_signed()),
-            millis.map_or(Value::Null, |at| Value::Timestamp(at * 1000)),
-            quote(error.as_bytes()),
-            record,
-        ]
+fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
+    match note {
+        TopicNote::Generation(generation) => Some(generation),
+        TopicNote::First(span, _) | TopicNote::Last(span) | TopicNote::Latest(span) => {
+            Some(&mut span.generation)
+        }
+        TopicNote::Position | TopicNote::Notices | TopicNote::HighestVersion => None,
     }
 }
 

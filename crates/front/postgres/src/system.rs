@@ -352,7 +352,11 @@ async fn views(snapshot: &Snapshot) -> Vec<Row> {
         let status = health.status;
         let row = [
             Some(text(&view.name)),
-            Some(text(&view.sql)),
+            Some(text(
+                catalog
+                    .stream(&view.name)
+                    .map_or(&view.sql, |table| &table.sql),
+            )),
             health.reason.as_deref().map(text),
             Some(text(health.state.name())),
             status.and_then(|it| it.version).map(count),

@@ -5,6 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Spelling;
+
 /// The Kafka topic whose records a stream copies.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Topic {
@@ -17,6 +19,12 @@ pub struct Topic {
     pub rejects: u64,
     /// For a table, what its messages are. With `None`, each message is told by its fields.
     pub format: Option<ChangeFormat>,
+    /// What else is declared about its messages.
+    #[serde(default)]
+    pub spelling: Spelling,
+    /// How often those declarations have been altered. Each time, the topic is copied again.
+    #[serde(default)]
+    pub rereads: u16,
 }
 
 /// How a topic's messages change a table.
@@ -24,8 +32,12 @@ pub struct Topic {
 pub enum ChangeFormat {
     /// Each is one of Debezium's change events.
     Debezium,
-    /// Each is a row, or a tombstone.
+    /// Each is a row of either kind below, or a tombstone.
     Upsert,
+    /// Each is a row that Debezium has taken out of its event, or a tombstone.
+    Flattened,
+    /// Each is a row in ordinary JSON, or a tombstone.
+    Plain,
 }
 
 impl Topic {

@@ -7,6 +7,7 @@ use std::fmt;
 use sqlparser::ast::{self, ColumnOption};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser};
+use sqlparser::tokenizer::Token;
 
 use crate::bind::Binder;
 use crate::tokens::Unparsed;
@@ -21,6 +22,14 @@ pub(crate) struct ViewDefinition {
     pub column_names: Vec<String>,
     pub options: Vec<ast::SqlOption>,
     pub query: Box<ast::Query>,
+}
+
+/// `ALTER TABLE ... SET` or `RESET`.
+pub(crate) struct TableSettings {
+    pub name: String,
+    pub if_exists: bool,
+    pub set: Vec<ast::SqlOption>,
+    pub reset: Vec<String>,
 }
 
 pub(crate) enum Definition {
@@ -42,6 +51,7 @@ pub(crate) enum Definition {
         /// The options to set, or `None` for RESUME.
         options: Option<Vec<ast::SqlOption>>,
     },
+    AlterTable(TableSettings),
     Rename {
         /// As the statement says. `ALTER TABLE` takes any kind.
         kind: Kind,
@@ -247,6 +257,21 @@ fn alter(parser: &mut Parser, kind: Kind) -> Result<Definition, Unparsed> {
             new_name,
             if_exists,
         });
+    }
+    if kind == Kind::Table && parser.peek_nth_token_ref(1).token == Token::LParen {
+        let (set, mut reset) = (parser.parse_options(Keyword::SET)?, Vec::new());
+        if set.is_empty() && parse_word(parser, "RESET") {
+            let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
+            reset.extend(names.iter().map(syntax::name));
+        }
+        if !(set.is_empty() && reset.is_empty()) {
+            return Ok(Definition::AlterTable(TableSettings {
+                name,
+                if_exists,
+                set,
+                reset,
+            }));
+        }
     }
     let action = parser.peek_token();
     let is_resume = parse_word(parser, "RESUME");

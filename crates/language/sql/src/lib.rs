@@ -16,6 +16,7 @@ mod lower;
 mod options;
 mod packing;
 mod read;
+mod spelling;
 mod statement;
 mod syntax;
 mod time_windows;

@@ -2,7 +2,7 @@
 
 use sqlparser::ast;
 
-use crate::{ChangeFormat, SqlError, Stream, Topic};
+use crate::{ChangeFormat, Column, Spelling, SqlError, Stream, Topic, spelling};
 
 /// The options `kafka_topic` and `kafka_brokers` of CREATE STREAM.
 #[derive(Default)]
@@ -10,6 +10,7 @@ pub(crate) struct TopicOptions {
     name: Option<String>,
     brokers: Option<String>,
     format: Option<ChangeFormat>,
+    spelling: Spelling,
 }
 
 impl TopicOptions {
@@ -18,7 +19,7 @@ impl TopicOptions {
         let taken = Self {
             name: take_text(options, "kafka_topic", "._-")?,
             brokers: take_text(options, "kafka_brokers", "._-:,[] ")?,
-            format: None,
+            ..Self::default()
         };
         if taken.name.is_none() && taken.brokers.is_some() {
             return Err(SqlError::new("22023", "kafka_brokers needs kafka_topic"));
@@ -26,19 +27,22 @@ impl TopicOptions {
         Ok(taken)
     }
 
-    /// The same for a table, which also takes `format`.
-    pub fn take_for_table(options: &mut Vec<ast::SqlOption>) -> Result<Self, SqlError> {
+    /// The same for a table of these columns, which can also declare how the topic is written.
+    pub fn take_for_table(
+        options: &mut Vec<ast::SqlOption>,
+        columns: &[Column],
+    ) -> Result<Self, SqlError> {
         let taken = Self::take(options)?;
-        let invalid = |message| Err(SqlError::new("22023", message));
-        let format = take_text(options, "format", "_-")?.map(|it| it.to_lowercase());
-        let format = match format.as_deref() {
-            None => None,
-            Some(_) if !taken.is_given() => return invalid("format needs kafka_topic"),
-            Some("debezium") => Some(ChangeFormat::Debezium),
-            Some("upsert") => Some(ChangeFormat::Upsert),
-            Some(_) => return invalid("format must be 'debezium' or 'upsert'"),
-        };
-        Ok(Self { format, ..taken })
+        let declared = (spelling::OPTIONS.iter()).find(|it| find(options, it).is_some());
+        if let Some(name) = declared.filter(|_| !taken.is_given()) {
+            return Err(SqlError::new("22023", format!("{name} needs kafka_topic")));
+        }
+        let (format, spelling) = spelling::take(options, columns)?;
+        Ok(Self {
+            format,
+            spelling,
+            ..taken
+        })
     }
 
     pub fn is_given(&self) -> bool {
@@ -52,6 +56,8 @@ impl TopicOptions {
             brokers: self.brokers,
             rejects: last_id + 1,
             format: self.format,
+            spelling: self.spelling,
+            rereads: 0,
         })
     }
 }
@@ -62,25 +68,45 @@ fn take_text(
     key: &str,
     punctuation: &str,
 ) -> Result<Option<String>, SqlError> {
-    let found = options.iter().enumerate().find_map(|(place, option)| {
-        let ast::SqlOption::KeyValue { key: name, value } = option else {
-            return None;
-        };
-        (crate::syntax::name(name) == key).then_some((place, value))
-    });
-    let Some((place, value)) = found else {
+    let is_allowed = |c: char| c.is_ascii_alphanumeric() || punctuation.contains(c);
+    match take_string(options, key) {
+        Ok(text)
+            if text
+                .iter()
+                .all(|it| !it.is_empty() && it.chars().all(is_allowed)) =>
+        {
+            Ok(text)
+        }
+        _ => {
+            let message = format!("{key} must be a text of letters, digits and \"{punctuation}\"");
+            Err(SqlError::new("22023", message))
+        }
+    }
+}
+
+/// Removes the option `key`, which must be a text.
+pub(crate) fn take_string(
+    options: &mut Vec<ast::SqlOption>,
+    key: &str,
+) -> Result<Option<String>, SqlError> {
+    let Some((place, value)) = find(options, key) else {
         return Ok(None);
     };
-    let is_allowed = |c: char| c.is_ascii_alphanumeric() || punctuation.contains(c);
     let text = match value {
         ast::Expr::Value(value) => value.value.clone().into_string(),
         _ => None,
     };
-    let text = text.filter(|text| !text.is_empty() && text.chars().all(is_allowed));
-    let invalid = || format!("{key} must be a text of letters, digits and \"{punctuation}\"");
-    let text = text.ok_or_else(|| SqlError::new("22023", invalid()))?;
     options.remove(place);
-    Ok(Some(text))
+    (text.map(Some)).ok_or_else(|| SqlError::new("22023", format!("{key} must be a text")))
+}
+
+fn find<'a>(options: &'a [ast::SqlOption], key: &str) -> Option<(usize, &'a ast::Expr)> {
+    options.iter().enumerate().find_map(|(place, option)| {
+        let ast::SqlOption::KeyValue { key: name, value } = option else {
+            return None;
+        };
+        (crate::syntax::name(name) == key).then_some((place, value))
+    })
 }
 
 /// The names and definitions of the relations that come with `stream`. They say IF NOT EXISTS so

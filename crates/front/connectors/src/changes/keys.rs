@@ -1,62 +1,195 @@
-//! Checks Debezium's events for a table whose key is not that of the messages.
+//! Reads a message's key, and compares it with the key of the row in its value.
 //!
-//! Debezium turns an update into a deletion and an insertion only if the message's key changes. And
-//! unless the source sends whole rows, it makes up a deleted row's other columns, from zeros and defaults.
+//! A tombstone has only the message's key, so it finds its row only if the two agree. And Debezium turns
+//! an update into a deletion and an insertion only if the message's key changes.
 
-use skewproof_query::{Column, Table};
+use std::borrow::Cow;
 
-use super::{Object, Record, is_envelope, unwrap};
+use skewproof_query::{Column, MessageKey, Row, Type, Value};
 
+use super::doubts::Identity;
+use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
+use super::values::{Reader, Writer, is_json, text};
+use super::{Changes, Values};
+
+const IGNORED_KEY: &str = "expected the table's key in the value, since message_key is 'other'";
+const UNCLEAR_QUOTES: &str = "the key may be a JSON string, or a text in quotes; say message_key = \
+    'json' or message_key = 'text'";
+const OTHER_ROW: &str = "the message's key names another row than its value, so a tombstone would miss \
+    this one; write the row's key there or, if the topic has no tombstones, say message_key = 'other'";
 const CHANGED_KEY: &str = "the update changes this table's key but not the message's, so it would \
     leave the old row here; give this table the source's primary key";
-const MADE_UP_KEY: &str = "the deletion's key is not in the message's key, and looks made up; give \
-    this table the source's primary key, or the source REPLICA IDENTITY FULL";
-/// Beside the number, Debezium makes up these.
-const ZEROS: [&str; 6] = [
-    "",
-    "false",
-    "1970-01-01",
-    "1970-01-01 00:00:00",
-    "1970-01-01T00:00:00.000000Z",
-    "00000000-0000-0000-0000-000000000000",
-];
+const MAY_CHANGE_KEY: &str = "this may be an update of the table's key, which is not in the message's \
+    key, and would leave the old row here; give this table the source's primary key or, if its key \
+    never changes, say message_key = 'other'";
+const MADE_UP_KEY: &str = "the deletion's key is not in the message's key, and may be made up; unless \
+    the event is a repeat, give this table the source's primary key, or say replica_identity = 'full' \
+    and give the source table REPLICA IDENTITY FULL";
 
-/// Fails if an update gives its row another key.
-pub(super) fn check_update(table: &Table, before: &Object, after: &Object) -> Result<(), String> {
-    let differs = |&at: &usize| {
-        let [old, new] = [before, after].map(|row| field(row, &table.columns[at]));
-        (old.zip(new)).is_some_and(|(old, new)| old != "null" && old != new)
-    };
-    match table.key.iter().any(differs) {
-        true => Err(CHANGED_KEY.into()),
-        false => Ok(()),
+/// A message's key, out of any envelope.
+enum Key<'a> {
+    Object(Object<'a>),
+    /// The JSON of the only column.
+    Json(&'a str),
+    /// The only column, which may or may not be in JSON.
+    Bare(&'a str),
+}
+
+impl Changes {
+    /// The key, and its schema if it has one.
+    fn open<'a>(&self, key: &'a [u8]) -> Result<(Key<'a>, Option<&'a str>), String> {
+        let is_text = self.topic().spelling.message_key == Some(MessageKey::Text);
+        let Some(fields) = object(without_prefix(key)).filter(|_| !is_text) else {
+            let bare = str::from_utf8(key).map_err(|_| "expected a key that is JSON or a text")?;
+            return Ok((Key::Bare(bare), None));
+        };
+        Ok(match wrapped(&fields) {
+            Some((schema, payload)) => {
+                let fields = object(payload.as_bytes());
+                (fields.map_or(Key::Json(payload), Key::Object), schema)
+            }
+            None => (Key::Object(fields), None),
+        })
+    }
+
+    /// Fills the key's columns that have no value yet.
+    pub(super) fn fill_from_key<'a>(
+        &self,
+        values: &mut Values<'a>,
+        key: &'a [u8],
+        reader: Reader,
+    ) -> Result<(), String> {
+        if self.ignores_keys() {
+            return Err(IGNORED_KEY.into());
+        }
+        self.fill_from_opened(values, &self.open(key)?, reader)
+    }
+
+    fn fill_from_opened<'a>(
+        &self,
+        values: &mut Values<'a>,
+        (key, schema): &(Key<'a>, Option<&str>),
+        reader: Reader,
+    ) -> Result<(), String> {
+        let (table, fields) = (self.table(), self.key_schemas.fields(*schema)?);
+        let (at, json) = match (key, &table.key[..]) {
+            (Key::Object(key), _) => {
+                return self.fill(values, key, &fields, reader, |at| table.key.contains(&at));
+            }
+            (Key::Json(json), &[at]) => (at, Cow::from(*json)),
+            (Key::Bare(bare), &[at]) => (at, self.bare_as_json(bare, table.columns[at].ty)?),
+            _ => return Err("expected a key that is a JSON object".into()),
+        };
+        let json = reader.read(&table.columns[at], &json, fields.get("").copied())?;
+        values[at] = Some(json.into_owned().into());
+        Ok(())
+    }
+
+    fn bare_as_json<'a>(&self, bare: &'a str, ty: Type) -> Result<Cow<'a, str>, String> {
+        let is_string = text(bare.trim_ascii()).is_some();
+        let is_in_json = match (ty, self.topic().spelling.message_key) {
+            (Type::Text | Type::Char(_), None) if is_string => return Err(UNCLEAR_QUOTES.into()),
+            (Type::Text | Type::Char(_), said) => is_string && said == Some(MessageKey::Json),
+            // These may be written in digits alone.
+            (Type::Date | Type::Uuid, _) => is_string,
+            _ => is_json(bare),
+        };
+        Ok(match is_in_json {
+            true => bare.trim_ascii().into(),
+            false => serde_json::Value::from(bare).to_string().into(),
+        })
+    }
+
+    /// Fails if the message's key names another row than `values`. If it is another kind of key than
+    /// the table's, returns what the change's row must be for that to be harmless.
+    pub(super) fn compare_keys(
+        &self,
+        event: &Event,
+        values: &Values,
+        key: &[u8],
+    ) -> Result<Option<Identity>, String> {
+        let (table, key) = (self.table(), self.open(key).ok());
+        let mut named = vec![None; values.len()];
+        // A tombstone whose key cannot be read is rejected itself.
+        if let Some(key) = key.as_ref().filter(|_| !self.ignores_keys())
+            && (self.fill_from_opened(&mut named, key, self.key_reader(Writer::Either))).is_ok()
+            && table.key.iter().any(|&at| named[at] != values[at])
+            && (self.key_of(&named).zip(self.key_of(values))).is_some_and(|(a, b)| a != b)
+        {
+            return Err(OTHER_ROW.into());
+        }
+        let (fields, schema) = match key {
+            Some((Key::Object(fields), schema)) => (fields, schema),
+            _ if self.ignores_keys() => (Object::new(), None),
+            _ => return Ok(None),
+        };
+        if (table.key.iter()).all(|&at| field(&fields, &table.columns[at]).is_some()) {
+            return Ok(None);
+        }
+        let may_hide_a_new_key =
+            event.writer != Writer::Plain && event.before.is_none() && !self.ignores_keys();
+        let otherwise = match event.op {
+            Op::Update | Op::Put if may_hide_a_new_key => MAY_CHANGE_KEY,
+            Op::Delete if event.writer == Writer::Debezium && !self.has_whole_rows(event) => {
+                MADE_UP_KEY
+            }
+            _ => return Ok(None),
+        };
+        let (written, reader) = (
+            self.key_schemas.fields(schema)?,
+            self.key_reader(event.writer),
+        );
+        let source_key = Vec::from_iter(fields.iter().filter_map(|(name, json)| {
+            let at = position(&table.columns, name)?;
+            let json = reader.read(&table.columns[at], json.get(), written.get(name).copied());
+            Some((at, typed(&table.columns[at], &json.ok()?)?))
+        }));
+        if event.op == Op::Delete && source_key.len() < fields.len().max(1) {
+            return Err(MADE_UP_KEY.into());
+        }
+        Ok(Some(Identity {
+            source_key,
+            otherwise,
+        }))
+    }
+
+    /// Fails if an update shows that it gives its row another key.
+    pub(super) fn check_update(&self, event: &Event) -> Result<(), String> {
+        let differs = |&at: &usize| {
+            let column = &self.table().columns[at];
+            let old = event.before.as_ref().and_then(|row| field(row, column));
+            old.is_some_and(|old| {
+                old != "null" && field(&event.row, column).is_some_and(|it| it != old)
+            })
+        };
+        match self.table().key.iter().any(differs) {
+            true => Err(CHANGED_KEY.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// The key of a record, unless it has no valid one.
+    pub fn key_of(&self, values: &Values) -> Option<Row> {
+        let table = self.table();
+        let part = |&at: &usize| typed(&table.columns[at], values[at].as_ref()?);
+        table.key.iter().map(part).collect()
+    }
+
+    fn ignores_keys(&self) -> bool {
+        self.topic().spelling.message_key == Some(MessageKey::Other)
     }
 }
 
-/// Whether a deletion's key may be made up. Fails if it could then name another row.
-pub(super) fn check_deletion(table: &Table, record: &Record, key: &[u8]) -> Result<bool, String> {
-    let Ok(Some((_, fields))) = unwrap(key, |it| Ok(is_envelope(it))) else {
-        return Ok(false);
-    };
-    let is_foreign = |at: &&usize| field(&fields, &table.columns[**at]).is_none();
-    let foreign = Vec::from_iter(table.key.iter().filter(is_foreign));
-    let is_zero = |at: &&usize| {
-        let text = record.values[**at]
-            .as_deref()
-            .map(|it| it.trim_matches('"'));
-        text.is_some_and(|it| ZEROS.contains(&it) || it.parse() == Ok(0.0))
-    };
-    // A key that has all of the message's can name no other row.
-    let has_source_key = table.key.len() - foreign.len() == fields.len();
-    // Debezium makes up all of them or none, and a true key often has one zero.
-    match !has_source_key && !foreign.is_empty() && foreign.iter().all(is_zero) {
-        true => Err(MADE_UP_KEY.into()),
-        false => Ok(!foreign.is_empty()),
+/// The value that a column takes for this JSON, unless that is NULL.
+fn typed(column: &Column, json: &str) -> Option<Value> {
+    let text = text(json);
+    let text = text.as_deref().or((json != "null").then_some(json))?;
+    match column.ty {
+        // In a record, a time with an offset means that instant.
+        Type::Timestamp => Value::parse(text, Type::TimestampTz)
+            .ok()?
+            .cast(column.ty)
+            .ok(),
+        ty => Value::parse(text, ty).ok(),
     }
-}
-
-fn field<'a>(row: &Object<'a>, column: &Column) -> Option<&'a str> {
-    let folded = || row.iter().find(|it| it.0.to_lowercase() == column.name);
-    let json = row.get(&column.name).or_else(|| Some(folded()?.1))?;
-    Some(json.get())
 }

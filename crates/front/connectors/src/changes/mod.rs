@@ -3,525 +3,305 @@
 //! A message is one of three things:
 //!
 //! - A Debezium change event, whose `op` says whether to put its `after` or delete its `before`.
-//! - An upsert, which is the row itself.
+//! - The row itself, which Debezium may have flattened out of such an event.
 //! - A tombstone, which has no value, and deletes the row that its key names.
 //!
-//! Keys and values may be wrapped in Kafka Connect's `{"schema": ..., "payload": ...}`. Each message
-//! becomes one flat JSON object of the table's columns, which is then decoded like a stream's record.
+//! Each becomes one flat JSON object of the table's columns, which is then decoded like a stream's record.
+//!
+//! **[`Changes::read`] is a function of the table's definition and the message alone.** A value is read
+//! by its schema, or by an option of the table. One that could still mean two things is rejected, and the
+//! reject names the option that settles it. Debezium writes two things as several messages: a deletion
+//! with its tombstone, and an update of a key. [`Changes::read_after`] knows those by the message before.
 
-mod habits;
+mod doubts;
+mod envelopes;
 mod keys;
-mod logical;
-mod lsn;
+mod schema;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ffi::CStr;
 use std::sync::Arc;
 
-use serde_json::value::RawValue;
-use skewproof_query::{ChangeFormat, DELETED, SOURCE_PREFIX, Stream, Table, Type};
+use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
-use self::habits::Habits;
-use self::logical::{Logical, LogicalTypes, Schemas};
-pub use self::lsn::LsnOrder;
+pub use self::doubts::Doubts;
+use self::envelopes::{Event, Object, Op, Unwrapped};
+use self::schema::{Fields, Schemas};
+use self::values::{Reader, Writer, Written};
 
-/// What Debezium's flattening transform adds to a deleted row.
-const FLATTENED_DELETION: &str = "__deleted";
-/// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
-/// an hstore (as a map, a string of JSON, and that string once it is read), bytes in base 64, an array of
-/// those, and an array of UUIDs.
-const UNAVAILABLE: [&str; 8] = [
-    r#""__debezium_unavailable_value""#,
-    r#"["__debezium_unavailable_value"]"#,
-    r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
-    r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
-    r#"{"__debezium_unavailable_value": "__debezium_unavailable_value"}"#,
-    r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
-    r#"["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="]"#,
-    r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#,
-];
-/// In an array of integers, it sends these bytes.
-const UNAVAILABLE_BYTES: &[u8] = b"__debezium_unavailable_value";
-const TRUNCATED: &str = "the source table was truncated, and its earlier rows stay here; delete \
-    just those, or make the table again from a new snapshot in a new topic";
-const UNCLEAR_TOMBSTONE: &str = "a decimal in the tombstone's key may be digits or base 64; \
-    say format = 'upsert' or format = 'debezium'";
-const UNCLEAR_KEY: &str = "the key may be a JSON string, or a text in quotes, since other keys \
-    are plain text; write all keys as JSON";
-const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, so it cannot delete from this \
-    table; with format = 'debezium', one that follows its deletion is ignored";
-const LONE_TOMBSTONE: &str = "a tombstone has no version, and the deletion before it was not read, \
+/// Debezium gives this header to the insertion that ends an update of a key.
+pub const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
+const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, and no deletion came just before it, \
     as after compaction; if its row is still here, delete it";
 
-type Object<'a> = BTreeMap<String, &'a RawValue>;
+/// The JSON of each of a record's columns, where the message has given it.
+type Values<'a> = Vec<Option<Cow<'a, str>>>;
+
+/// A message as the topic has it.
+#[derive(Clone, Copy)]
+pub struct Raw<'a> {
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+    /// Whether it has the [`OLD_KEY_HEADER`].
+    pub has_old_key: bool,
+}
+
+/// What a message does to a table.
+#[derive(Debug, PartialEq)]
+pub struct Change<'a> {
+    pub values: Values<'a>,
+    pub doubts: Doubts,
+    /// The event's LSN, if it has one and that is the table's version column.
+    pub lsn: Option<u64>,
+}
+
+/// A deletion, which the next messages of its partition may be a part of.
+pub struct Deletion {
+    /// The message's key, until its tombstone has come.
+    key: Option<Vec<u8>>,
+    /// The JSON of its LSN, and of its row's key.
+    lsn: Option<String>,
+    row_key: String,
+}
 
 /// Reads the messages for one table.
 pub struct Changes {
     stream: Arc<Stream>,
-    format: Option<ChangeFormat>,
     key_schemas: Schemas,
     value_schemas: Schemas,
-    /// For each kind of value that has been met, whether it is a Debezium event.
-    kinds: BTreeSet<bool>,
-    habits: Habits,
-}
-
-/// What is kept of one partition's earlier messages.
-#[derive(Default)]
-pub struct Preceding {
-    pub order: LsnOrder,
-    /// The key of the last message, if that was a deletion with a value.
-    pub deleted_key: Option<Vec<u8>>,
-}
-
-/// What a message does to a table.
-pub struct Change {
-    /// One flat object of the table's columns.
-    pub json: Vec<u8>,
-    /// Whether it may wrongly lose to its row: see [`crate::deletions`].
-    pub has_doubtful_version: bool,
-    /// The columns whose null may stand for an array that its row holds: see [`crate::unchanged`].
-    pub unclear_nulls: Vec<usize>,
-    /// Whether it is a deletion whose key may be made up: see [`crate::unchanged`].
-    pub has_doubtful_key: bool,
-    /// The version that it was given, if the table's version column is an LSN.
-    pub lsn_version: Option<u64>,
-}
-
-/// The JSON of each of a record's columns, where the message has given it.
-struct Record<'a> {
-    stream: &'a Stream,
-    values: Vec<Option<Cow<'a, str>>>,
-    is_flattened_deletion: bool,
-    /// The columns that are null, and are arrays for which Debezium has no placeholder.
-    null_arrays: Vec<usize>,
-    has_doubtful_key: bool,
-    habits: &'a mut Habits,
 }
 
 impl Changes {
     /// `None` unless the stream is that of a table that reads a topic.
     pub fn new(stream: &Arc<Stream>) -> Option<Self> {
-        stream.table.as_ref()?;
-        Some(Self {
+        (stream.table.is_some() && stream.topic.is_some()).then(|| Self {
             stream: stream.clone(),
-            format: stream.topic.as_ref()?.format,
             key_schemas: Schemas::default(),
             value_schemas: Schemas::default(),
-            kinds: BTreeSet::new(),
-            habits: Habits::default(),
         })
     }
 
-    /// Takes note of a message that has been copied already, since its tombstone may come next.
-    pub fn pass_over(
-        &mut self,
-        key: Option<&[u8]>,
-        value: Option<&[u8]>,
-        preceding: &mut Preceding,
-    ) {
-        let order = std::mem::take(&mut preceding.order);
-        let _copied = self.record(key, value, preceding);
-        preceding.order = order;
+    pub fn stream(&self) -> &Stream {
+        &self.stream
     }
 
-    /// A message's record, `None` if it changes nothing, or what is wrong with it.
-    pub fn record(
-        &mut self,
-        key: Option<&[u8]>,
-        value: Option<&[u8]>,
-        preceding: &mut Preceding,
-    ) -> Result<Option<Change>, String> {
-        let table = self.stream.table.as_ref().expect("it is a table's stream");
-        let Preceding { order, deleted_key } = preceding;
-        let follows_its_deletion = key.is_some() && deleted_key.take().as_deref() == key;
-        let lsn_column = self.stream.lsn_version();
-        let needs_version = table.version.is_some() && lsn_column.is_none();
-        if let (Some(key), &[column]) = (key, &table.key[..])
-            && matches!(table.columns[column].ty, Type::Text | Type::Char(_))
-        {
-            self.habits.note_key(key);
-        }
-        let mut record = Record::new(&self.stream, &mut self.habits);
-        let is_wrapper = |fields: &Object| match self.format {
-            Some(ChangeFormat::Debezium) => Ok(is_envelope(fields)),
-            _ => wraps_a_row(fields, table),
-        };
-        let value = value.map(|value| unwrap(value, is_wrapper));
-        let mut is_debezium = self.format != Some(ChangeFormat::Upsert);
-        let value = value.transpose()?.flatten();
-        if let (None, Some(at)) = (&value, lsn_column) {
-            record.values[at] = Some("null".into());
-        }
-        let is_deletion = match value {
-            Some((schema, fields)) => {
-                let types = self.value_schemas.types(schema)?;
-                is_debezium = match self.format {
-                    Some(format) => format == ChangeFormat::Debezium,
-                    None => is_change_event(&fields),
-                };
-                record.habits.is_flattened = !is_debezium && is_flattened(&fields);
-                self.kinds.insert(is_debezium || record.habits.is_flattened);
-                let is_deletion = match is_debezium {
-                    true => record.fill_from_event(&fields, types)?,
-                    false => record.fill_from_upsert(&fields, types)?,
-                };
-                is_debezium |= record.habits.is_flattened;
-                let is_repeated = is_deletion && (is_debezium || table.version.is_some());
-                *deleted_key = key.filter(|_| is_repeated).map(Vec::from);
-                let may_be_made_up = is_deletion && is_debezium && !record.habits.has_whole_rows;
-                if let Some(key) = key.filter(|_| may_be_made_up) {
-                    record.has_doubtful_key = keys::check_deletion(table, &record, key)?;
-                }
-                is_deletion
-            }
-            // Debezium's tombstone only repeats the deletion before it, unless compaction has removed that.
-            None if needs_version && self.format == Some(ChangeFormat::Debezium) => {
-                return follows_its_deletion
-                    .then_some(None)
-                    .ok_or(LONE_TOMBSTONE.into());
-            }
-            // Its key need not be the table's.
-            None if follows_its_deletion && !needs_version => return Ok(None),
-            None if needs_version => {
-                return Err(VERSIONLESS_TOMBSTONE.into());
-            }
-            None if self.format.is_some() => true,
-            // A tombstone's key is written as the values around it are.
-            None => {
-                is_debezium = self.kinds.last() != Some(&false);
-                if self.kinds.len() != 1 && key.is_some_and(|key| is_unclear_key(key, table)) {
-                    return Err(UNCLEAR_TOMBSTONE.into());
-                }
-                true
-            }
-        };
-        if let Some(key) = key.filter(|_| table.key.iter().any(|&at| record.values[at].is_none())) {
-            record.fill_from_key(table, key, &mut self.key_schemas, is_debezium)?;
-        }
-        record
-            .finish(table, order, is_deletion, is_debezium)
-            .map(Some)
-    }
-}
-
-impl<'a> Record<'a> {
-    fn new(stream: &'a Stream, habits: &'a mut Habits) -> Self {
-        Self {
-            stream,
-            values: vec![None; stream.columns.len()],
-            is_flattened_deletion: false,
-            null_arrays: Vec::new(),
-            has_doubtful_key: false,
-            habits,
-        }
+    fn table(&self) -> &Table {
+        self.stream.table.as_ref().expect("it is a table's stream")
     }
 
-    /// Returns whether the event is a deletion.
-    fn fill_from_event(
-        &mut self,
-        event: &Object<'a>,
-        types: Option<&LogicalTypes>,
-    ) -> Result<bool, String> {
-        let part = |name: &str| {
-            event
-                .get(name)
-                .and_then(|part| object(part.get().as_bytes()))
-        };
-        let (is_deletion, name) = match event.get("op").map(|op| op.get()) {
-            Some("\"c\"" | "\"r\"" | "\"u\"") => (false, "after"),
-            Some("\"d\"") => (true, "before"),
-            Some("\"t\"") => return Err(TRUNCATED.into()),
-            _ => return Err("expected a Debezium event whose op is c, r, u or d".into()),
-        };
-        // Only the op deletes, even if the source has a column of the name that does so here.
-        let (is_needed, declared) = (
-            needed(self.stream, is_deletion),
-            self.stream.declared_columns().len(),
-        );
-        match part(name) {
-            Some(row) => self.fill(&row, types, true, |at| at < declared && is_needed(at))?,
-            None if is_deletion => {}
-            None => return Err("expected a Debezium event with a row in \"after\"".into()),
-        }
-        // Only an update leaves values out, and none if the source sends whole rows.
-        let is_update = event.get("op").is_some_and(|op| op.get() == "\"u\"");
-        let before = is_update.then(|| part("before")).flatten();
-        if is_update {
-            self.habits.has_whole_rows = before.is_some();
-        }
-        if !is_update || before.is_some() {
-            self.null_arrays.clear();
-        }
-        if let (Some(table), Some(before)) = (&self.stream.table, &before) {
-            keys::check_update(table, before, &part("after").unwrap_or_default())?;
-        }
-        let mut columns = self.stream.columns.iter();
-        if columns.any(|column| column.name.starts_with(SOURCE_PREFIX)) {
-            let source = part("source").into_iter().flatten();
-            let source = source.map(|(name, value)| (format!("{SOURCE_PREFIX}{name}"), value));
-            self.fill(&source.collect(), None, false, |_| true)?;
-        }
-        Ok(is_deletion)
+    fn topic(&self) -> &Topic {
+        self.stream.topic.as_ref().expect("it reads a topic")
     }
 
-    /// Returns whether the row is marked as deleted.
-    fn fill_from_upsert(
-        &mut self,
-        row: &Object<'a>,
-        types: Option<&LogicalTypes>,
-    ) -> Result<bool, String> {
-        let flag = row.get(FLATTENED_DELETION);
-        self.is_flattened_deletion = flag.is_some_and(|it| it.get().trim_matches('"') == "true");
-        let is_deletion =
-            self.is_flattened_deletion || row.get(DELETED).is_some_and(|it| it.get() == "true");
-        let is_debezium = self.habits.is_flattened;
-        self.fill(row, types, is_debezium, needed(self.stream, is_deletion))?;
-        // It does not say whether the source sends whole rows, so a reject would have no remedy.
-        self.null_arrays.clear();
-        Ok(is_deletion)
-    }
-
-    /// Fills the key's columns that the value has left out. A key of one column may be a bare value.
-    fn fill_from_key(
-        &mut self,
-        table: &Table,
-        key: &'a [u8],
-        schemas: &mut Schemas,
-        is_debezium: bool,
-    ) -> Result<(), String> {
-        let mut bare = key;
-        match object(key) {
-            Some(wrapper)
-                if is_envelope(&wrapper)
-                    && object(wrapper["payload"].get().as_bytes()).is_none() =>
-            {
-                bare = wrapper["payload"].get().as_bytes();
-            }
-            Some(_) if let Some((schema, fields)) = unwrap(key, |it| Ok(is_envelope(it)))? => {
-                let types = schemas.types(schema)?;
-                return self.fill(&fields, types, is_debezium, |at| table.key.contains(&at));
-            }
-            _ => {}
-        }
-        let (&[column], Ok(text)) = (&table.key[..], str::from_utf8(bare)) else {
-            return Err("expected a key that is a JSON object".into());
+    /// What a message does, or `None` if it only repeats the deletion before it. `deletion` is what the
+    /// call for the partition's previous message has left there.
+    pub fn read_after<'a>(
+        &self,
+        raw: Raw<'a>,
+        deletion: &mut Option<Deletion>,
+    ) -> Result<Option<Change<'a>>, String> {
+        let previous = deletion.take();
+        let bare_columns = match self.topic().format {
+            Some(ChangeFormat::Debezium) => &[],
+            _ => &self.table().columns[..],
         };
-        let is_json = match self.stream.columns[column].ty {
-            ty if ty == Type::Boolean || ty.is_number() => {
-                serde_json::from_str::<&RawValue>(text).is_ok()
-            }
-            _ => serde_json::from_str::<String>(text).is_ok(),
+        let value = raw.value.map(|it| envelopes::unwrap(it, bare_columns));
+        let Some(Unwrapped { schema, fields }) = value.transpose()?.flatten() else {
+            let own = previous.filter(|it| it.key.is_some() && it.key.as_deref() == raw.key);
+            *deletion = own.map(|it| Deletion { key: None, ..it });
+            return (deletion.is_none().then(|| self.read_tombstone(raw.key))).transpose();
         };
-        if is_json && self.habits.has_plain_keys() && bare == key {
-            return Err(UNCLEAR_KEY.into());
-        }
-        self.values[column] = Some(match is_json {
-            true => text.into(),
-            false => serde_json::Value::from(text).to_string().into(),
+        let event = Event::of(fields, self.table(), self.topic().format)?;
+        let has_tombstone = event.writer == Writer::Debezium || self.table().version.is_some();
+        *deletion = (event.op == Op::Delete && has_tombstone).then(|| Deletion {
+            key: raw.key.map(Vec::from),
+            lsn: event.source_field("lsn").map(str::to_owned),
+            row_key: event.key_json(self.table()),
         });
-        Ok(())
+        // Headers can be lost on the way, but both parts of the update also have one LSN.
+        let is_first_part = |it: Deletion| {
+            it.lsn.as_deref() == event.source_field("lsn")
+                && it.row_key != event.key_json(self.table())
+        };
+        let updates_key =
+            raw.has_old_key || (event.op == Op::Insert && previous.is_some_and(is_first_part));
+        self.read(&event, schema, raw.key, updates_key).map(Some)
+    }
+
+    fn read_tombstone<'a>(&self, key: Option<&'a [u8]>) -> Result<Change<'a>, String> {
+        let mut values = vec![None; self.stream.columns.len()];
+        match (self.table().version, self.stream.lsn_version()) {
+            (_, Some(at)) => values[at] = Some("null".into()),
+            (Some(_), None) => return Err(VERSIONLESS_TOMBSTONE.into()),
+            (None, None) => {}
+        }
+        if let Some(key) = key {
+            self.fill_from_key(&mut values, key, self.key_reader(Writer::Either))?;
+        }
+        self.finish(values, true, Doubts::default())
+    }
+
+    fn read<'a>(
+        &self,
+        event: &Event<'a>,
+        schema: Option<&str>,
+        key: Option<&'a [u8]>,
+        updates_key: bool,
+    ) -> Result<Change<'a>, String> {
+        let (table, reader) = (self.table(), self.reader(event.writer));
+        let (fields, is_deletion) = (self.value_schemas.fields(schema)?, event.op == Op::Delete);
+        let mut values = vec![None; self.stream.columns.len()];
+        // A deletion must not fail for a value that it has no use for. And a column of the source does
+        // not delete, even if it has the name that does so here.
+        let is_wanted = |at| match is_deletion {
+            true => table.is_needed_to_delete(at),
+            false => at < table.columns.len() || event.writer != Writer::Debezium,
+        };
+        self.fill(&mut values, &event.row, &fields, reader, is_wanted)?;
+        self.check_update(event)?;
+        if (table.columns.iter()).any(|it| it.name.starts_with(SOURCE_PREFIX)) {
+            let source = event.source().into_iter();
+            let source = source.map(|(name, value)| (format!("{SOURCE_PREFIX}{name}"), value));
+            let reader = self.reader(Writer::Plain);
+            self.fill(
+                &mut values,
+                &source.collect(),
+                &Fields::new(),
+                reader,
+                |_| true,
+            )?;
+        }
+        let mut doubts = Doubts {
+            version: is_deletion && event.writer == Writer::Debezium && table.version.is_some(),
+            ..Doubts::default()
+        };
+        if let Some(key) = key {
+            if table.key.iter().any(|&at| values[at].is_none()) {
+                self.fill_from_key(&mut values, key, reader)?;
+            }
+            doubts.identity = self.compare_keys(event, &values, key)?;
+        }
+        if updates_key || matches!(event.op, Op::Update | Op::Put) {
+            doubts.nulls = self.unclear_nulls(event, &fields);
+        }
+        match doubts.nulls.first() {
+            // Its row is the one that has just been deleted, so nothing can settle them.
+            Some(&at) if updates_key => Err(doubts::unclear_null(&table.columns[at].name)),
+            _ => self.finish(values, is_deletion, doubts),
+        }
     }
 
     /// Sets each wanted column that has no value yet to the field of its name or, failing that, to the
     /// one that has its name in lower case.
-    fn fill(
-        &mut self,
-        fields: &Object<'a>,
-        types: Option<&LogicalTypes>,
-        is_debezium: bool,
+    fn fill<'a>(
+        &self,
+        values: &mut Values<'a>,
+        row: &Object<'a>,
+        fields: &Fields,
+        reader: Reader,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Result<(), String> {
-        let columns = &self.stream.columns;
-        let position = |name: &str| columns.iter().position(|column| column.name == name);
         let mut folded = BTreeSet::new();
-        for (name, json) in fields {
-            let mut found = position(name);
-            if found.is_none() {
-                let lower = name.to_lowercase();
-                found =
-                    position(&lower).filter(|&at| is_wanted(at) && !fields.contains_key(&lower));
-                if found.is_some_and(|at| !folded.insert(at)) {
-                    return Err(format!(
-                        "column \"{lower}\": two fields have its name, in different cases"
-                    ));
-                }
-            }
-            let Some(at) = found.filter(|&at| is_wanted(at) && self.values[at].is_none()) else {
+        for (name, json) in row {
+            let found = envelopes::position(&self.stream.columns, name);
+            let Some(at) = found.filter(|&at| is_wanted(at)) else {
                 continue;
             };
-            let (json, column) = (json.get(), &columns[at]);
-            let logical = match types {
-                Some(types) => types.get(name).copied(),
-                None if is_debezium => self.habits.assume(at, column.ty, json),
-                None => None,
-            };
-            let logical = logical.filter(|it| is_debezium || !matches!(it, Logical::Array { .. }));
-            if is_debezium && column.ty == Type::Jsonb && json == "null" {
-                let may_be_array = match types {
-                    Some(_) => logical.is_some_and(Logical::lacks_placeholder),
-                    None => self.habits.lacks_placeholder(at),
-                };
-                self.null_arrays.extend(may_be_array.then_some(at));
+            let column = &self.stream.columns[at];
+            if column.name != *name && row.contains_key(&column.name) {
+                continue;
+            } else if column.name != *name && !folded.insert(at) {
+                let name = &column.name;
+                return Err(format!(
+                    "column \"{name}\": two fields have its name, in different cases"
+                ));
+            } else if values[at].is_none() {
+                doubts::check_that_it_was_sent(&column.name, json.get())?;
+                values[at] = Some(reader.read(column, json.get(), fields.get(name).copied())?);
             }
-            let converted = logical.filter(|_| json != "null").map(|logical| {
-                let unreadable =
-                    || format!("column \"{name}\": cannot read {json:.80} as {logical}");
-                logical.to_json(json, column.ty).ok_or_else(unreadable)
-            });
-            self.values[at] = Some(converted.transpose()?.unwrap_or(json.into()));
         }
         Ok(())
     }
 
-    /// Gives it its version, and keeps only what a deletion needs.
-    fn finish(
-        mut self,
-        table: &Table,
-        order: &mut LsnOrder,
-        is_deletion: bool,
-        is_debezium: bool,
-    ) -> Result<Change, String> {
-        if is_deletion {
-            let ignored = (0..table.columns.len()).filter(|&at| !table.is_needed_to_delete(at));
-            ignored.for_each(|at| self.values[at] = None);
-            self.values[table.deleted_column()] = Some("true".into());
-        }
-        let mut lsn_version = None;
-        if let Some(lsn) = (self.stream.lsn_version()).and_then(|at| self.values[at].as_mut()) {
-            let version = order.version(lsn)?;
-            (*lsn, lsn_version) = (version.to_string().into(), Some(version));
-        }
-        let json = self.to_json()?;
-        let has_doubtful_version = match lsn_version {
-            Some(version) => {
-                order.advance(version);
-                order.is_doubtful(version)
-            }
-            None => {
-                is_deletion
-                    && (is_debezium || self.is_flattened_deletion)
-                    && table.version.is_some()
-            }
+    /// The columns in which an update has a null that may be a large array which it did not change.
+    fn unclear_nulls(&self, event: &Event, fields: &Fields) -> Vec<usize> {
+        let columns = &self.table().columns;
+        let unmarked = Written::Array {
+            has_placeholder: false,
         };
+        let nulls = (event.row.iter())
+            .filter(|(name, json)| {
+                json.get() == "null" && fields.get(*name).is_none_or(|it| *it == unmarked)
+            })
+            .filter_map(|(name, _)| envelopes::position(columns, name))
+            .filter(|&at| columns[at].ty == Type::Jsonb)
+            .filter(|_| self.reader(event.writer).doubts_nulls() && !self.has_whole_rows(event));
+        nulls.collect()
+    }
+
+    /// Whether an event's source sends whole rows. Of Debezium's sources, only PostgreSQL and its kin may not.
+    fn has_whole_rows(&self, event: &Event) -> bool {
+        let connector = || {
+            event
+                .source_field("connector")
+                .map(|it| it.trim_matches('"'))
+        };
+        self.topic().spelling.has_whole_rows
+            || event.before.is_some()
+            || matches!(connector(), Some("mysql" | "mariadb" | "sqlserver"))
+    }
+
+    fn reader(&self, writer: Writer) -> Reader<'_> {
+        let Topic {
+            format, spelling, ..
+        } = self.topic();
+        Reader {
+            spelling,
+            writer,
+            presumes_digits: writer == Writer::Either && *format == Some(ChangeFormat::Upsert),
+        }
+    }
+
+    /// A key never has a mark, so what only Debezium would write is read as Debezium's.
+    fn key_reader(&self, of_value: Writer) -> Reader<'_> {
+        Reader {
+            writer: match self.topic().format {
+                Some(ChangeFormat::Plain) => Writer::Plain,
+                _ => Writer::Debezium,
+            },
+            ..self.reader(of_value)
+        }
+    }
+
+    fn finish<'a>(
+        &self,
+        mut values: Values<'a>,
+        is_deletion: bool,
+        doubts: Doubts,
+    ) -> Result<Change<'a>, String> {
+        if is_deletion {
+            values[self.table().deleted_column()] = Some("true".into());
+        }
+        let lsn = (self.stream.lsn_version()).and_then(|at| values[at].as_deref());
         Ok(Change {
-            json,
-            has_doubtful_version,
-            unclear_nulls: self.null_arrays,
-            has_doubtful_key: self.has_doubtful_key,
-            lsn_version,
+            lsn: lsn.map(crate::lsn::parse).transpose()?.flatten(),
+            values,
+            doubts,
         })
     }
+}
 
-    fn to_json(&self) -> Result<Vec<u8>, String> {
-        let mut fields = Vec::new();
-        for (column, value) in self.stream.columns.iter().zip(&self.values) {
-            let Some(value) = value else { continue };
-            if is_unavailable(value) {
-                return Err(format!(
-                    "column \"{}\": Debezium left out its value; \
-                     give the source table REPLICA IDENTITY FULL",
-                    column.name
-                ));
-            }
-            fields.push(format!(
-                "{}:{value}",
-                serde_json::Value::from(&*column.name)
-            ));
-        }
-        Ok(format!("{{{}}}", fields.join(",")).into_bytes())
+impl Change<'_> {
+    /// One flat object of the table's columns.
+    pub fn to_json(&self, stream: &Stream) -> String {
+        let fields = (stream.columns.iter().zip(&self.values)).filter_map(|(column, value)| {
+            let name = serde_json::Value::from(&*column.name);
+            Some(format!("{name}:{}", value.as_ref()?))
+        });
+        format!("{{{}}}", Vec::from_iter(fields).join(","))
     }
-}
-
-/// The columns to read from a row. A deletion must not fail for a value that it has no use for.
-fn needed(stream: &Stream, is_deletion: bool) -> impl Fn(usize) -> bool {
-    move |at| !is_deletion || (stream.table.as_ref()).is_some_and(|it| it.is_needed_to_delete(at))
-}
-
-fn is_unavailable(json: &str) -> bool {
-    let numbers = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|it| it == UNAVAILABLE_BYTES);
-    UNAVAILABLE.contains(&json) || (json.starts_with("[95,") && numbers())
-}
-
-fn object(json: &[u8]) -> Option<Object<'_>> {
-    serde_json::from_slice(json).ok()
-}
-
-fn is_envelope(fields: &Object) -> bool {
-    fields.keys().eq(["payload", "schema"])
-}
-
-/// Whether a value is an envelope, and not a row of a table whose own columns have those names.
-fn wraps_a_row(fields: &Object, table: &Table) -> Result<bool, String> {
-    if !is_envelope(fields) {
-        return Ok(false);
-    }
-    let has = |name: &str| table.columns.iter().any(|column| column.name == name);
-    let [schema, payload] = ["schema", "payload"].map(|name| fields[name].get());
-    if schema != "null" {
-        let is_struct = |it: Object| it.get("type").is_some_and(|ty| ty.get() == "\"struct\"");
-        return Ok(
-            !(has("schema") || has("payload")) || object(schema.as_bytes()).is_some_and(is_struct)
-        );
-    } else if !(has("schema") && has("payload")) {
-        return Ok(true);
-    }
-    let may_be_row =
-        |it: Object| is_change_event(&it) || it.keys().any(|name| has(&name.to_lowercase()));
-    match payload == "null" || object(payload.as_bytes()).is_some_and(may_be_row) {
-        true => Err(
-            "the value may be a row, or an envelope around one; give it a third field, or a schema"
-                .into(),
-        ),
-        false => Ok(false),
-    }
-}
-
-/// Whether a key without a schema has a decimal that reads as one number in digits, and as another in
-/// base 64.
-fn is_unclear_key(key: &[u8], table: &Table) -> bool {
-    let Ok(Some((None, fields))) = unwrap(key, |it| Ok(is_envelope(it))) else {
-        return false;
-    };
-    let is_unclear = |ty: Type, json: &str| {
-        matches!(logical::assumed(ty, json), Some(Logical::Decimal(_)))
-            && json.trim_matches('"').parse::<f64>().is_ok()
-    };
-    let mut columns = table.key.iter().map(|&at| &table.columns[at]);
-    columns.any(|column| {
-        (fields.iter()).any(|(name, json)| {
-            name.eq_ignore_ascii_case(&column.name) && is_unclear(column.ty, json.get())
-        })
-    })
-}
-
-/// Whether a row has a field that Debezium's flattening adds, which is always a string.
-fn is_flattened(row: &Object) -> bool {
-    let has = |name| row.get(name).is_some_and(|it| it.get().starts_with('"'));
-    has(FLATTENED_DELETION) || has("__op")
-}
-
-fn is_change_event(fields: &Object) -> bool {
-    let has = |name| fields.contains_key(name);
-    has("op") && (has("before") || has("after"))
-}
-
-/// The schema, if there is one, and the fields of a key or a value. `None` if it is null.
-fn unwrap(
-    json: &[u8],
-    is_wrapper: impl Fn(&Object) -> Result<bool, String>,
-) -> Result<Option<(Option<&str>, Object<'_>)>, String> {
-    let parse = |json| {
-        let fields = serde_json::from_slice::<Option<Object>>(json);
-        fields.map_err(|_| "expected one whole JSON object".to_owned())
-    };
-    Ok(match parse(json)? {
-        Some(fields) if is_wrapper(&fields)? => {
-            let schema = Some(fields["schema"].get()).filter(|schema| *schema != "null");
-            parse(fields["payload"].get().as_bytes())?.map(|payload| (schema, payload))
-        }
-        fields => fields.map(|fields| (None, fields)),
-    })
 }

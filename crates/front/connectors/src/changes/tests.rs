@@ -5,21 +5,36 @@ use skewproof_query::{Catalog, Value};
 use skewproof_sql::Define;
 
 use super::*;
+use crate::lsn::LsnOrder;
 
-/// The decoded record with its columns between bars, or else the error.
-fn read(definition: &str, key: Option<&str>, value: Option<&str>) -> String {
+mod debezium;
+mod declarations;
+
+fn changes(definition: &str) -> Changes {
     let mut catalog = Catalog::default();
     catalog
         .apply(&format!("CREATE TABLE t {definition}"))
         .unwrap();
-    let stream = catalog.stream("t").unwrap();
-    let mut changes = Changes::new(stream).unwrap();
-    let record = match changes.record(
-        key.map(str::as_bytes),
-        value.map(str::as_bytes),
-        &mut Preceding::default(),
-    ) {
-        Ok(Some(change)) => change.json,
+    Changes::new(catalog.stream("t").unwrap()).unwrap()
+}
+
+fn raw<'a>(key: Option<&'a str>, value: Option<&'a str>) -> Raw<'a> {
+    Raw {
+        key: key.map(str::as_bytes),
+        value: value.map(str::as_bytes),
+        has_old_key: false,
+    }
+}
+
+/// The decoded record with its columns between bars, or else the error.
+fn read(definition: &str, key: Option<&str>, value: Option<&str>) -> String {
+    let changes = changes(definition);
+    let stream = changes.stream();
+    let record = match changes.read_after(raw(key, value), &mut None) {
+        Ok(Some(mut change)) => {
+            LsnOrder::default().give_version(0, &mut change, stream);
+            change.to_json(stream).into_bytes()
+        }
         Ok(None) => return "nothing".into(),
         Err(error) => return error,
     };
@@ -57,7 +72,7 @@ fn upserts_and_tombstones_take_a_missing_key_from_the_messages_key() {
     assert!(read(PLAIN, None, None).contains("column \"id\""));
     assert!(read(PLAIN, Some("1, \"name\": \"x\""), None).contains("column \"id\""));
 
-    let named = "(name TEXT PRIMARY KEY) WITH (kafka_topic = 't', format = 'upsert')";
+    let named = "(name TEXT PRIMARY KEY) WITH (kafka_topic = 't', message_key = 'json')";
     for (key, expected) in [("ab", "ab|t"), ("\"ab\"", "ab|t"), ("12", "12|t")] {
         assert_eq!(read(named, Some(key), None), expected);
     }
@@ -68,12 +83,12 @@ fn a_change_event_puts_its_after_or_deletes_its_before() {
     let event =
         |op, before, after| format!(r#"{{"op": "{op}", "before": {before}, "after": {after}}}"#);
     let (old, new) = (r#"{"id": 1, "name": null}"#, r#"{"id": 1, "name": "new"}"#);
-    let read = |value: String| read(PLAIN, Some(r#"{"id": 9}"#), Some(&value));
+    let read = |value: String| read(PLAIN, Some(r#"{"id": 1}"#), Some(&value));
     for op in ["c", "r", "u"] {
         assert_eq!(read(event(op, old, new)), "1|new|");
     }
     assert_eq!(read(event("d", old, "null")), "1||t");
-    assert_eq!(read(event("d", "null", "null")), "9||t");
+    assert_eq!(read(event("d", "null", "null")), "1||t");
     assert!(read(event("t", "null", "null")).contains("delete just those"));
     let toasted = r#"{"id": 1, "name": "__debezium_unavailable_value"}"#;
     assert!(read(event("u", "null", toasted)).contains("REPLICA IDENTITY FULL"));
@@ -101,37 +116,32 @@ fn a_version_can_come_from_the_events_source() {
 fn a_tombstone_that_follows_its_deletion_is_nothing() {
     let event = r#"{"op": "d", "before": {"id": 1, "v": 7}, "source": {"lsn": 42, "db": "x"}}"#;
     for version in ["__source_lsn", "v"] {
-        let mut catalog = Catalog::default();
         let options =
             format!("kafka_topic = 't', version_column = '{version}', format = 'debezium'");
-        let sql = format!("CREATE TABLE t (id INT PRIMARY KEY, {version} BIGINT) WITH ({options})");
-        catalog.apply(&sql).unwrap();
-        let mut changes = Changes::new(catalog.stream("t").unwrap()).unwrap();
-        let (key, mut preceding) = (Some(&br#"{"id": 1}"#[..]), Preceding::default());
-        assert!(matches!(
-            changes.record(key, Some(event.as_bytes()), &mut preceding),
-            Ok(Some(_))
+        let changes = changes(&format!(
+            "(id INT PRIMARY KEY, {version} BIGINT) WITH ({options})"
         ));
-        assert!(matches!(
-            changes.record(key, None, &mut preceding),
-            Ok(None)
-        ));
+        let (key, mut deletion) = (Some(r#"{"id": 1}"#), None);
+        let mut read = |value| changes.read_after(raw(key, value), &mut deletion);
+        assert!(matches!(read(Some(event)), Ok(Some(_))));
+        assert_eq!(read(None), Ok(None));
+        assert_ne!(read(None), Ok(None));
     }
 }
 
 #[test]
-fn logical_types_follow_the_schema_or_else_debeziums_defaults() {
+fn logical_types_follow_the_schema_or_else_the_definition() {
     let table = "(d DATE PRIMARY KEY, t TIMESTAMP, p DECIMAL(8,2), f DOUBLE PRECISION) WITH (kafka_topic = 't')";
     let event = r#"{"op": "c", "after": {"d": -1, "t": 1500, "p": "z8c=", "f": {"scale": 1, "value": "GQ=="}}}"#;
     assert_eq!(
         read(
-            table,
+            &table.replace("'t'", "'t', epoch = 'us'"),
             None,
             Some(&event.replace("1500", "1714557600001500"))
         ),
         "1969-12-31|2024-05-01 10:00:00.0015|-123.45|2.5|"
     );
-    assert!(read(table, None, Some(event)).contains("whether it is in milliseconds"));
+    assert!(read(table, None, Some(event)).contains("say epoch ="));
 
     let schema = r#"{"fields": [{"field": "after", "fields": [
         {"field": "d", "name": "io.debezium.time.Date"},
@@ -151,7 +161,9 @@ fn logical_types_follow_the_schema_or_else_debeziums_defaults() {
         "-2147483648",
     ] {
         for event in [event.replace("1500", extreme), event.replace("-1", extreme)] {
-            read(table, None, Some(&event));
+            for unit in ["'t', epoch = 's'", "'t', epoch = 'us'"] {
+                read(&table.replace("'t'", unit), None, Some(&event));
+            }
         }
     }
 }

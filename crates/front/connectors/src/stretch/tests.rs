@@ -60,6 +60,7 @@ struct Cluster {
     streams: [Arc<Stream>; 2],
     seen: Seen,
     saved: [Vec<i64>; 2],
+    rereads: u16,
 }
 
 impl Cluster {
@@ -70,13 +71,14 @@ impl Cluster {
             streams: ["s", "s_rejects"].map(|name| catalog.stream(name).expect("made").clone()),
             seen: Seen::default(),
             saved: Default::default(),
+            rereads: 0,
         })
     }
 
     fn resume(&self, first: u64) -> Result<Stretch> {
         let mut progress = self.seen.producers();
         progress.retain(|it| it.stream == self.streams[0].id);
-        Stretch::resume(7, 0, &progress, first)
+        Stretch::resume((7, 0), self.rereads, &progress, first)
     }
 
     fn save(&mut self, stretch: &mut Stretch) -> Result<()> {
@@ -252,6 +254,28 @@ fn a_deposed_leaders_answer_starts_no_generation() -> Result<()> {
             .push(partition.messages[40], &mut &deposed, |_| None)
             .is_err()
     );
+    Ok(())
+}
+
+#[test]
+fn a_new_reading_copies_each_message_once_more_and_shuts_out_the_old() -> Result<()> {
+    let partition = Partition::default().with(2, 0..50).with(5, 50..100);
+    let mut cluster = copy_all(std::slice::from_ref(&partition))?;
+    let partition = partition.with(6, 100..110);
+    let mut outdated = cluster.fetch(&partition, usize::MAX)?;
+    (cluster.rereads, cluster.saved) = (2, Default::default());
+    let mut begun = cluster.fetch(&partition, 30)?;
+    cluster.save(&mut begun)?;
+    cluster.save(&mut outdated)?;
+    assert_eq!(cluster.records(0), Vec::from_iter(0..30));
+    assert_eq!(cluster.shown(), [30]);
+    cluster.copy(&partition)?;
+    assert_eq!(cluster.records(0), Vec::from_iter(0..110));
+    assert_eq!(cluster.shown(), [110]);
+    for earlier in [0, 1] {
+        cluster.rereads = earlier;
+        assert!(cluster.resume(0).is_err());
+    }
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 
 mod alter;
 mod broken;
+mod declare;
 mod meaning;
 mod names;
 mod plain;
@@ -264,6 +265,7 @@ impl Steps for Catalog {
                 defined.tag = "ALTER MATERIALIZED VIEW".into();
                 defined.resumed = self.alter_view(&name, if_exists, options)?;
             }
+            Definition::AlterTable(settings) => defined = declare::alter_table(self, settings)?,
             Definition::Rename {
                 kind,
                 name,

@@ -1,0 +1,99 @@
+//! What Debezium leaves out of an event, or makes up, unless PostgreSQL sends it whole rows.
+//!
+//! An update then has no old row, and lacks the large values that it did not change. Most of those have
+//! a placeholder, but many types of array become null. A deletion has only the source's key, and zeros
+//! or defaults in its other columns.
+
+use skewproof_query::{Row, Stream, Value};
+
+/// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
+/// an hstore (as a map, and as a string of JSON), bytes in base 64, an array of those, and an array of
+/// UUIDs.
+const PLACEHOLDERS: [&str; 8] = [
+    r#""__debezium_unavailable_value""#,
+    r#"["__debezium_unavailable_value"]"#,
+    r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
+    r#"{"__debezium_unavailable_value": "__debezium_unavailable_value"}"#,
+    r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
+    r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
+    r#"["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="]"#,
+    r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#,
+];
+/// In an array of integers, it sends these bytes.
+const PLACEHOLDER_BYTES: &[u8] = b"__debezium_unavailable_value";
+
+/// What only a change's row can settle. See [`crate::checks`].
+#[derive(Debug, Default, PartialEq)]
+pub struct Doubts {
+    /// Whether it may wrongly lose to its row.
+    pub version: bool,
+    /// The columns whose null may stand for the array that its row holds.
+    pub nulls: Vec<usize>,
+    /// Present if its key may have changed, or be made up.
+    pub identity: Option<Identity>,
+}
+
+/// A change is sound only if it finds a row, and that row is the source's that the message's key names.
+#[derive(Debug, PartialEq)]
+pub struct Identity {
+    /// Those columns of the message's key that the table has, with their values.
+    pub source_key: Vec<(usize, Value)>,
+    pub otherwise: &'static str,
+}
+
+impl Doubts {
+    pub fn any(&self) -> bool {
+        self.version || !self.nulls.is_empty() || self.identity.is_some()
+    }
+
+    /// The columns that [`Self::confirmed_by`] needs.
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        let source_key = self.identity.iter().flat_map(|it| &it.source_key);
+        self.nulls.iter().copied().chain(source_key.map(|it| it.0))
+    }
+
+    /// Why the change must be rejected, if it would replace `row`, which has the sorted `columns`.
+    pub fn confirmed_by(
+        &self,
+        row: Option<&Row>,
+        columns: &[usize],
+        stream: &Stream,
+    ) -> Option<String> {
+        let held = |at: &usize| row?.get(columns.binary_search(at).ok()?);
+        if let Some(Identity {
+            source_key,
+            otherwise,
+        }) = &self.identity
+            && (row.is_none() || source_key.iter().any(|(at, it)| held(at) != Some(it)))
+        {
+            return Some((*otherwise).into());
+        }
+        let lost = (self.nulls.iter()).find(|at| held(at).is_some_and(has_elements))?;
+        Some(unclear_null(&stream.columns[*lost].name))
+    }
+}
+
+pub fn unclear_null(column: &str) -> String {
+    format!(
+        "column \"{column}\": its null may stand for a large array that did not change; unless it \
+         can, say nulls = 'exact', or else say replica_identity = 'full' and give the source table \
+         REPLICA IDENTITY FULL"
+    )
+}
+
+/// Fails if a field is a placeholder.
+pub fn check_that_it_was_sent(column: &str, json: &str) -> Result<(), String> {
+    let numbers = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|it| it == PLACEHOLDER_BYTES);
+    match PLACEHOLDERS.contains(&json) || (json.starts_with("[95,") && numbers()) {
+        true => Err(format!(
+            "column \"{column}\": Debezium left out its value; have it reselect the column, or give \
+             a table of PostgreSQL REPLICA IDENTITY FULL"
+        )),
+        false => Ok(()),
+    }
+}
+
+fn has_elements(value: &Value) -> bool {
+    let json = value.to_string();
+    json.starts_with('[') && json != "[]"
+}

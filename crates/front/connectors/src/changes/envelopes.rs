@@ -1,0 +1,259 @@
+//! Finds the row in a message's value, and what the value says was done to it.
+
+use std::collections::BTreeMap;
+
+use serde_json::value::RawValue;
+use skewproof_query::{ChangeFormat, Column, DELETED, Table};
+
+use super::values::Writer;
+
+/// What Debezium's flattening can add to a row. Both are always strings.
+const FLATTENED_DELETION: &str = "__deleted";
+const FLATTENED_OP: &str = "__op";
+const TRUNCATED: &str = "the source table was truncated, and its earlier rows stay here; delete \
+    just those, or make the table again from a new snapshot in a new topic";
+const ROW_OR_EVENT: &str =
+    "the value may be a row or a change event; say format = 'plain' or format = 'debezium'";
+const ROW_OR_WRAPPER: &str =
+    "the value may be a row, or an envelope around one; give it a third field, or a schema";
+
+pub type Object<'a> = BTreeMap<String, &'a RawValue>;
+
+/// A key or a value, out of Kafka Connect's `{"schema": ..., "payload": ...}` if it was in one.
+pub struct Unwrapped<'a> {
+    pub schema: Option<&'a str>,
+    pub fields: Object<'a>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Op {
+    /// A row of a snapshot.
+    Read,
+    Insert,
+    Update,
+    /// Any of those.
+    Put,
+    Delete,
+}
+
+/// What a value says.
+pub struct Event<'a> {
+    pub op: Op,
+    pub writer: Writer,
+    /// The new row, or the old one of a deletion.
+    pub row: Object<'a>,
+    /// The old row of an update, if the source sends it.
+    pub before: Option<Object<'a>>,
+    /// Debezium's account of where the change was made.
+    source: Option<&'a RawValue>,
+}
+
+impl<'a> Event<'a> {
+    pub fn of(
+        value: Object<'a>,
+        table: &Table,
+        format: Option<ChangeFormat>,
+    ) -> Result<Self, String> {
+        let looks_like_event =
+            |has: &dyn Fn(&str) -> bool| has("op") && (has("before") || has("after"));
+        match format {
+            Some(ChangeFormat::Debezium) => Self::of_debezium(&value, table),
+            None if looks_like_event(&|name| value.contains_key(name)) => {
+                match value.keys().all(|name| is_column(table, name)) {
+                    true => Err(ROW_OR_EVENT.into()),
+                    false => Self::of_debezium(&value, table),
+                }
+            }
+            _ => Self::of_row(value, table, format),
+        }
+    }
+
+    fn of_debezium(event: &Object<'a>, table: &Table) -> Result<Self, String> {
+        let part = |name: &str| object(event.get(name)?.get().as_bytes());
+        let op = op_in(event, "op")?.ok_or("expected a Debezium event whose op is c, r, u or d")?;
+        let row = match op {
+            Op::Delete => part("before").unwrap_or_default(),
+            _ => (part("after").filter(|row| row.keys().any(|it| is_column(table, it))))
+                .ok_or("expected a Debezium event with a row of this table in \"after\"")?,
+        };
+        Ok(Self {
+            op,
+            writer: Writer::Debezium,
+            row,
+            before: (op == Op::Update).then(|| part("before")).flatten(),
+            source: event.get("source").copied(),
+        })
+    }
+
+    fn of_row(
+        row: Object<'a>,
+        table: &Table,
+        format: Option<ChangeFormat>,
+    ) -> Result<Self, String> {
+        let json = |name| row.get(name).map_or("", |it| it.get());
+        let is_marked = [FLATTENED_DELETION, FLATTENED_OP].map(|it| json(it).starts_with('"'));
+        let writer = match format {
+            Some(ChangeFormat::Plain) => Writer::Plain,
+            Some(ChangeFormat::Flattened) => Writer::Debezium,
+            _ if is_marked.contains(&true) => Writer::Debezium,
+            _ => Writer::Either,
+        };
+        let is_deletion =
+            json(FLATTENED_DELETION).trim_matches('"') == "true" || json(DELETED) == "true";
+        let op = match writer {
+            _ if is_deletion => Op::Delete,
+            Writer::Debezium => op_in(&row, FLATTENED_OP)?.unwrap_or(Op::Put),
+            _ => Op::Put,
+        };
+        if op != Op::Delete {
+            check_that_it_is_a_row(&row, table, format.is_some())?;
+        }
+        Ok(Self {
+            op,
+            writer,
+            row,
+            before: None,
+            source: None,
+        })
+    }
+
+    /// The JSON of those columns of the table's key that the row has.
+    pub fn key_json(&self, table: &Table) -> String {
+        let parts = (table.key.iter()).filter_map(|&at| field(&self.row, &table.columns[at]));
+        Vec::from_iter(parts).join(",")
+    }
+
+    pub fn source(&self) -> Object<'a> {
+        (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
+    }
+
+    /// The JSON of one field of the source, which flattening may have put in the row.
+    pub fn source_field(&self, name: &str) -> Option<&'a str> {
+        let flattened = |prefix| self.row.get(&format!("{prefix}{name}")).copied();
+        let found = self.source().get(name).copied();
+        Some(
+            found
+                .or_else(|| flattened("__source_").or(flattened("__")))?
+                .get(),
+        )
+    }
+}
+
+fn op_in(fields: &Object, name: &str) -> Result<Option<Op>, String> {
+    Ok(match fields.get(name).map(|it| it.get()) {
+        Some("\"r\"") => Some(Op::Read),
+        Some("\"c\"") => Some(Op::Insert),
+        Some("\"u\"") => Some(Op::Update),
+        Some("\"d\"") => Some(Op::Delete),
+        Some("\"t\"") => return Err(TRUNCATED.into()),
+        _ => None,
+    })
+}
+
+/// Fails for another tool's envelope, which would become a row of NULLs even if it is a deletion.
+fn check_that_it_is_a_row(row: &Object, table: &Table, has_format: bool) -> Result<(), String> {
+    let needs_nothing = has_format && table.key.len() == table.columns.len();
+    if !(row.is_empty() || needs_nothing || row.keys().any(|it| is_column(table, it))) {
+        let remedy = match table.key.len() == table.columns.len() {
+            true => "if only the message's key is wanted, say format = 'plain'",
+            false => "a table reads only rows and Debezium's events",
+        };
+        return Err(format!(
+            "expected a field that is a column, found none; {remedy}"
+        ));
+    }
+    if has_format {
+        return Ok(());
+    }
+    let has_key =
+        |row: &Object| (table.key.iter()).all(|&at| field(row, &table.columns[at]).is_some());
+    let is_fuller = |inner: &Object| {
+        let has = |it| field(inner, it).is_some();
+        let mut others = (table.columns.iter().enumerate()).filter(|it| !table.key.contains(&it.0));
+        table.columns.iter().all(has) && !has_key(row)
+            || has_key(inner) && others.any(|(_, it)| has(it) && field(row, it).is_none())
+    };
+    let holds_the_row = |name: &str, json: &str| match json.as_bytes().first() {
+        _ if matches!(name, "before" | "after") && !has_key(row) => true,
+        Some(b'{') => object(json.as_bytes()).is_some_and(|it| is_fuller(&it)),
+        Some(b'[') => serde_json::from_str(json).is_ok_and(|it: Vec<_>| it.iter().any(is_fuller)),
+        _ => false,
+    };
+    let is_wrapping = |(name, json): &(&String, &&RawValue)| {
+        holds_the_row(name, json.get()) && !is_column(table, name)
+    };
+    row.iter().find(is_wrapping).map_or(Ok(()), |(name, _)| {
+        Err(format!(
+            "the value may be an unknown envelope with its row in \"{name:.60}\"; if it is the row \
+             itself, say format = 'plain'"
+        ))
+    })
+}
+
+pub fn is_column(table: &Table, name: &str) -> bool {
+    position(&table.columns, name).is_some()
+}
+
+/// The column of this name or, failing that, of this name in lower case.
+pub fn position(columns: &[Column], name: &str) -> Option<usize> {
+    let position = |name: &str| columns.iter().position(|column| column.name == name);
+    position(name).or_else(|| position(&name.to_lowercase()))
+}
+
+/// The JSON of the field that fills a column.
+pub fn field<'a>(row: &Object<'a>, column: &Column) -> Option<&'a str> {
+    let folded = || row.iter().find(|it| it.0.to_lowercase() == column.name);
+    let json = row.get(&column.name).or_else(|| Some(folded()?.1))?;
+    Some(json.get())
+}
+
+pub fn object(json: &[u8]) -> Option<Object<'_>> {
+    (json.trim_ascii_start().starts_with(b"{")).then(|| serde_json::from_slice(json).ok())?
+}
+
+/// The schema, if there is one, and the payload, if these are the fields of Kafka Connect's envelope.
+pub fn wrapped<'a>(fields: &Object<'a>) -> Option<(Option<&'a str>, &'a str)> {
+    let [schema, payload] = ["schema", "payload"].map(|it| fields.get(it).map(|it| it.get()));
+    (fields.len() == 2).then_some((Some(schema?).filter(|it| *it != "null"), payload?))
+}
+
+/// A value's schema and fields. `None` if it is null. `columns` are those that a bare row could fill.
+pub fn unwrap<'a>(value: &'a [u8], columns: &[Column]) -> Result<Option<Unwrapped<'a>>, String> {
+    let parse = |json| {
+        let fields = serde_json::from_slice::<Option<Object>>(json);
+        fields.map_err(|_| "expected one whole JSON object".to_owned())
+    };
+    let (mut schema, mut fields) = (None, parse(without_prefix(value))?);
+    if let Some((its_schema, payload)) = fields.as_ref().and_then(wrapped)
+        && wraps_a_row(its_schema, payload, columns)?
+    {
+        (schema, fields) = (its_schema, parse(payload.as_bytes())?);
+    }
+    Ok(fields.map(|fields| Unwrapped { schema, fields }))
+}
+
+/// An object without the zero and the schema's number that a registry's serializer puts first.
+pub fn without_prefix(bytes: &[u8]) -> &[u8] {
+    match bytes {
+        [0, _, _, _, _, b'{', ..] => &bytes[5..],
+        _ => bytes,
+    }
+}
+
+/// Whether these are an envelope's, and not a row's whose own columns have those names.
+fn wraps_a_row(schema: Option<&str>, payload: &str, columns: &[Column]) -> Result<bool, String> {
+    let has = |name: &str| position(columns, name).is_some();
+    if let Some(schema) = schema {
+        let is_struct = |it: Object| it.get("type").is_some_and(|ty| ty.get() == "\"struct\"");
+        return Ok(
+            !(has("schema") || has("payload")) || object(schema.as_bytes()).is_some_and(is_struct)
+        );
+    } else if !(has("schema") && has("payload")) {
+        return Ok(true);
+    }
+    let may_be_row = |it: Object| it.keys().any(|name| name == "op" || has(name));
+    match payload == "null" || object(payload.as_bytes()).is_some_and(may_be_row) {
+        true => Err(ROW_OR_WRAPPER.into()),
+        false => Ok(false),
+    }
+}

@@ -1,0 +1,89 @@
+//! What a schema of Kafka Connect says about the fields of a row.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use serde::Deserialize;
+use skewproof_query::EpochUnit;
+
+use super::values::Written;
+
+/// How each field of a row is written, by name.
+pub type Fields = BTreeMap<String, Written>;
+
+/// Parses schemas. It keeps the last, only because every message repeats it.
+#[derive(Default)]
+pub struct Schemas(RefCell<Option<(String, Rc<Fields>)>>);
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Schema {
+    field: Option<String>,
+    r#type: serde_json::Value,
+    name: Option<String>,
+    parameters: BTreeMap<String, String>,
+    fields: Vec<Schema>,
+    items: Option<Box<Schema>>,
+}
+
+impl Schemas {
+    /// The fields of a row, or of the rows of a change event. A bare value is a field with no name.
+    pub fn fields(&self, json: Option<&str>) -> Result<Rc<Fields>, String> {
+        let Some(json) = json else {
+            return Ok(Rc::default());
+        };
+        if let Some((_, fields)) = self.0.borrow().as_ref().filter(|it| it.0 == json) {
+            return Ok(fields.clone());
+        }
+        let schema = serde_json::from_str::<Schema>(json);
+        let schema = schema.map_err(|_| "expected a schema of Kafka Connect")?;
+        let has_op = (schema.fields.iter()).any(|it| it.field.as_deref() == Some("op"));
+        let is_row = |it: &&Schema| {
+            matches!(it.field.as_deref(), Some("after" | "before")) && !it.fields.is_empty()
+        };
+        let is_event = has_op || schema.fields.iter().all(|it| is_row(&it));
+        let row = schema.fields.iter().rfind(is_row).filter(|_| is_event);
+        let named = row.unwrap_or(&schema).fields.iter().chain([&schema]);
+        let fields = named.map(|it| (it.field.clone().unwrap_or_default(), it.written()));
+        let fields = Rc::new(Fields::from_iter(fields));
+        self.0.replace(Some((json.to_owned(), fields.clone())));
+        Ok(fields)
+    }
+}
+
+impl Schema {
+    /// The last part of its name, if that is one of Debezium's or of Kafka Connect's.
+    fn logical_name(&self) -> Option<&str> {
+        let name = self.name.as_deref()?;
+        let is_known = name.starts_with("io.debezium.") || name.starts_with("org.apache.kafka.");
+        name.rsplit('.').next().filter(|_| is_known)
+    }
+
+    /// Whether Debezium has a placeholder for every type of array whose elements have this schema.
+    /// It has one for `TEXT[]` and `BIGINT[]`, but they look like `INET[]` and `OID[]`, which lack one.
+    fn has_placeholder(&self) -> bool {
+        match self.logical_name() {
+            Some(name) => matches!(name, "Date" | "Json" | "Uuid"),
+            None => self.r#type == "int32" || self.r#type == "bytes",
+        }
+    }
+
+    fn written(&self) -> Written {
+        let scale = self.parameters.get("scale").and_then(|it| it.parse().ok());
+        match (self.logical_name(), scale) {
+            (Some("Date"), _) => Written::Days,
+            (Some("Timestamp"), _) => Written::Time(EpochUnit::Milliseconds),
+            (Some("MicroTimestamp"), _) => Written::Time(EpochUnit::Microseconds),
+            (Some("NanoTimestamp"), _) => Written::Time(EpochUnit::Nanoseconds),
+            (Some("Decimal"), Some(scale)) => Written::Decimal(scale),
+            (Some("VariableScaleDecimal"), _) => Written::VariableDecimal,
+            (Some("Json"), _) => Written::Document,
+            _ if self.r#type == "array" => Written::Array {
+                has_placeholder: self.items.as_deref().is_some_and(Self::has_placeholder),
+            },
+            _ if self.r#type == "bytes" => Written::Bytes,
+            _ => Written::Plainly,
+        }
+    }
+}

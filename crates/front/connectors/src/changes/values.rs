@@ -1,0 +1,245 @@
+//! Turns a field of a message into the JSON that its column takes.
+//!
+//! Kafka Connect writes dates and times as integers, decimals in base 64 and documents as strings. The
+//! message's schema says which a field is, or else the table's [`Spelling`]. Without either, a value is
+//! read only if it has one meaning.
+
+use std::borrow::Cow;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use num_bigint::BigInt;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use skewproof_query::{Column, Decimals, EpochUnit, Spelling, Type, Value};
+
+/// No decimal that a column can hold takes more, unless it has thousands of trailing zeros.
+const MAX_DECIMAL_BYTES: usize = 1024;
+
+const NO_UNIT: &str = "has no unit; say epoch = 's', 'ms', 'us' or 'ns', or one for each column, \
+    as in epoch = 'a=ms, b=us'";
+const STRUCTURED: &str = "is not a time; give Debezium another time.precision.mode";
+const DIGITS_OR_BASE_64: &str =
+    "may be digits or base 64; say decimals = 'digits' or decimals = 'base64'";
+const NO_SCALE: &str = "is in base 64, which has no scale; send schemas, or make the column a \
+    DECIMAL(p, s) with its source's scale";
+const NOT_PLAIN: &str =
+    "is not of the column's type; if Debezium wrote it, say format = 'flattened'";
+const TEXT_OR_DOCUMENT: &str =
+    "may be a string or the document in it; say format = 'plain' or format = 'flattened'";
+const ONLY_NULLS: &str = "may be an array of several dimensions, for which Debezium sends nulls; if \
+    the source has none, say nulls = 'exact'";
+const NULL_DOCUMENT: &str =
+    "is JSON's null, which a record cannot tell from NULL; make the column a TEXT";
+const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
+
+/// How a field is written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Written {
+    /// As in any JSON record.
+    Plainly,
+    /// Days since 1970.
+    Days,
+    /// A time since 1970.
+    Time(EpochUnit),
+    /// The digits in base 64, with this many after the point.
+    Decimal(i32),
+    /// An object with a `scale`, and the digits in base 64 as its `value`.
+    VariableDecimal,
+    /// Other bytes in base 64.
+    Bytes,
+    /// A string that holds a JSON document.
+    Document,
+    Array {
+        /// Whether Debezium marks a large one that did not change, rather than send null.
+        has_placeholder: bool,
+    },
+}
+
+/// Who wrote a row, as far as the table's format and the message itself say.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writer {
+    Debezium,
+    Plain,
+    /// Debezium's flattened events need have no mark.
+    Either,
+}
+
+/// Reads the fields of one row.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub spelling: &'a Spelling,
+    pub writer: Writer,
+    /// Whether the table's format says that a string which looks like digits is.
+    pub presumes_digits: bool,
+}
+
+#[derive(Deserialize)]
+struct VariableDecimal {
+    scale: i32,
+    value: String,
+}
+
+impl Reader<'_> {
+    /// The JSON that `column` takes for a field, which its schema may say is `written` in some way.
+    pub fn read<'a>(
+        self,
+        column: &Column,
+        json: &'a str,
+        written: Option<Written>,
+    ) -> Result<Cow<'a, str>, String> {
+        let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz);
+        let written = match written {
+            _ if json == "null" => return Ok(json.into()),
+            None | Some(Written::Plainly) if is_time && is_number(json) => self.unit(column, json),
+            _ if (is_time || column.ty == Type::Date) && json.starts_with('{') => Err(STRUCTURED),
+            _ if self.doubts_nulls() && has_only_nulls(json) => Err(ONLY_NULLS),
+            Some(written) => Ok(written),
+            None => self.without_schema(column.ty, json),
+        };
+        let read = written.and_then(|it| it.to_json(json, column.ty));
+        read.map_err(|why| format!("column \"{}\": {json:.60} {why}", column.name))
+    }
+
+    /// Whether a null may stand for something that Debezium could not send.
+    pub fn doubts_nulls(self) -> bool {
+        self.writer != Writer::Plain && !self.spelling.has_exact_nulls
+    }
+
+    fn unit(self, column: &Column, json: &str) -> Result<Written, &'static str> {
+        let any = (json == "0").then_some(EpochUnit::Seconds);
+        let unit = self.spelling.epoch.unit_of(&column.name).or(any);
+        unit.map(Written::Time).ok_or(NO_UNIT)
+    }
+
+    fn without_schema(self, ty: Type, json: &str) -> Result<Written, &'static str> {
+        let debeziums = match ty {
+            _ if ty.is_number() && json.starts_with('"') => return self.quoted_number(ty, json),
+            _ if ty.is_number() && json.starts_with('{') => Written::VariableDecimal,
+            Type::Date if is_number(json) => Written::Days,
+            Type::Jsonb if text(json).is_some_and(|it| is_json(&it)) => Written::Document,
+            _ => return Ok(Written::Plainly),
+        };
+        match self.writer {
+            Writer::Debezium => Ok(debeziums),
+            Writer::Plain => Ok(Written::Plainly),
+            Writer::Either if ty == Type::Jsonb => Err(TEXT_OR_DOCUMENT),
+            Writer::Either => Err(NOT_PLAIN),
+        }
+    }
+
+    fn quoted_number(self, ty: Type, json: &str) -> Result<Written, &'static str> {
+        let in_base_64 = match ty {
+            Type::Decimal { scale, .. } => Ok(Written::Decimal(scale.into())),
+            _ if matches!(json, "\"NaN\"" | "\"Infinity\"" | "\"-Infinity\"") => {
+                return Ok(Written::Plainly);
+            }
+            _ => Err(NO_SCALE),
+        };
+        let text = text(json).unwrap_or_default();
+        match (self.spelling.decimals, self.writer) {
+            (Some(Decimals::Base64), _) => in_base_64,
+            (Some(Decimals::Digits), _) | (_, Writer::Plain) => Ok(Written::Plainly),
+            _ if digits(&text).is_none() => Ok(Written::Plainly),
+            _ if is_digits(&text) && self.presumes_digits => Ok(Written::Plainly),
+            _ if is_digits(&text) => Err(DIGITS_OR_BASE_64),
+            (_, Writer::Debezium) => in_base_64,
+            (_, Writer::Either) => Err(NOT_PLAIN),
+        }
+    }
+}
+
+impl Written {
+    /// What is left as it is here may still be refused when the record is decoded.
+    fn to_json(self, json: &str, ty: Type) -> Result<Cow<'_, str>, &'static str> {
+        let quoted = |value: Value| format!("\"{value}\"");
+        let decimal =
+            |text: &str, scale: i32| Some(format!("{}e{}", digits(text)?, scale.checked_neg()?));
+        let converted = match self {
+            Self::Days | Self::Time(_) if ty.is_number() => return Ok(json.into()),
+            Self::Days => (json.parse().ok()).map(Value::Date).map(quoted),
+            Self::Time(unit) => micros(json, unit).map(Value::Timestamp).map(quoted),
+            Self::Decimal(scale) if let Some(text) = text(json) => decimal(&text, scale),
+            Self::VariableDecimal => (serde_json::from_str(json).ok())
+                .and_then(|it: VariableDecimal| decimal(&it.value, it.scale)),
+            Self::Bytes if ty.is_number() => None,
+            Self::Document if ty == Type::Jsonb => {
+                let document = text(json).and_then(|it| Value::parse(&it, ty).ok());
+                match document.map(|it| it.to_string()) {
+                    Some(document) if document == "null" => return Err(NULL_DOCUMENT),
+                    document => document,
+                }
+            }
+            _ => return plainly(json, ty),
+        };
+        converted.map(Cow::from).ok_or(match self {
+            Self::Days => "is not a number of days",
+            Self::Time(_) => "is not a time",
+            Self::Document => "is not a string that holds JSON",
+            Self::Bytes => "is bytes, and not a number; make the column a TEXT",
+            _ => "is not a decimal in base 64",
+        })
+    }
+}
+
+/// Takes the other spellings that can mean only one thing.
+fn plainly(json: &str, ty: Type) -> Result<Cow<'_, str>, &'static str> {
+    let unquoted = json.trim_matches('"');
+    Ok(match (ty, json) {
+        (Type::Boolean, "0") => "false".into(),
+        (Type::Boolean, "1") => "true".into(),
+        (Type::Boolean, _) if is_number(json) => return Err(NOT_BOOLEAN),
+        (Type::Date, _) if json.ends_with("Z\"") && !json.contains(':') => {
+            json.replace("Z\"", "\"").into()
+        }
+        _ if ty.is_number() && json != unquoted && is_number(unquoted) && is_json(unquoted) => {
+            unquoted.into()
+        }
+        _ => json.into(),
+    })
+}
+
+/// As when a time is a text, finer parts are rounded.
+fn micros(json: &str, unit: EpochUnit) -> Option<i64> {
+    const BILLION: i128 = 1_000_000_000;
+    let (precision, scale) = (38, 9);
+    let billionths = match json.parse::<i64>() {
+        Ok(whole) => i128::from(whole) * BILLION,
+        Err(_) => match Value::parse(json, Type::Decimal { precision, scale }).ok()? {
+            Value::Decimal { digits, scale: 9 } => digits,
+            _ => return None,
+        },
+    };
+    let scaled = billionths.checked_mul(unit.nanoseconds().into())?;
+    let micros = scaled
+        .checked_add(500 * BILLION)?
+        .div_euclid(1000 * BILLION);
+    micros.try_into().ok()
+}
+
+fn digits(base64: &str) -> Option<BigInt> {
+    let bytes = BASE64_STANDARD.decode(base64).ok()?;
+    let is_plausible = (1..=MAX_DECIMAL_BYTES).contains(&bytes.len());
+    is_plausible.then(|| BigInt::from_signed_bytes_be(&bytes))
+}
+
+/// What a JSON string holds.
+pub fn text(json: &str) -> Option<String> {
+    json.starts_with('"')
+        .then(|| serde_json::from_str(json).ok())?
+}
+
+pub fn is_json(text: &str) -> bool {
+    serde_json::from_str::<IgnoredAny>(text).is_ok()
+}
+
+fn is_number(json: &str) -> bool {
+    json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
+}
+
+fn is_digits(text: &str) -> bool {
+    text.contains(|it: char| it.is_ascii_digit()) && text.parse::<f64>().is_ok()
+}
+
+fn has_only_nulls(json: &str) -> bool {
+    json.starts_with('[') && serde_json::from_str::<Vec<()>>(json).is_ok_and(|it| !it.is_empty())
+}

@@ -1,0 +1,121 @@
+//! Compares the changes of one fetch with the rows that they would replace. No I/O.
+//!
+//! Unless the source sends whole rows, Debezium leaves things out of an event, or makes them up, and the
+//! event does not show it. Each such [doubt](crate::changes::Doubts) matters only for some rows: a null
+//! that may be a large unchanged array is harmless unless the row holds an array there. So the change is
+//! rejected only if its row leaves it two meanings.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use skewproof_http::decode_objects;
+use skewproof_query::{Row, Stream, Value};
+
+use crate::message::Message;
+use crate::rows::Rows;
+
+const TOO_OLD: &str = "the deletion's version is lower than its row's, so the row stays; unless the \
+    event is a repeat, give the source table REPLICA IDENTITY FULL";
+const LSN_TOO_LOW: &str = "the change's LSN is not above the version of its row, or of that row's \
+    deletion, so it is not applied; unless the event is a repeat, have Debezium take a new snapshot \
+    into a table without version_column";
+
+struct Change<'a> {
+    message: &'a mut Message,
+    key: Row,
+    /// In [`Checks::columns`].
+    values: Row,
+    is_deletion: bool,
+}
+
+/// The good records of some messages, in the order in which they were gathered.
+pub struct Checks<'a> {
+    changes: Vec<Change<'a>>,
+    /// The columns that their doubts are about.
+    pub columns: Vec<usize>,
+    /// Whether any message's key has moved, even a bad one's.
+    has_moves: bool,
+}
+
+impl<'a> Checks<'a> {
+    /// `None` if no message has to be checked.
+    pub fn among(mut messages: Vec<&'a mut Message>, stream: &Stream) -> Result<Option<Self>> {
+        let has_moves = messages.iter().any(|it| it.has_moved);
+        let is_needed = || has_moves || messages.iter().any(|it| it.doubts.any());
+        let Some(table) = stream.table.as_ref().filter(|_| is_needed()) else {
+            return Ok(None);
+        };
+        messages.sort_by_key(|it| it.turn);
+        let columns = messages.iter().flat_map(|it| it.doubts.columns());
+        let columns = Vec::from_iter(BTreeSet::from_iter(columns.chain(table.version)));
+        let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
+        let (batch, faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
+        let values_in = |columns: &[usize], row| {
+            Row::from_iter((columns.iter()).map(|&at| Value::from_array(batch.column(at), row)))
+        };
+        let good = (messages.into_iter().enumerate()).filter(|(at, _)| !faults.contains_key(at));
+        let changes = good.enumerate().map(|(row, (_, message))| Change {
+            message,
+            key: values_in(&table.key, row),
+            values: values_in(&columns, row),
+            is_deletion: values_in(&[table.deleted_column()], row) == [Value::Boolean(true)],
+        });
+        let changes = changes.collect();
+        Ok(Some(Self {
+            changes,
+            columns,
+            has_moves,
+        }))
+    }
+
+    /// The keys whose saved rows [`Self::judge`] needs.
+    pub fn keys(&self) -> Vec<&Row> {
+        let doubtful = self.changes.iter().filter(|it| it.message.doubts.any());
+        Vec::from_iter(BTreeSet::from_iter(doubtful.map(|it| &it.key)))
+    }
+
+    /// `rows` must have [`Self::columns`] after all that came before these messages. Returns whether any
+    /// was rejected.
+    pub fn judge(mut self, mut rows: Rows, stream: &Stream) -> bool {
+        let version = stream.table.as_ref().and_then(|it| it.version);
+        let version = version.and_then(|at| self.columns.binary_search(&at).ok());
+        let (has_lsn, count) = (stream.lsn_version().is_some(), self.changes.len());
+        self.changes.retain_mut(|change| {
+            let row = rows.get(&change.key);
+            // Only a deletion is sure to win at its row's own version.
+            let loses = row.zip(version).is_some_and(|(row, at)| {
+                row[at] > change.values[at] || (row[at] == change.values[at] && !change.is_deletion)
+            });
+            let fault = match loses {
+                true => (change.message.doubts.version)
+                    .then(|| if has_lsn { LSN_TOO_LOW } else { TOO_OLD }.into()),
+                false => change
+                    .message
+                    .doubts
+                    .confirmed_by(row, &self.columns, stream),
+            };
+            if let Some(why) = fault {
+                change.message.reject(why);
+                return false;
+            }
+            match (loses, change.is_deletion && !has_lsn) {
+                (true, _) => {}
+                (false, true) => drop(rows.remove(&change.key)),
+                (false, false) => drop(rows.insert(change.key.clone(), change.values.clone())),
+            }
+            true
+        });
+        if self.has_moves && version.is_none() {
+            self.skip_the_superseded();
+        }
+        self.changes.len() < count
+    }
+
+    /// Keeps only each key's last change, since an entry holds one partition's records after another's.
+    fn skip_the_superseded(&mut self) {
+        let mut later = BTreeSet::new();
+        for change in self.changes.iter_mut().rev() {
+            change.message.is_superseded = !later.insert(&change.key);
+        }
+    }
+}

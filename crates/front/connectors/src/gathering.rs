@@ -1,0 +1,124 @@
+//! Gathers the messages of one fetch into their partitions' stretches.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use skewproof_query::Stream;
+
+use crate::feed::Feed;
+use crate::lag::Saved;
+use crate::lookups::{Known, Lookups};
+use crate::message::{Message, most_messages};
+use crate::overlap::Overlap;
+use crate::sequence::Sequence;
+use crate::stretch::Stretch;
+
+/// Messages are gathered for this long, or until they may take this many bytes once decoded.
+const GATHERING: Duration = Duration::from_millis(50);
+const FULL_BYTES: usize = 6 << 20;
+
+/// One partition that is being copied.
+pub struct Partition {
+    stretch: Stretch,
+    overlap: Overlap,
+    /// What was looked up for the sake of its first message, until that has come.
+    pub known: Known,
+    /// [`crate::readers::Reading::breaks`] at its last message.
+    breaks: u64,
+}
+
+impl Partition {
+    pub fn new(stretch: Stretch, overlap: Overlap) -> Self {
+        Self {
+            stretch,
+            overlap,
+            known: Known::new(),
+            breaks: 0,
+        }
+    }
+}
+
+/// What a copier has fetched and not yet saved.
+pub struct Gathering {
+    partitions: BTreeMap<i32, Partition>,
+    /// Present for a table.
+    sequence: Option<Sequence>,
+}
+
+impl Gathering {
+    pub fn new(partitions: BTreeMap<i32, Partition>, sequence: Option<Sequence>) -> Self {
+        Self {
+            partitions,
+            sequence,
+        }
+    }
+
+    /// All that was gathered before must have been taken.
+    pub fn gather(
+        &mut self,
+        stream: &Stream,
+        feed: &mut Feed,
+        lookups: &mut Lookups,
+    ) -> Result<()> {
+        self.sequence.iter_mut().for_each(Sequence::begin_fetch);
+        let (most, mut count, mut bytes) = (most_messages(stream), 0, 0);
+        feed.deliver(Instant::now() + GATHERING, |fetched| {
+            let it = self.partitions.get_mut(&fetched.partition);
+            let it = it.context("a message came from another partition")?;
+            if std::mem::replace(&mut it.breaks, fetched.breaks) != it.breaks {
+                it.stretch.history.doubt_previous();
+            }
+            let read = |place| {
+                let mut read = match &mut self.sequence {
+                    None => Message::new(place, fetched.millis, fetched.raw().value),
+                    Some(sequence) => sequence.read(place, &fetched)?,
+                };
+                read.turn = count;
+                (count, bytes) = (count + 1, bytes + read.weigh(stream));
+                Some(read)
+            };
+            let source = &mut lookups.of(fetched.partition, std::mem::take(&mut it.known));
+            let is_new = it.stretch.push(fetched.fingerprint, source, read)?.is_new();
+            it.overlap.meet(!is_new);
+            if let Some(sequence) = self.sequence.as_mut().filter(|_| !is_new) {
+                sequence.pass_over(&fetched);
+            }
+            Ok(count < most && bytes < FULL_BYTES)
+        })?;
+        for (partition, next) in feed.positions()? {
+            if let Some(it) = self.partitions.get_mut(&partition) {
+                it.overlap.reach(next);
+                it.stretch.reach(next)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {
+        self.partitions.values_mut().map(|it| &mut it.stretch)
+    }
+
+    /// Each partition's first offset that has not been taken.
+    pub fn starts(&self) -> Saved {
+        Saved::from_iter((self.partitions.iter()).map(|(index, it)| (*index, it.stretch.start())))
+    }
+
+    pub fn has_started_too_late(&self) -> bool {
+        (self.partitions.values()).any(|it| it.overlap == Overlap::TooShort)
+    }
+
+    /// Whether no partition has been rewritten among the messages that have been gathered from it.
+    pub fn is_continuous(&mut self, lookups: &mut Lookups) -> Result<bool> {
+        let offsets = (self.partitions.iter())
+            .filter_map(|(index, it)| Some((*index, it.stretch.history.first_unchecked()?)));
+        let mut known = lookups.together(&offsets.collect());
+        for (index, it) in &mut self.partitions {
+            let source = &mut lookups.of(*index, known.remove(index).unwrap_or_default());
+            if !it.stretch.history.is_continuous(source)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,119 @@
+//! A message on its way to becoming a record, or a row of the rejects. No I/O.
+
+use std::ops::Range;
+
+use skewproof_http::decoded_bytes;
+use skewproof_input::TopicPlace;
+use skewproof_query::{Row, Stream, Value};
+
+use crate::changes::Doubts;
+
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
+const MAX_DECODED_BYTES: usize = 16 << 20;
+const MAX_VALUES: usize = 1 << 18;
+const MAX_MESSAGES: usize = 8192;
+/// How much of a bad record, and of its error, is kept.
+const QUOTED_BYTES: usize = 400;
+/// The years 1970 to 9999.
+const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
+
+pub fn most_messages(stream: &Stream) -> usize {
+    MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
+}
+
+pub struct Message {
+    pub place: TopicPlace,
+    millis: Option<i64>,
+    /// The value, or why there is none to decode.
+    value: Result<Vec<u8>, String>,
+    /// The start of the value as the topic has it, if `value` was made from that.
+    original: Option<Vec<u8>>,
+    /// What it must be compared with its row for.
+    pub doubts: Doubts,
+    /// What [`crate::lsn::LsnOrder`] gave it.
+    pub lsn_version: Option<u64>,
+    /// Its place among the messages that were gathered with it, from all partitions.
+    pub turn: usize,
+    /// Whether its key's previous change was in another partition.
+    pub has_moved: bool,
+    /// Whether it is skipped, since its key has a later change from another partition in the same entry.
+    pub is_superseded: bool,
+}
+
+impl Message {
+    pub fn new(place: TopicPlace, millis: Option<i64>, value: Option<&[u8]>) -> Self {
+        let value = match value {
+            None => Err("expected a value, found a tombstone: a stream cannot delete".into()),
+            Some(value) if value.len() > MAX_MESSAGE_BYTES => Err(format!(
+                "expected at most {MAX_MESSAGE_BYTES} bytes, found {}",
+                value.len()
+            )),
+            Some(value) => Ok(value.into()),
+        };
+        Self {
+            value,
+            ..Self::bad(place, millis, String::new())
+        }
+    }
+
+    pub fn bad(place: TopicPlace, millis: Option<i64>, why: String) -> Self {
+        Self {
+            place,
+            millis,
+            value: Err(why),
+            original: None,
+            doubts: Doubts::default(),
+            lsn_version: None,
+            turn: 0,
+            has_moved: false,
+            is_superseded: false,
+        }
+    }
+
+    /// Has the rejects quote these bytes in place of its value.
+    pub fn made_from(mut self, original: Option<&[u8]>) -> Self {
+        self.original = original.map(|it| it[..it.len().min(QUOTED_BYTES)].to_vec());
+        self
+    }
+
+    /// The room that its record takes. One that would take too much is rejected.
+    pub fn weigh(&mut self, stream: &Stream) -> usize {
+        let bytes = decoded_bytes(stream, self.bytes(), MAX_MESSAGE_BYTES);
+        if bytes > MAX_DECODED_BYTES {
+            let start = self.bytes().iter().take(QUOTED_BYTES).copied().collect();
+            self.original.get_or_insert(start);
+            self.reject(format!(
+                "expected at most {MAX_DECODED_BYTES} bytes once decoded, found {bytes}"
+            ));
+        }
+        bytes
+    }
+
+    pub fn reject(&mut self, why: String) {
+        self.value = Err(why);
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.value.as_deref().unwrap_or_default()
+    }
+
+    /// A row in the columns of [`skewproof_query::Topic::rejects`]. `fault` is what the decoder said.
+    pub fn as_reject(&self, partition: i32, fault: &str) -> Row {
+        let quote = |bytes: &[u8]| {
+            let text = String::from_utf8_lossy(&bytes[..bytes.len().min(QUOTED_BYTES)]);
+            Value::from(text.replace('\0', "\u{fffd}").as_str())
+        };
+        let millis = self.millis.filter(|at| PLAUSIBLE_MILLIS.contains(at));
+        let error = self.value.as_ref().err().map_or(fault, String::as_str);
+        let record = (self.original.as_ref()).or(self.value.as_ref().ok());
+        let record = record.map_or(Value::Null, |record| quote(record));
+        vec![
+            Value::Int(partition.into()),
+            Value::Int(self.place.offset().cast_signed()),
+            millis.map_or(Value::Null, |at| Value::Timestamp(at * 1000)),
+            quote(error.as_bytes()),
+            record,
+        ]
+    }
+}

@@ -1,0 +1,110 @@
+//! Reads the rows that a table holds, for a copier to compare its changes with.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use skewproof_gateway::Client;
+use skewproof_query::{
+    Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
+};
+
+/// Few enough that each key is looked up, and the table is not scanned.
+const KEYS_IN_A_READ: usize = 1024;
+
+/// Some columns of each key that has a row.
+pub type Rows = BTreeMap<Row, Row>;
+
+/// The highest version among a table's rows, if it is an LSN, and otherwise 0.
+pub async fn highest_lsn(client: &Client, stream: &Stream) -> Result<u64> {
+    let Some(at) = stream.lsn_version() else {
+        return Ok(0);
+    };
+    let selection = highest_of(at, &view_of(client, stream)?);
+    let rows = client.select(&selection).await?;
+    Ok(match rows.first().and_then(|row| row.first()) {
+        Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
+        _ => 0,
+    })
+}
+
+/// Some columns of these keys' rows. If the version is an LSN, remembered deletions count as rows.
+pub async fn look_up(
+    client: &Client,
+    stream: &Stream,
+    keys: &[&Row],
+    columns: &[usize],
+) -> Result<Rows> {
+    let mut view = view_of(client, stream)?;
+    if stream.lsn_version().is_some() {
+        view = with_deletions(&view);
+    }
+    let selections = (keys.chunks(KEYS_IN_A_READ)).map(|keys| rows_of(keys, columns, &view));
+    let selections = Option::<Vec<_>>::from_iter(selections).context("it is not a table")?;
+    let found = try_join_all(selections.iter().map(|it| client.select(it))).await?;
+    let split = |mut key: Row| {
+        let values = key.split_off(key.len() - columns.len());
+        (key, values)
+    };
+    Ok(found.into_iter().flatten().map(split).collect())
+}
+
+fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
+    let catalog = client.catalog();
+    let is_own =
+        |view: &&Arc<View>| view.streams().any(|it| it.id == stream.id) && view.table().is_some();
+    let view = catalog.view(&stream.name).filter(is_own);
+    view.cloned().context("the table is gone")
+}
+
+/// Reads the highest value in one column of a table's view.
+fn highest_of(at: usize, view: &Arc<View>) -> Selection {
+    let column = Expr::Column(at, view.columns[at].ty);
+    Selection {
+        order: vec![SortKey {
+            expr: column.clone(),
+            descending: true,
+            nulls_first: false,
+        }],
+        limit: Some(1),
+        outputs: vec![column],
+        columns: vec![view.columns[at].clone()],
+        ..Selection::all(view.clone())
+    }
+}
+
+/// A table's view without the condition that hides the deletions which it remembers. Cells do not know
+/// of it, so it serves only to look up keys, whose rows the gateway finishes.
+fn with_deletions(view: &View) -> Arc<View> {
+    Arc::new(View {
+        having: None,
+        ..view.clone()
+    })
+}
+
+/// Reads the rows of these keys from a table's view. Each comes as its key and then `columns`.
+fn rows_of(keys: &[&Row], columns: &[usize], view: &Arc<View>) -> Option<Selection> {
+    let table = view.table()?;
+    let column = |at: usize| Expr::Column(at, view.columns[at].ty);
+    let test = |operator, args| Expr::Call(operator, args, Type::Boolean);
+    let connect = |operator, mut args: Vec<Expr>| match args.len() {
+        1 => args.swap_remove(0),
+        _ => test(operator, args),
+    };
+    let is_equal = |(&at, value): (&usize, &Value)| {
+        let sides = vec![column(at), Expr::Literal(value.clone(), column(at).ty())];
+        test(Operator::Compare(Comparison::Equal), sides)
+    };
+    let has_key = |key: &&Row| {
+        let parts = table.key.iter().zip(*key).map(is_equal);
+        connect(Operator::And, parts.collect())
+    };
+    let wanted = Vec::from_iter(table.key.iter().chain(columns).copied());
+    Some(Selection {
+        filter: Some(connect(Operator::Or, keys.iter().map(has_key).collect())),
+        outputs: wanted.iter().map(|&at| column(at)).collect(),
+        columns: wanted.iter().map(|&at| view.columns[at].clone()).collect(),
+        ..Selection::all(view.clone())
+    })
+}

@@ -1,0 +1,92 @@
+//! Gives each change of a table what follows from its place in the topic. No I/O.
+//!
+//! What a message says is up to [`Changes`], which has no memory. Three things depend on the messages
+//! before it: whether it completes a deletion, its version if that is an LSN, and whether another
+//! partition has overtaken it. A copier that starts reads those messages again, or finds them in its
+//! notes, so none depends on when it started.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skewproof_input::{Progress, TopicPlace};
+use skewproof_query::Stream;
+
+use crate::changes::{Change, Changes, Deletion};
+use crate::describe::Description;
+use crate::feed::Fetched;
+use crate::lsn::LsnOrder;
+use crate::message::Message;
+use crate::recent::{Origin, Recent, Succession};
+
+pub struct Sequence {
+    changes: Changes,
+    /// For each partition, the deletion that its last message was, or was the tombstone of.
+    deletions: BTreeMap<i32, Option<Deletion>>,
+    order: LsnOrder,
+    recent: Option<Recent>,
+}
+
+impl Sequence {
+    /// `None` unless the stream is a table's. It has `saved` this progress, and rows up to `highest_lsn`.
+    pub fn resume(
+        stream: &Arc<Stream>,
+        topic: &Description,
+        saved: &[Progress],
+        highest_lsn: u64,
+        recent: Option<Recent>,
+    ) -> Option<Self> {
+        Some(Self {
+            changes: Changes::new(stream)?,
+            deletions: BTreeMap::new(),
+            order: LsnOrder::resume(topic.id, saved, highest_lsn),
+            recent,
+        })
+    }
+
+    pub fn begin_fetch(&mut self) {
+        self.recent.iter_mut().for_each(Recent::forget_the_oldest);
+    }
+
+    /// Takes note of a message that has been copied already.
+    pub fn pass_over(&mut self, fetched: &Fetched) {
+        let _copied = self.follow(fetched);
+    }
+
+    /// A new message's record, unless it changes nothing.
+    pub fn read(&mut self, place: TopicPlace, fetched: &Fetched) -> Option<Message> {
+        let message = match self.follow(fetched).transpose()? {
+            Err(why) => Message::bad(place, fetched.millis, why),
+            Ok((mut change, has_moved)) => {
+                let stream = self.changes.stream();
+                let lsn_version = self
+                    .order
+                    .give_version(fetched.partition, &mut change, stream);
+                let json = change.to_json(stream);
+                let mut message = Message::new(place, fetched.millis, Some(json.as_bytes()));
+                (message.lsn_version, message.has_moved) = (lsn_version, has_moved);
+                message.doubts = change.doubts;
+                message
+            }
+        };
+        Some(message.made_from(fetched.raw().value.or(fetched.raw().key)))
+    }
+
+    /// A message's change, and whether its key has moved.
+    fn follow<'a>(&mut self, fetched: &'a Fetched) -> Result<Option<(Change<'a>, bool)>, String> {
+        let deletion = self.deletions.entry(fetched.partition).or_default();
+        let Some(change) = self.changes.read_after(fetched.raw(), deletion)? else {
+            return Ok(None);
+        };
+        let origin = Origin {
+            partition: fetched.partition,
+            offset: fetched.fingerprint.offset,
+            millis: fetched.fingerprint.millis,
+            lsn: change.lsn,
+        };
+        let note = |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin));
+        match self.recent.as_mut().and_then(note) {
+            Some(Succession::Outdated(why)) => Err(why),
+            succession => Ok(Some((change, succession == Some(Succession::Moved)))),
+        }
+    }
+}

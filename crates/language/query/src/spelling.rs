@@ -1,0 +1,83 @@
+//! What a definition declares about its topic's messages, where they do not say it themselves.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// How a topic writes what could mean two things. By default nothing is declared, and such a message
+/// is rejected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Spelling {
+    /// `epoch`: the units of times that are numbers.
+    pub epoch: Epoch,
+    /// `decimals`: how numbers are written in strings.
+    pub decimals: Option<Decimals>,
+    /// `message_key`: how a message's key is written, or that it is not the table's.
+    pub message_key: Option<MessageKey>,
+    /// `replica_identity = 'full'`: the source gives Debezium whole old rows.
+    pub has_whole_rows: bool,
+    /// `nulls = 'exact'`: a null never stands for an array, or for a part of one.
+    pub has_exact_nulls: bool,
+}
+
+/// The units in which times are counted from 1970.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Epoch {
+    /// By the column's name.
+    pub columns: BTreeMap<String, EpochUnit>,
+    /// For the other columns.
+    pub others: Option<EpochUnit>,
+}
+
+/// A unit of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EpochUnit {
+    /// `s`
+    Seconds,
+    /// `ms`
+    Milliseconds,
+    /// `us`
+    Microseconds,
+    /// `ns`
+    Nanoseconds,
+}
+
+/// How a number is written in a string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Decimals {
+    /// As in `"12.50"`.
+    Digits,
+    /// Without its point, in two's complement. The column gives the scale.
+    Base64,
+}
+
+/// What a message's key is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MessageKey {
+    /// The table's key in JSON, so quotes around a text are no part of it.
+    Json,
+    /// The table's key as it is, with any quotes or braces.
+    Text,
+    /// Something else. The table's key is only in the value, and never changes.
+    Other,
+}
+
+impl Epoch {
+    /// The unit of the column with this name, if one is declared.
+    pub fn unit_of(&self, column: &str) -> Option<EpochUnit> {
+        self.columns.get(column).copied().or(self.others)
+    }
+}
+
+impl EpochUnit {
+    /// Its length.
+    pub fn nanoseconds(self) -> i64 {
+        match self {
+            Self::Seconds => 1_000_000_000,
+            Self::Milliseconds => 1_000_000,
+            Self::Microseconds => 1000,
+            Self::Nanoseconds => 1,
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! `ALTER TABLE ... SET` and `RESET`, which change what a table declares about its topic.
+//!
+//! Only copiers read those declarations, so the table's view is left as it is.
+
+use std::sync::Arc;
+
+use sqlparser::ast::SqlOption;
+use sqlparser::keywords::Keyword;
+
+use super::{Kind, wrong_kind};
+use crate::definition::TableSettings;
+use crate::{Catalog, Defined, SqlError, Stream, Topic, spelling, syntax, tokens};
+
+/// Gives a table the options `set`, and takes those in `reset` away. If that changes what it declares,
+/// it reads its topic again.
+pub(super) fn alter_table(
+    catalog: &mut Catalog,
+    settings: TableSettings,
+) -> Result<Defined, SqlError> {
+    let TableSettings {
+        ref name,
+        if_exists,
+        set,
+        reset,
+    } = settings;
+    let defined = Defined {
+        tag: "ALTER TABLE".into(),
+        ..Defined::default()
+    };
+    let exists = catalog.stream(name).is_some()
+        || catalog.view(name).is_some()
+        || catalog.plain_view(name).is_some();
+    let stream = match catalog.stream(name).filter(|it| it.table.is_some()) {
+        Some(stream) => stream,
+        None if exists => return Err(wrong_kind(name, Kind::Table)),
+        None if if_exists => return Ok(defined),
+        None => return Err(SqlError::no_relation(name)),
+    };
+    let changed = Vec::from_iter(set.iter().map(name_of).chain(reset));
+    if let Some(name) = changed
+        .iter()
+        .find(|it| !spelling::OPTIONS.contains(&it.as_str()))
+    {
+        return Err(SqlError::unsupported(format_args!(
+            "altering the option {name}"
+        )));
+    }
+    let no_topic = || SqlError::new("22023", format!("table \"{name}\" reads no topic"));
+    let topic = stream.topic.as_ref().ok_or_else(no_topic)?;
+    let (start, mut options) = split(&stream.sql)?;
+    options.retain(|it| !changed.contains(&name_of(it)));
+    options.extend(set);
+    let list = Vec::from_iter(options.iter().map(SqlOption::to_string)).join(", ");
+    let (format, spelling) = spelling::take(&mut options, stream.declared_columns())?;
+    if let Some(name) = options.iter().map(name_of).find(|it| changed.contains(it)) {
+        return Err(SqlError::new("22023", format!("{name} is given twice")));
+    } else if (format, &spelling) == (topic.format, &topic.spelling) {
+        return Ok(defined);
+    }
+    let too_often = || SqlError::new("54000", "the table has been altered too often");
+    let altered = Stream {
+        topic: Some(Topic {
+            format,
+            spelling,
+            rereads: topic.rereads.checked_add(1).ok_or_else(too_often)?,
+            ..topic.clone()
+        }),
+        sql: format!("{start} WITH ({list})"),
+        ..Stream::clone(stream)
+    };
+    catalog.streams.insert(name.to_owned(), Arc::new(altered));
+    Ok(defined)
+}
+
+/// A CREATE TABLE up to its WITH list, and the options in that.
+fn split(sql: &str) -> Result<(String, Vec<SqlOption>), SqlError> {
+    let source = tokens::split(sql)?.pop();
+    let source = source.ok_or_else(|| SqlError::internal("a table's text does not define it"))?;
+    source.parse(|parser| {
+        parser.expect_keywords(&[Keyword::CREATE, Keyword::TABLE])?;
+        let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+        let condition = if if_not_exists { "IF NOT EXISTS " } else { "" };
+        let name = parser.parse_object_name(false)?;
+        let (columns, constraints) = parser.parse_columns()?;
+        let parts = (columns.iter().map(ToString::to_string))
+            .chain(constraints.iter().map(ToString::to_string));
+        let start = format!(
+            "CREATE TABLE {condition}{name} ({})",
+            Vec::from_iter(parts).join(", ")
+        );
+        Ok((start, parser.parse_options(Keyword::WITH)?))
+    })
+}
+
+fn name_of(option: &SqlOption) -> String {
+    match option {
+        SqlOption::KeyValue { key, .. } => syntax::name(key),
+        other => other.to_string(),
+    }
+}

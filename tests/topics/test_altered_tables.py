@@ -1,0 +1,75 @@
+"""ALTER TABLE adds a declaration to a table that follows a topic, which then reads the topic again."""
+
+import psycopg
+import pytest
+
+from support.followed_topics import Changes
+from support.harness import Cluster
+
+COLUMNS = "id INT PRIMARY KEY, at TIMESTAMP, __source_lsn BIGINT"
+
+
+def change(key, at, op="u"):
+    return {"id": key}, {"op": op, "before" if op == "d" else "after": {"id": key, "at": at}, "source": {"lsn": 100}}
+
+
+@pytest.mark.parametrize("options", ["", "version_column = '__source_lsn'"], ids=["unversioned", "by LSN"])
+def test_a_declaration_applies_the_changes_that_were_rejected_for_lack_of_it(tmp_path, kafka, options):
+    topic = Changes(kafka, partitions=2)
+    topic.send([change(0, None), change(2, 1000), change(4, 1000), change(4, None)])
+    topic.send([change(1, None), change(1, 2000), change(3, 1000), change(3, None, "d")], partition=1)
+    with Cluster(tmp_path, "--gateways", 2, "--checkpoint-interval-ms", 300, workers=2) as cluster:
+        table = topic.table(cluster, COLUMNS, options)
+        cluster.sql(f"CREATE MATERIALIZED VIEW seconds AS SELECT id, extract(second FROM at)::int AS second FROM {table}")
+        topic.await_copied(cluster, table)
+        assert cluster.sql("SELECT * FROM seconds ORDER BY id") == [(0, None), (1, None), (4, None)]
+        assert cluster.sql(f"SELECT count(*) FROM {table}_rejected WHERE error LIKE '%say epoch = %'") == [(4,)]
+        topic.delete_before(1)
+
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'ms')")
+        expected = [(0, None), (1, 2), (2, 1), (4, None)]
+        cluster.await_rows("SELECT * FROM seconds ORDER BY id", expected)
+        topic.await_copied(cluster, table)
+        records = f"SELECT records FROM skewproof.streams WHERE stream = '{table}'"
+        cluster.await_rows(records, [(4 + 7,)])
+
+        cluster.crash()
+        cluster.start()
+        topic.send([change(6, 3000)])
+        cluster.await_rows("SELECT * FROM seconds ORDER BY id", [*expected, (6, 3)])
+        cluster.await_rows(records, [(4 + 7 + 1,)])
+        assert cluster.sql(f"SELECT count(*) FROM {table}_rejected") == [(4,)]
+
+
+def test_an_altered_definition_can_be_run_again(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(1, {"It's": 1000, "price": "1234"})])
+    table = topic.table(
+        cluster, """id INT, "It's" TIMESTAMP, price DECIMAL(9, 2), PRIMARY KEY (id)""", "epoch = 's', nulls = 'exact'"
+    )
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'It''s=ms', decimals = 'digits')")
+    cluster.sql(f"ALTER TABLE {table} RESET (nulls)")
+    [(definition,)] = cluster.sql(f"SELECT definition FROM skewproof.streams WHERE stream = '{table}'")
+    assert "nulls" not in definition
+    cluster.sql(definition.replace(table, f"{table}_again"))
+    for name in (table, f"{table}_again"):
+        cluster.await_rows(f"""SELECT "It's"::text, price::text FROM {name}""", [("1970-01-01 00:00:01", "1234.00")])
+
+
+@pytest.mark.parametrize(
+    "action",
+    [
+        "SET (kafka_topic = 'other')",
+        "SET (version_column = 'at')",
+        "RESET (kafka_brokers)",
+        "SET (epoch = 'weeks')",
+        "SET (epoch = 'nothing=ms')",
+        "SET (epoch = 'id=ms')",
+        "SET (epoch = 'ms, us')",
+        "SET (epoch = 'ms', epoch = 'us')",
+    ],
+)
+def test_only_valid_declarations_can_be_altered(cluster, kafka, action):
+    table = Changes(kafka).table(cluster, COLUMNS)
+    with pytest.raises((psycopg.NotSupportedError, psycopg.errors.InvalidParameterValue)):
+        cluster.sql(f"ALTER TABLE {table} {action}")
