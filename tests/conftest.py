@@ -5,8 +5,15 @@ import signal
 
 import pytest
 
+pytest.register_assert_rewrite("support")
+
 from support import failures
 from support.harness import Cluster, Kafka
+from support.pacing import await_spare_cores
+
+IS_PARALLEL = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
+SHARES_OF_SEEDS = 3
+SLOWEST = "test_missing_workers test_deep_sql test_benchmark_commands upgrades/ storage/ kafka_log/ sql/ topics/ recovery/".split()
 
 # A shell's background job ignores Ctrl-C, and so would every program that a test starts and then interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -14,10 +21,18 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """In a parallel run, a module's tests stay together, as they share a cluster. Seeds need not."""
+    """In a parallel run, a module's tests stay together, as they share a cluster. The slowest start first."""
     for item in items:
-        if "trial" not in item.fixturenames:
-            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+        share = item.callspec.params["seed"] % SHARES_OF_SEEDS if "trial" in item.fixturenames else ""
+        item.add_marker(pytest.mark.xdist_group(f"{item.module.__name__}{share}"))
+    if IS_PARALLEL:
+        items.sort(key=lambda item: next((n for n, part in enumerate(SLOWEST) if part in item.nodeid), len(SLOWEST)))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def spare_cores(tmp_path_factory):
+    if IS_PARALLEL:
+        await_spare_cores(tmp_path_factory.getbasetemp().parent / "pacing.lock")
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
@@ -29,9 +44,9 @@ def pytest_runtest_makereport(item, call):
     return report
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def kafka(tmp_path_factory):
-    """Brokers shared by all tests. A test that harms brokers starts its own."""
+    """Brokers shared by a module's tests. A test that harms brokers starts its own."""
     with Kafka(tmp_path_factory.mktemp("kafka")) as brokers:
         yield brokers
 

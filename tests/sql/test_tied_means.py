@@ -2,9 +2,12 @@
 
 import time
 
+import pytest
+
 from support.harness import patiently
 
 
+@pytest.mark.alone
 def test_a_top_3_of_many_equal_means_is_quick(cluster):
     cluster.sql("CREATE STREAM b (k INT); CREATE STREAM t (k INT, g INT, x INT)")
     cluster.sql("CREATE MATERIALIZED VIEW ties AS SELECT g, avg(x) AS m FROM t JOIN b USING (k) GROUP BY g")

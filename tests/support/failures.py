@@ -51,10 +51,10 @@ def rust_failures(output):
 
 
 def summary(folder, parts):
-    found = []
+    found, all_notes = [], [note.read_text() for note in sorted(folder.glob("*.note"))]
     for part in parts:
         output = (folder / f"{part}.out").read_text(errors="replace")
-        notes = [note.read_text() for note in sorted(folder.glob("*.note"))] if part in ("e2e", "superset") else []
+        notes = [note for note in all_notes if note.splitlines()[0].rpartition("::")[2] in output]
         found += notes or rust_failures(output) or [f"FAILED {part}\n{indented(output.splitlines()[-MESSAGE_LINES:])}"]
     names = "".join(f"{failure.splitlines()[0]}\n" for failure in found)
     return "\n".join(["== what failed", *found, names])

@@ -1,14 +1,15 @@
 //! The cluster goes on beside a node that has lost some of its links.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod support;
 
-use skewproof_simulator::{Scenario, simulate_many};
+use std::collections::BTreeSet;
+
+use skewproof_simulator::Scenario;
 
 #[test]
 fn the_cluster_goes_on_within_ten_seconds_beside_drawn_bad_links() {
     let mut events = BTreeSet::new();
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    for (seed, result) in simulate_many(Scenario::BadLinks, 0..60, cores, BTreeMap::from_iter) {
+    for (seed, result) in support::results(Scenario::BadLinks, 0..60) {
         let summary = result.unwrap_or_else(|violation| {
             panic!("{violation:?}\nreplay it with `simulate --scenario bad-links --replay {seed}`")
         });

@@ -1,21 +1,19 @@
 //! A fixed set of seeds for each scenario, and some that have never been run.
 
+mod support;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use clap::ValueEnum;
-use skewproof_simulator::{Scenario, simulate, simulate_many};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+use skewproof_simulator::{Scenario, simulate};
 
 /// Fails with the way to replay the first seed that breaks a promise. Returns what they all covered.
 fn run(scenario: Scenario, seeds: Range<u64>) -> BTreeMap<&'static str, u64> {
     let mut counts = BTreeMap::new();
     // Simulated views are tiny, so only a rare run has cause to give up a snapshot for its memory.
     let (mut short_of_memory, most) = (Vec::new(), 2 + (seeds.end - seeds.start) as usize / 50);
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    for (seed, result) in simulate_many(scenario, seeds, cores, BTreeMap::from_iter) {
+    for (seed, result) in support::results(scenario, seeds) {
         let summary = result.unwrap_or_else(|violation| {
             let name = scenario.to_possible_value().expect("it has a name");
             let replay = format!("simulate --scenario {} --replay {seed}", name.get_name());
