@@ -68,6 +68,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
 - [Keeping one view from delaying the others](views-apart.md): a queue for each cell, slices on their own stacks, and deferral on routers.
 - [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
+- [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.
+- [Archiving on a full disk](archiving-in-steps.md): why the start of the log can move in steps.
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.

@@ -1,5 +1,7 @@
 # A view was lost for good because workers were missing for a while
 
+The holds that this page describes have been replaced by [a suspension that loses nothing](suspension-without-loss.md).
+
 **How it showed.** A tester of the operator's tools stopped a cluster, as for an upgrade, and started its four workers 8 s apart. A view that took 58% of their memory limits was suspended.
 It stayed so when all were back, and after the next trim it could not be resumed. Draining two of the four did the same with no fault at all, and reported them `drained`.
 A table or a critical view hung for good instead: its recovery paused on the first worker, at twice the limit, beside three empty ones.
@@ -12,7 +14,7 @@ A drain never asked whether the cells would fit. A lost cell goes whole to one s
 
 **The fix.**
 
-- A view that is suspended for its size or its speed while [workers are missing](../crates/cluster/coordinator/src/shortage.rs) *awaits workers*. Its reason says so, and its checkpoints and the input after them are kept.
+- A view that is suspended for its size or its speed while workers are missing *awaits workers*. Its reason says so, and its checkpoints and the input after them are kept.
   It is resumed whenever there are more workers than at its last attempt, and otherwise after 5 s, 10 s and so on up to ten minutes. It goes back to waiting after each attempt that fails.
 - Workers count as missing if the leader has seen more in the last hour, or if some view's checkpoint has more cells than there are workers, which a new leader knows too. They also do while a worker holds two cells of one view.
 - A grid is [reshaped](../crates/cluster/coordinator/src/reshape_delay.rs) for the survivors at once if input is refused for want of memory, or a view awaits workers, unless half its workers are gone.
@@ -34,7 +36,7 @@ We did not simply leave such a view detached, because it would be built again wi
 
 **The cause.** Only the leader's memory held how many workers there had been. It also forgot that whenever a drained worker was still running.
 
-**The fix.** The control state [counts the evictions](../crates/cluster/control/src/lost_workers.rs) of the last hour that no admission has made up for. That follows from entries which the log already had, and changes nothing else that they do.
+**The fix.** The control state counts the evictions of the last hour that no admission has made up for. That follows from entries which the log already had, and changes nothing else that they do.
 
 **The tests.** The last in [`test_missing_workers.py`](../tests/recovery/test_missing_workers.py), and those in `lost_workers.rs` for restarts and snapshots.
 

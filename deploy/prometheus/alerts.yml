@@ -125,7 +125,14 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.view }} is suspended, and cannot be read."
-          action: skewproof.views has the reason. Remove the cause, and ALTER the view with RESUME before its input is trimmed.
+          action: skewproof.views has the reason. Remove the cause. The view is tried again by itself, or at once by ALTER with RESUME.
+
+      - alert: SkewproofViewHoldsInput
+        expr: max by (job, view) (skewproof_view_held_input_bytes / skewproof_view_held_input_limit_bytes) >= 0.5
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.view }} holds {{ $value | humanizePercentage }} of the input that may be kept for it."
+          action: At 100% its streams are refused. Remove the cause that skewproof.views gives, drop the view, or raise --hold-input-gib.
 
       - alert: SkewproofLongConnection
         expr: max by (job, user, pid, kind) (skewproof_connection_seconds) > 600

@@ -246,31 +246,6 @@ def test_a_backfill_that_would_pass_the_workers_limit_is_suspended(tmp_path):
         assert_main_goes_on(cluster, sent=400_000)
 
 
-def test_a_suspended_view_lets_the_log_be_trimmed_and_then_cannot_be_resumed(tmp_path):
-    with Cluster(tmp_path, "--checkpoint-interval-ms", 100, workers=1) as cluster:
-        cluster.sql("CREATE STREAM s (n BIGINT) WITH (retention = '100 ms')")
-        cluster.sql("CREATE MATERIALIZED VIEW kept AS SELECT count(*) FROM s")
-        cluster.sql("CREATE MATERIALIZED VIEW big AS SELECT n FROM s")
-
-        def is_beyond_resuming():
-            cluster.sql("ALTER MATERIALIZED VIEW big SET (memory_limit = '1 B')")
-            cluster.sql("INSERT INTO s VALUES (0)")
-            await_state(cluster, "big", "suspended")
-            for _ in range(4):
-                [(version,)] = cluster.sql("SELECT current_version()")
-                cluster.sql("INSERT INTO s VALUES (1)")
-                saved = f"SELECT version > {version} FROM skewproof.checkpoints WHERE view = 'kept'"
-                cluster.await_rows(saved, [(True,)])
-            try:
-                cluster.sql("ALTER MATERIALIZED VIEW big RESUME")
-            except Unavailable as error:
-                return "trimmed" in str(error)
-            return False
-
-        eventually(is_beyond_resuming)
-        assert column(cluster, "big", "state") == "suspended"
-
-
 def test_views_that_keep_being_created_do_not_hold_back_trimming(tmp_path):
     with Cluster(tmp_path, "--checkpoint-interval-ms", 500, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (n BIGINT) WITH (retention = '100 ms')")

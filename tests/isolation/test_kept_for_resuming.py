@@ -1,88 +1,17 @@
-"""Views that are the only record of their input, beside one that is slow or suspended. See journal/bug-lost-by-suspension.md."""
+"""Views that read one that is slow or suspended. See journal/bug-lost-by-suspension.md."""
 
-import datetime
 import itertools
 
-import psycopg
-import pyarrow as pa
-import pytest
-
-from support.checkpoints import QUICK, checkpoints
-from support.harness import ARROW, Cluster, arrow, eventually, ndjson
-from support.secured import Credentials, SecuredCluster
+from support.checkpoints import checkpoints
+from support.harness import Cluster, eventually, ndjson
 from support.suspension import (
-    await_trimming,
     cluster,  # noqa: F401
     pass_checkpoints,
+    resume,
     rewrite_a_table_many_times,
     state,
     suspend,
 )
-
-
-def test_another_streams_retention_does_not_cost_a_suspended_view_its_input(cluster):
-    cluster.sql("CREATE STREAM orders (k INT) WITH (retention = '1 second'); CREATE STREAM day (k INT) WITH (retention = '1 day')")
-    cluster.sql("CREATE MATERIALIZED VIEW totals AS SELECT k, count(*) FROM day GROUP BY k")
-    cluster.produce("day", "p", 0, ndjson([{"k": 1}]))
-    eventually(lambda: pass_checkpoints(cluster, 3) or checkpoints(cluster)["totals"][0])
-    suspend(cluster, "totals")
-    cluster.produce("orders", "p", 0, ndjson([{"k": 1}]))
-    pass_checkpoints(cluster, 25)
-    # Nothing since the view's checkpoint has been trimmed, so it needs none of its older input.
-    cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM orders; DROP MATERIALIZED VIEW probe FORCE")
-    cluster.sql("ALTER MATERIALIZED VIEW totals RESUME")
-    assert cluster.sql("SELECT * FROM totals") == [(1, 1)]
-    await_trimming(cluster, "orders")
-
-
-def test_nor_does_that_of_a_stream_that_is_created_after_the_suspension(tmp_path):
-    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
-        cluster.sql("CREATE STREAM day (k INT) WITH (retention = '1 day'); CREATE MATERIALIZED VIEW totals AS SELECT k, count(*) FROM day GROUP BY k")
-        cluster.produce("day", "p", 0, ndjson([{"k": 1}]))
-        eventually(lambda: checkpoints(cluster).get("totals", (0,))[0])
-        suspend(cluster, "totals")
-        cluster.sql("CREATE STREAM chatter (k INT) WITH (retention = '1 second')")
-        pass_checkpoints(cluster, 25)
-        cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM chatter")
-
-
-def test_nor_is_a_view_lost_that_its_owners_quota_suspended(tmp_path):
-    (tmp_path / "credentials").mkdir()
-    credentials = Credentials(tmp_path / "credentials")
-    credentials.add_user("small", "--create-views", "--max-view-memory-mib", "4")
-    with SecuredCluster(tmp_path / "cluster", credentials, *QUICK, workers=2) as cluster:
-        cluster.sql("CREATE STREAM chatter (k INT) WITH (retention = '1 second'); CREATE STREAM day (k BIGINT) WITH (retention = '1 day')")
-        with cluster.connect(user="small") as small:
-            small.execute("CREATE MATERIALIZED VIEW totals AS SELECT k, count(*) FROM day GROUP BY k")
-        cluster.produce("day", "p", 0, ndjson([{"k": 1}]))
-        eventually(lambda: pass_checkpoints(cluster, 3) or checkpoints(cluster)["totals"][0])
-        cluster.produce("day", "p", 1, arrow(pa.table({"k": range(400_000)})), ARROW)
-        eventually(lambda: state(cluster, "totals") == "suspended")
-        cluster.sql("CREATE STREAM orders (k INT) WITH (retention = '1 second')")
-        cluster.produce("orders", "p", 0, ndjson([{"k": 1}]))
-        pass_checkpoints(cluster, 25)
-        cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM orders")
-
-
-def test_a_resume_that_is_refused_leaves_the_views_below_as_they_were(cluster):
-    cluster.sql(
-        """CREATE STREAM beats (k INT, at TIMESTAMPTZ) WITH (retention = '1 second'); CREATE STREAM orders (k INT) WITH (retention = '1 second');
-        CREATE MATERIALIZED VIEW alive AS SELECT k FROM beats WHERE at > now() - INTERVAL '1 second' GROUP BY k;
-        CREATE MATERIALIZED VIEW totals AS SELECT k, count(*) FROM orders JOIN alive USING (k) GROUP BY k"""
-    )
-    tomorrow = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=1)
-    cluster.produce("beats", "p", 0, ndjson([{"k": 1, "at": tomorrow.isoformat()}]))
-    cluster.produce("orders", "p", 0, ndjson([{"k": 1}]))
-    cluster.await_rows("SELECT * FROM totals", [(1, 1)])
-    suspend(cluster, "alive")
-    cluster.produce("orders", "p", 1, ndjson([{"k": 1}]))
-    cluster.sql("CREATE STREAM later (k INT) WITH (retention = '1 second')")
-    cluster.produce("later", "p", 0, ndjson([{"k": 1}]))
-    await_trimming(cluster, "later")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="trimmed"):
-        cluster.sql("ALTER MATERIALIZED VIEW alive RESUME")
-    pass_checkpoints(cluster, 3)
-    assert state(cluster, "totals") == "lagging" and checkpoints(cluster)["totals"][0]
 
 
 def test_a_view_that_waits_for_a_slow_one_is_not_suspended_nor_left_behind(cluster):
@@ -152,25 +81,6 @@ def test_a_view_that_a_burst_has_left_behind_its_table_is_built_again_and_not_su
         cluster.await_rows("SELECT DISTINCT x FROM sums", expected)
 
 
-def test_a_view_below_outlives_a_refused_resume_although_it_could_be_built_again(cluster):
-    """See journal/bug-readers-of-suspended-views.md."""
-    cluster.sql(
-        """CREATE STREAM beats (k INT, at TIMESTAMPTZ) WITH (retention = '1 second');
-        CREATE MATERIALIZED VIEW alive AS SELECT k FROM beats WHERE at > now() - INTERVAL '1 second' GROUP BY k;
-        CREATE MATERIALIZED VIEW below AS SELECT count(*) FROM alive"""
-    )
-    tomorrow = datetime.datetime.now(datetime.timezone.utc) + datetime.timedelta(days=1)
-    cluster.produce("beats", "p", 0, ndjson([{"k": 1, "at": tomorrow.isoformat()}]))
-    cluster.await_rows("SELECT * FROM below", [(1,)])
-    suspend(cluster, "alive")
-    cluster.sql("CREATE STREAM later (k INT) WITH (retention = '1 second')")
-    cluster.produce("later", "p", 0, ndjson([{"k": 1}]))
-    await_trimming(cluster, "later")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="trimmed"):
-        cluster.sql("ALTER MATERIALIZED VIEW alive RESUME")
-    assert state(cluster, "below") == "lagging"
-
-
 def test_a_view_below_a_suspended_one_leaves_a_draining_worker(cluster):
     """See journal/bug-readers-of-suspended-views.md."""
     cluster.sql(
@@ -184,5 +94,5 @@ def test_a_view_below_a_suspended_one_leaves_a_draining_worker(cluster):
     cluster.sql(f"SELECT skewproof.drain('{worker}')")
     cluster.produce("s", "p", 0, ndjson([{"k": 1}]))
     cluster.await_rows(f"SELECT state FROM skewproof.nodes WHERE node = '{worker}'", [("drained",)])
-    cluster.sql("ALTER MATERIALIZED VIEW above RESUME")
+    resume(cluster, "above")
     cluster.await_rows("SELECT * FROM below ORDER BY n", [(1, 9999), (2, 2)])

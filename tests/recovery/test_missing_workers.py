@@ -197,7 +197,7 @@ def test_a_view_that_is_resumed_before_the_others_have_made_room_is_tried_again(
         five.await_rows(f"SELECT count(*) FROM {view}", [(12_500,)])
 
 
-def test_a_new_leader_knows_that_a_worker_is_missing(filled):
+def test_a_view_outlasts_a_missing_worker_under_a_new_leader(filled):
     cluster = filled.cluster
     cluster.kill("worker-3")
     await_spread(cluster, "big", 3, filled.rows)
@@ -209,7 +209,7 @@ def test_a_new_leader_knows_that_a_worker_is_missing(filled):
     while filled.state() != "suspended":
         filled.send(100)
         filled.await_checkpoints(1)
-    assert "lost workers" in cluster.sql("SELECT reason FROM skewproof.views WHERE view = 'big'")[0][0]
+    assert "memory limit" in cluster.sql("SELECT reason FROM skewproof.views WHERE view = 'big'")[0][0]
     filled.await_checkpoints(20)
     cluster.revive("worker-3")
     eventually(lambda: filled.state() == "live")

@@ -9,6 +9,8 @@ from support.harness import eventually, patiently
 from support.late_gateways import catch_up
 
 RECENT = "SELECT count(*) FROM s WHERE at > now() - INTERVAL '1 second'"
+# More records from the future than are kept once they have been trimmed.
+FAR_AHEAD = "INSERT INTO s SELECT '2999-01-01' FROM generate_series(1, 20000)"
 FLAGS = ["--gateways", 2, "--no-restart", "--checkpoint-interval-ms", 200]
 
 

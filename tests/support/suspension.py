@@ -5,7 +5,7 @@ import pyarrow as pa
 import pytest
 
 from support.checkpoints import QUICK, checkpoints
-from support.harness import ARROW, Cluster, arrow, eventually, patiently
+from support.harness import ARROW, Cluster, arrow, eventually, ndjson, patiently
 
 
 def state(cluster, view):
@@ -13,9 +13,14 @@ def state(cluster, view):
 
 
 def suspend(cluster, view):
+    """It stays suspended until its limit is lifted."""
     cluster.sql(f"ALTER MATERIALIZED VIEW {view} SET (memory_limit = '1 kB')")
     eventually(lambda: state(cluster, view) == "suspended")
+
+
+def resume(cluster, view):
     cluster.sql(f"ALTER MATERIALIZED VIEW {view} SET (memory_limit = 'none')")
+    cluster.sql(f"ALTER MATERIALIZED VIEW {view} RESUME")
 
 
 def pass_checkpoints(cluster, count):
@@ -35,6 +40,14 @@ def await_trimming(cluster, stream):
         cluster.sql("DROP MATERIALIZED VIEW probe FORCE")
 
     eventually(is_trimmed)
+
+
+def trim_the_log(cluster):
+    """Returns once the log no longer has any record that was sent before."""
+    cluster.sql("CREATE STREAM later (k INT) WITH (retention = '1 second')")
+    cluster.produce("later", "p", 0, ndjson([{"k": 1}]))
+    await_trimming(cluster, "later")
+    cluster.sql("DROP STREAM later")
 
 
 @pytest.fixture

@@ -14,7 +14,10 @@ NEW_VIEW = "SELECT note, count(*) AS n, max(owner) AS owner FROM notes LEFT JOIN
 def test_it_opens_whole_and_carries_on(name, tmp_path):
     with unpacked(name, tmp_path) as stored:
         facts, kafka = stored.facts, stored.kafka
-        assert "Upgraded" in stored.upgrade()
+        printed = stored.upgrade()
+        assert "Upgraded" in printed
+        could_hold_input = printed.partition("--hold-input-gib")[2].split()
+        assert "loads" in could_hold_input and "suspended" not in could_hold_input
         with stored.cluster as cluster:
             assert stored_work.version(cluster) >= facts.version
             stored_work.check(cluster, facts.rounds)

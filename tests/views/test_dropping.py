@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
-from support.dropping import FLAGS, RECENT, await_refusal, reroute, use_and_suspend
+from support.dropping import FAR_AHEAD, FLAGS, RECENT, await_refusal, reroute, use_and_suspend
 from support.harness import PATIENCE, Cluster, eventually, patiently
 from support.late_gateways import Relay, names
 
@@ -18,12 +18,12 @@ def test_a_ranged_view_needs_force_only_if_it_could_not_be_built_again(tmp_path)
         await_refusal(cluster, "SELECT count(*) FROM s")
         cluster.sql("DROP MATERIALIZED VIEW spare")
 
-        patiently(lambda: cluster.sql("INSERT INTO s VALUES ('2999-01-01')"))
+        patiently(lambda: cluster.sql(FAR_AHEAD))
         await_refusal(cluster, RECENT)
         for statement in "DROP MATERIALIZED VIEW recent", "DROP MATERIALIZED VIEW IF EXISTS spare, recent CASCADE":
             with pytest.raises(errors.ObjectNotInPrerequisiteState, match="FORCE"):
                 cluster.sql(statement)
-        cluster.await_rows("SELECT * FROM recent", [(1,)])
+        cluster.await_rows("SELECT * FROM recent", [(20_000,)])
         cluster.sql("DROP MATERIALIZED VIEW recent FORCE")
 
 

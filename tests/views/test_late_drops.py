@@ -3,7 +3,7 @@
 import re
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from support.dropping import FLAGS, RECENT, await_refusal, reroute, use_and_suspend
+from support.dropping import FAR_AHEAD, FLAGS, RECENT, await_refusal, reroute, use_and_suspend
 from support.harness import PATIENCE, Cluster, patiently
 from support.late_gateways import Relay, catch_up, names
 
@@ -33,7 +33,7 @@ def test_a_delayed_drop_spares_a_ranged_view_that_has_become_the_only_record(tmp
         with relay.holding(b"DROP MATERIALIZED VIEW recent"):
             dropping = pool.submit(cluster.sql, "DROP MATERIALIZED VIEW recent", gateway=1)
             assert relay.is_holding.wait(PATIENCE)
-            patiently(lambda: cluster.sql("INSERT INTO s VALUES ('2999-01-01')"))
+            patiently(lambda: cluster.sql(FAR_AHEAD))
             await_refusal(cluster, RECENT)
         wait([dropping])
         catch_up(cluster)
@@ -67,7 +67,7 @@ def test_a_routers_answer_does_not_hold_for_input_that_is_trimmed_after_it(tmp_p
             with relay.holding(b"DROP MATERIALIZED VIEW recent"):
                 dropping = pool.submit(cluster.sql, "DROP MATERIALIZED VIEW recent", gateway=1)
                 assert relay.is_holding.wait(PATIENCE)
-                patiently(lambda: cluster.sql("INSERT INTO s VALUES ('2999-01-01')"))
+                patiently(lambda: cluster.sql(FAR_AHEAD))
                 await_refusal(cluster, RECENT)
             # On a slow machine, the gateway gives up waiting for the log.
             assert dropping.exception().sqlstate in ("55000", "08007")

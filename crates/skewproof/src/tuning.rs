@@ -33,12 +33,21 @@ pub struct Tuning {
     /// A view that is not critical is suspended once it is this far behind [default: 60000].
     #[arg(long, env = "SKEWPROOF_SUSPEND_AFTER_MS", value_parser = clap::value_parser!(u64).range(1..))]
     suspend_after_ms: Option<u64>,
+    /// The most input that is kept for a view that is suspended or behind. Its streams are then refused,
+    /// unless it has history = 'retained' [default: 200].
+    #[arg(long, env = "SKEWPROOF_HOLD_INPUT_GIB", value_parser = positive)]
+    hold_input_gib: Option<f64>,
     // Gains a test many migrations: about 490 in the long run of journal/checking.md. Off because
     // they are needless, and an arbitrary plan can be far worse than the planner's. Turn it on only
     // to test migration.
     /// For tests: move every view to an arbitrary new plan this often.
     #[arg(long, env = "SKEWPROOF_SHUFFLE_PLANS_MS")]
     shuffle_plans_ms: Option<u64>,
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| *number > 0.0);
+    number.ok_or("it must be a number above zero")
 }
 
 impl Tuning {
@@ -60,6 +69,9 @@ impl Tuning {
             lift_halt: self.lift_halt,
             suspend_after: (self.suspend_after_ms)
                 .map_or(default.suspend_after, Duration::from_millis),
+            hold_input_bytes: (self.hold_input_gib).map_or(default.hold_input_bytes, |gib| {
+                (gib * f64::from(1 << 30)) as u64
+            }),
             ..default
         }
     }
@@ -80,6 +92,10 @@ impl Tuning {
             ("--witness-wait-ms", millis(self.witness_wait_ms)),
             ("--lift-halt", self.lift_halt.map(|it| it.to_string())),
             ("--suspend-after-ms", millis(self.suspend_after_ms)),
+            (
+                "--hold-input-gib",
+                self.hold_input_gib.map(|it| it.to_string()),
+            ),
             ("--shuffle-plans-ms", millis(self.shuffle_plans_ms)),
         ];
         flags

@@ -24,12 +24,22 @@ pub async fn run(args: Args) -> Result<()> {
     crate::private::restrict_new_files();
     let _lock = args.cluster.lock()?;
     let log = args.cluster.open_log().await?;
-    match skewproof_upgrade::upgrade(&*log).await? {
-        None => output::say("This cluster needs no upgrade."),
-        Some(state) => output::say(format_args!(
-            "Upgraded the cluster at version {}. Start it with this release.",
-            state.head()
-        )),
+    let Some(state) = skewproof_upgrade::upgrade(&*log).await? else {
+        output::say("This cluster needs no upgrade.");
+        return Ok(());
+    };
+    output::say(format_args!(
+        "Upgraded the cluster at version {}. Start it with this release.",
+        state.head()
+    ));
+    let holding = state.views_that_could_hold_input();
+    if !holding.is_empty() {
+        output::say(format_args!(
+            "These views need records for longer than their retention. If one is suspended, its input is \
+             now kept, and at --hold-input-gib its streams are refused. To let one be given up instead, run \
+             ALTER MATERIALIZED VIEW ... SET (history = 'retained').\n  {}",
+            holding.join("\n  ")
+        ));
     }
     Ok(())
 }

@@ -113,8 +113,10 @@ impl ControlState {
             sources,
             time_micros: self.time_micros(),
         };
-        let lifecycle = &mut self.edit_layout().views.get_mut(&view)?.lifecycle;
-        lifecycle.apply(Event::Start(purpose, build))?;
+        let start = (deployment.start).unwrap_or_else(|| self.start_of(deployment));
+        let started = self.edit_layout().views.get_mut(&view)?;
+        started.lifecycle.apply(Event::Start(purpose, build))?;
+        started.start = Some(start);
         let migration = Migration {
             view: deployment.view.name.clone(),
             started_at: self.clock_micros,

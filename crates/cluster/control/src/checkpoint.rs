@@ -10,7 +10,7 @@
 //! states. A checkpoint exists from the moment that those addresses are logged, so a partly written
 //! one is never visible.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use skewproof_hypercube::Plan;
 use crate::{CellId, Position, Version, ViewId};
 
 /// The index of one checkpoint, kept in the control log.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The version at which every part was saved.
     pub version: Version,
@@ -32,6 +32,13 @@ pub struct Checkpoint {
     pub partitions: Vec<Blob>,
     /// How many records of each stream those prefixes hold.
     pub records: BTreeMap<u64, u64>,
+    /// How many bytes of those prefixes each stream takes. Only differences between two checkpoints count.
+    #[serde(default)]
+    pub input_bytes: BTreeMap<u64, u64>,
+    /// The views that need some of those records beyond their retention, though only because the records
+    /// are dated in the future.
+    #[serde(default)]
+    pub outlasting: BTreeSet<ViewId>,
     /// The views that were saved at this version and still need it.
     pub views: BTreeMap<ViewId, Arc<ViewCheckpoint>>,
 }
@@ -69,6 +76,31 @@ pub struct Saved {
     pub outcome: Result<(Blob, u64), String>,
     /// For the state of a partition, each stream's id and how many of its records it counts.
     pub records: Vec<(u64, u64)>,
+    /// The same for the bytes that they take in the log.
+    pub input_bytes: Vec<(u64, u64)>,
+    /// For the state of a partition, the views that it makes [outlasting](Checkpoint::outlasting).
+    pub outlasting: Vec<ViewId>,
+    /// For an archive, where it ends and the partition's saved state there. `records` are that state's.
+    pub end: Option<(Position, Blob)>,
+}
+
+impl Saved {
+    /// A report that says nothing about the input.
+    pub fn new(
+        version: Version,
+        part: CheckpointPart,
+        outcome: Result<(Blob, u64), String>,
+    ) -> Self {
+        Self {
+            version,
+            part,
+            outcome,
+            records: Vec::new(),
+            input_bytes: Vec::new(),
+            outlasting: Vec::new(),
+            end: None,
+        }
+    }
 }
 
 /// The share of a checkpoint that one node saves in one job.

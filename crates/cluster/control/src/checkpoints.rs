@@ -23,7 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::View;
 
-use crate::{Blob, Checkpoint, ControlState, Lifecycle, Origin, Subject, Version, ViewId};
+use crate::{Blob, Checkpoint, ControlState, Origin, StepEnd, Subject, Version, ViewId};
 
 /// How many checkpoints each subject keeps: the newest, and one to fall back on.
 const KEPT: usize = 2;
@@ -75,9 +75,11 @@ pub enum CheckpointChange {
     Archived(Version, Vec<Blob>),
     /// Records a problem with the store as a whole, or with `None` clears it.
     StoreTrouble(Option<String>),
-    /// The store lacks what was written for the archiving that began at this version, so it starts
-    /// again.
+    /// The archiving that began at this version has failed, or the store lacks what it wrote. It is
+    /// planned again.
     ArchiveAgain(Version),
+    /// The step that began at this version ends before its trim point.
+    ShortenArchiving(Version, StepEnd),
 }
 
 impl Checkpoint {
@@ -213,16 +215,14 @@ impl ControlState {
         })
     }
 
-    /// Forgets the checkpoints that are no longer needed. A suspended view does not hold back
-    /// trimming unless it awaits workers, so its checkpoints go when the input after them does.
+    /// Forgets the checkpoints that are no longer needed. Those of a suspended view that holds no input
+    /// go when the input after them does.
     pub(crate) fn prune_checkpoints(&mut self) {
-        let origin = self.retention.origin_version().unwrap_or(0);
-        Arc::make_mut(&mut self.checkpoints).prune(|view, version| {
-            (self.layout.views.get(&view)).is_some_and(|it| match it.lifecycle {
-                Lifecycle::Failed(_) => false,
-                _ => version >= origin,
-            })
+        let mut checkpoints = Checkpoints::clone(&self.checkpoints);
+        checkpoints.prune(|view, version| {
+            (self.layout.views.get(&view)).is_some_and(|it| self.can_use_checkpoint(it, version))
         });
+        self.checkpoints = Arc::new(checkpoints);
     }
 
     /// Applies a decision about checkpoints. A running attempt may refer to the pages of its base,
@@ -269,9 +269,9 @@ impl ControlState {
                 }
             }
             CheckpointChange::Verify(version) => checkpoints.verified = version,
-            CheckpointChange::ArchiveAgain(version) => {
-                (self.retention.archiving)
-                    .take_if(|it| it.version == version && it.written.is_none());
+            CheckpointChange::ArchiveAgain(version) => self.retention.give_up_archiving(version),
+            CheckpointChange::ShortenArchiving(version, end) => {
+                self.retention.shorten_archiving(version, end)
             }
             CheckpointChange::Archived(version, archives) => {
                 self.retention.note_archives(version, archives);
@@ -301,6 +301,8 @@ mod tests {
                 positions: Vec::new(),
                 partitions: Vec::new(),
                 records: BTreeMap::new(),
+                input_bytes: BTreeMap::new(),
+                outlasting: BTreeSet::new(),
                 views: views.iter().map(|view| (*view, saved.clone())).collect(),
             }));
             checkpoints.prune(|_, _| true);

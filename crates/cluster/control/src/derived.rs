@@ -26,9 +26,7 @@ use serde::{Deserialize, Serialize};
 use skewproof_query::Catalog;
 
 use crate::lifecycle::Event;
-use crate::{
-    ControlState, Cut, Deployment, Grid, HistorySource, Layout, Lifecycle, Version, ViewId,
-};
+use crate::{ControlState, Cut, Deployment, Grid, HistorySource, Layout, Version, ViewId};
 
 /// A dependent that is this many versions behind is interrupted, which bounds the undo records that
 /// its sources keep for it.
@@ -110,10 +108,7 @@ impl Layout {
     /// The name of a suspended view that `dependent` is waiting for, and why it is suspended.
     pub fn suspended_source(&self, dependent: &Deployment) -> Option<(&str, &str)> {
         let mut sources = self.all_sources(dependent).into_iter();
-        sources.find_map(|source| match &source.lifecycle {
-            Lifecycle::Suspended(why) => Some((source.view.name.as_str(), why.as_str())),
-            _ => None,
-        })
+        sources.find_map(|source| Some((source.view.name.as_str(), source.suspension()?)))
     }
 
     /// Whether a critical view depends on `source`.

@@ -182,6 +182,9 @@ pub enum Change {
     /// Names the witnesses, which are the nodes that record on their own disks how far this log
     /// reaches.
     Witnesses(BTreeSet<Arc<str>>),
+    /// Sets the views whose streams are refused because too much input is kept for them, each with the
+    /// reason.
+    HoldingTooMuch(BTreeMap<ViewId, String>),
 }
 
 /// The definition of one version, as a prefix of every input partition.

@@ -3,21 +3,20 @@
 //! A view that is far behind is *lagging*. It goes on at its own speed, from the queues in its
 //! cells. If those outgrow their bound, the view is *detached*: it loses its cells, and is built
 //! again from its checkpoint and the log, which are not trimmed meanwhile. If that does not help,
-//! or if it takes too much memory, it is *suspended*. It then has no cells and holds nothing back,
-//! until it is resumed. The exception is a view that is suspended while workers are missing. That one
-//! *awaits workers*: its input is not trimmed, and it is resumed when there may be room again.
+//! or if it takes too much memory, it is *suspended*. It then has no cells, but keeps what it needs
+//! in order to get them back (see `holding.rs`), and the leader has it *tried again* from time to time.
+//! Its readers are told that it is suspended until such an attempt has succeeded.
 //!
 //! None of this can make an answer wrong. A view with no cells answers no read, and a view gets
 //! cells only from a build, which is exact whenever it starts.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::lifecycle::Event;
-use crate::{ControlState, Decision, Deployment, Layout, Lifecycle, STORED, ViewId, is_kept};
+use crate::{ControlState, Deployment, Layout, Lifecycle, ViewId, is_kept};
 
 /// Why a view is lagging.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +28,11 @@ pub struct Lag {
     pub detached_at: Option<i64>,
 }
 
+impl Lag {
+    /// The reason of a view that is too many versions behind its sources.
+    pub const OUTRUN: &str = "it cannot keep up with the changes of the views that it reads";
+}
+
 /// A decision about a view that cannot keep up. Most have their reason.
 #[derive(Serialize, Deserialize)]
 pub enum LagChange {
@@ -36,91 +40,27 @@ pub enum LagChange {
     Behind(String),
     /// The view loses its cells, and is built again.
     Detach(String),
-    /// The view loses its cells, and gets none until it is resumed.
+    /// The view loses its cells, and gets none until it is tried again.
     Suspend(String),
     /// The view is up to date again.
     CaughtUp,
-    /// The view is built again, if it awaits workers.
+    /// The view has been tried again with success, so its suspension is over.
     Resume,
     /// The views that are read from this shared view get cells of their own. It answers until they have.
     Unshare,
-}
-
-/// Precedes the limit in the reason for a suspension by `memory_limit`. The log holds such reasons,
-/// and they are read back, so these words must not change.
-const BEFORE_LIMIT: &str = " bytes, but its memory_limit is ";
-
-/// Starts the reason of a view that awaits workers, and is followed by how many there were. These
-/// words must not change either.
-const BEFORE_WORKERS: &str = "it will be resumed once lost workers are made up for (there were ";
-
-/// These come last in the reason of any other view that keeps its input, around a number of seconds.
-const AROUND_KEPT: (&str, &str) = ("; its input is kept for ", " s");
-
-/// The reason of a view that is too many versions behind its sources.
-const OUTRUN: &str = "it cannot keep up with the changes of the views that it reads";
-
-impl Lifecycle {
-    /// For how many microseconds the view keeps the input after its last checkpoint, if it is suspended.
-    pub(crate) fn keeps_input_for(&self) -> Option<i64> {
-        let Self::Suspended(reason) = self else {
-            return None;
-        };
-        let (_, seconds) = reason
-            .strip_suffix(AROUND_KEPT.1)?
-            .rsplit_once(AROUND_KEPT.0)?;
-        seconds.parse::<i64>().ok()?.checked_mul(1_000_000)
-    }
-
-    /// How many workers there were when the view was suspended, if it awaits more.
-    pub fn awaits_more_workers_than(&self) -> Option<usize> {
-        let Self::Suspended(reason) = self else {
-            return None;
-        };
-        let (workers, _) = reason.strip_prefix(BEFORE_WORKERS)?.split_once(')')?;
-        workers.parse().ok()
-    }
-}
-
-impl LagChange {
-    /// Makes a suspension last only until there are more than this many workers. More would not help
-    /// a view that has passed its own limit.
-    #[must_use]
-    pub fn until_more_workers_than(self, workers: usize) -> Self {
-        match self {
-            Self::Suspend(why) if !why.contains(BEFORE_LIMIT) => {
-                Self::Suspend(format!("{BEFORE_WORKERS}{workers}): {why}"))
-            }
-            other => other,
-        }
-    }
-
-    /// Has a view that is suspended keep its input for this long, unless it does so for longer.
-    #[must_use]
-    pub fn keeping_input_for(self, time: Duration) -> Self {
-        let ((before, after), seconds) = (AROUND_KEPT, time.as_secs());
-        match self {
-            Self::Suspend(why) if !why.starts_with(BEFORE_WORKERS) => {
-                Self::Suspend(format!("{why}{before}{seconds}{after}"))
-            }
-            other => other,
-        }
-    }
-
-    /// Suspends a view that holds more than its `memory_limit`, unless that limit has been changed
-    /// by the time that this is logged.
-    pub fn over_limit(held: u64, limit: u64) -> Self {
-        Self::Suspend(format!("it held {held}{BEFORE_LIMIT}{limit} bytes"))
-    }
-}
-
-/// Whether `reason` is that a view has passed a `memory_limit` which it no longer has.
-fn names_old_limit(reason: &str, view: &Deployment) -> bool {
-    let current = (view.options.memory_limit).map(|limit| format!("{limit} bytes"));
-    let named = reason
-        .strip_prefix("it held ")
-        .and_then(|rest| rest.split_once(BEFORE_LIMIT));
-    named.is_some_and(|(_, limit)| limit.split(AROUND_KEPT.0).next() != current.as_deref())
+    /// The view is built again, if it is suspended.
+    Retry,
+    /// The view is suspended, unless its `memory_limit` has been changed by the time that this is logged.
+    OverLimit {
+        /// The bytes that it held.
+        held: u64,
+        /// The limit that it passed.
+        limit: u64,
+    },
+    /// The view is suspended and nothing is kept for it, if its options still allow that.
+    LetGo(String),
+    /// The same for any view that has no checkpoint, and has turned out to need records that are gone.
+    Unbuildable(String),
 }
 
 /// A view's state, as users see it.
@@ -132,7 +72,7 @@ pub enum ViewState {
     Live,
     /// It is far behind, or has lost cells. It will catch up by itself if it can.
     Lagging,
-    /// It cannot be read until it is resumed.
+    /// It cannot be read until it has been built again.
     Suspended,
 }
 
@@ -154,25 +94,24 @@ impl Deployment {
     pub fn is_never_suspended(&self) -> bool {
         self.options.is_critical() || self.view.table().is_some()
     }
+
+    /// Whether it goes before any other when memory is short, because no reader depends on it.
+    pub fn gives_way(&self) -> bool {
+        is_kept(self.view.id) || self.retried_after.is_some()
+    }
 }
 
 impl Layout {
-    /// Whether the input since `view`'s checkpoints must stay in the log.
-    pub fn holds_input(&self, view: ViewId) -> bool {
-        let awaits_workers = |it: &Deployment| it.lifecycle.awaits_more_workers_than().is_some();
-        self.needs_checkpoints(view) || self.views.get(&view).is_some_and(awaits_workers)
-    }
-
     /// Whether `view` may be suspended to spare the others. That is pointless if it is being read
     /// and there are no others.
     pub fn may_suspend(&self, view: &Deployment) -> bool {
-        let is_other = |it: &Deployment| it.view.id != view.view.id && it.lifecycle.is_active();
+        let is_other = |it: &Deployment| it.view.id != view.view.id && !it.is_stopped();
         // A shared view may be slow for rows that none of its views selects.
         let is_shared = !view.view.lifted.is_empty();
         !view.is_never_suspended()
             && !self.has_critical_dependent(view.view.id)
             && (is_shared
-                || is_kept(view.view.id)
+                || view.gives_way()
                 || view.serving().is_none()
                 || self.named().any(is_other))
     }
@@ -211,10 +150,11 @@ impl ControlState {
     pub fn view_state<'a>(&'a self, view: &'a Deployment) -> (ViewState, Option<&'a str>) {
         let lag = self.lagging.get(&view.view.id);
         let reason = lag.map(|lag| lag.reason.as_str());
-        match (&view.lifecycle, view.serving()) {
-            (Lifecycle::Suspended(why) | Lifecycle::Failed(why), _) => {
-                (ViewState::Suspended, Some(why))
-            }
+        match (
+            view.suspension().or(view.lifecycle.failure()),
+            view.serving(),
+        ) {
+            (Some(why), _) => (ViewState::Suspended, Some(why)),
             _ if self.layout.suspended_source(view).is_some() => (
                 ViewState::Lagging,
                 Some("a view that it reads is suspended"),
@@ -244,13 +184,17 @@ impl ControlState {
 
     /// Why the input of `stream` must be refused for the sake of its views, if it must.
     pub fn refusal(&self, stream: u64) -> Option<String> {
+        if let Some(why) = self.refusal_for_holding(stream) {
+            return Some(why.clone());
+        }
         if self.lagging.is_empty() && self.backpressure.is_empty() {
             return None;
         }
-        let views = self.layout.views_of(stream);
+        let mut views = self.layout.views_of(stream);
         if let Some(why) = (views.iter()).find_map(|it| self.backpressure.get(&it.view.id)) {
             return Some(why.clone());
         }
+        views.retain(|view| !view.is_stopped() || view.is_never_suspended());
         let lag = |view: &Deployment| self.lagging.get(&view.view.id);
         let are_all_behind = views.iter().all(|view| lag(view).is_some());
         let mut deciding = (views.iter()).filter(|it| are_all_behind || it.is_never_suspended());
@@ -264,7 +208,7 @@ impl ControlState {
     pub(crate) fn change_lag(&mut self, view: ViewId, change: LagChange) {
         let deployment = self.layout.views.get(&view);
         let applies = |it: &&Deployment| match change {
-            LagChange::Resume => it.lifecycle.awaits_more_workers_than().is_some(),
+            LagChange::Retry => matches!(it.lifecycle, Lifecycle::Suspended(_)) && !it.has_let_go,
             _ => it.lifecycle.is_active(),
         };
         let Some(deployment) = deployment.filter(applies) else {
@@ -277,12 +221,21 @@ impl ControlState {
                 (reason, Some(self.clock_micros))
             }
             LagChange::Suspend(_) if deployment.is_never_suspended() => return,
-            LagChange::Suspend(reason) if names_old_limit(&reason, deployment) => return,
             LagChange::Suspend(reason) => {
                 return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
             }
             LagChange::CaughtUp => return drop(Arc::make_mut(&mut self.lagging).remove(&view)),
             LagChange::Resume => return self.resume(view),
+            LagChange::Retry => return self.retry(view),
+            LagChange::OverLimit { held, limit }
+                if deployment.options.memory_limit == Some(limit) =>
+            {
+                let why = format!("it held {held} bytes, but its memory_limit is {limit} bytes");
+                return self.change_lag(view, LagChange::Suspend(why));
+            }
+            LagChange::LetGo(why) if self.may_let_go(view) => return self.let_go(view, &why),
+            LagChange::OverLimit { .. } | LagChange::LetGo(_) => return,
+            LagChange::Unbuildable(why) => return self.let_go(view, &why),
             LagChange::Unshare => return self.unshare(view),
         };
         let lag = Lag {
@@ -293,53 +246,36 @@ impl ControlState {
     }
 
     /// Notes that `view` must be resynced because it is too far behind its sources. That counts as
-    /// being detached, so a view that can never keep up is not resynced for ever.
+    /// being detached, unless they were late themselves.
     pub(crate) fn note_outrun(&mut self, view: ViewId) {
-        let deployment = self.layout.views.get(&view);
-        let Some(deployment) = deployment.filter(|it| self.late_source(it).is_none()) else {
+        if (self.layout.views.get(&view)).is_some_and(|it| self.late_source(it).is_none()) {
+            let lag = Lag {
+                reason: Lag::OUTRUN.into(),
+                detached_at: Some(self.clock_micros),
+            };
+            Arc::make_mut(&mut self.lagging).insert(view, lag);
+        }
+    }
+
+    fn retry(&mut self, view: ViewId) {
+        if let Some(deployment) = self.edit_layout().views.get_mut(&view) {
+            deployment.retried_after = deployment.suspension().map(String::from);
+            deployment.lifecycle.apply(Event::Restart);
+        }
+    }
+
+    /// Has the readers of a view that is suspended, or that could not be built, wait for it again. It is
+    /// built unless that has begun. One for which nothing has been kept starts afresh.
+    pub(crate) fn resume(&mut self, view: ViewId) {
+        let Some(old) = self.layout.views.get(&view).filter(|it| it.is_stopped()) else {
             return;
         };
-        let reason = OUTRUN.into();
-        let was_detached = (self.lagging.get(&view)).is_some_and(|it| it.detached_at.is_some());
-        if was_detached && self.layout.may_suspend(deployment) {
-            return self.change_lag(view, LagChange::Suspend(reason));
-        }
-        let detached_at = Some(self.clock_micros);
-        Arc::make_mut(&mut self.lagging).insert(
-            view,
-            Lag {
-                reason,
-                detached_at,
-            },
-        );
-    }
-
-    /// The suspensions of views that `decision` leaves too far behind their sources. Applying it
-    /// makes those by itself, but keeps no input for them. So the leader logs them with it.
-    pub fn implied_suspensions(&self, decision: &Decision) -> Vec<(ViewId, LagChange)> {
-        let is_at_risk =
-            |id: &ViewId| (self.lagging.get(id)).is_some_and(|lag| lag.detached_at.is_some());
-        let dependents = self.layout.dependents().map(|it| it.view.id);
-        let at_risk = Vec::from_iter(dependents.filter(is_at_risk));
-        if at_risk.is_empty() {
-            return Vec::new();
-        }
-        let copy = STORED.decode(&STORED.encode(decision)).ok();
-        let Some(next) = copy.and_then(|decision| self.after(decision)) else {
-            return Vec::new();
-        };
-        let is_outrun = |id: &ViewId| {
-            let lifecycle = next.layout.views.get(id).map(|it| &it.lifecycle);
-            matches!(lifecycle, Some(Lifecycle::Suspended(why)) if why == OUTRUN)
-        };
-        let outrun = at_risk.into_iter().filter(is_outrun);
-        (outrun.map(|id| (id, LagChange::Suspend(OUTRUN.into())))).collect()
-    }
-
-    /// Has a view that is suspended, or that could not be built, built again.
-    pub(crate) fn resume(&mut self, view: ViewId) {
-        if (self.layout.views.get(&view)).is_some_and(|it| !it.lifecycle.is_active()) {
+        let start = (old.start).filter(|_| !old.has_let_go && old.lifecycle.failure().is_none());
+        if !old.lifecycle.is_active() {
             self.drop_cells(view, "", Event::Restart);
+        }
+        if let Some(it) = self.edit_layout().views.get_mut(&view) {
+            (it.retried_after, it.has_let_go, it.start) = (None, false, start);
         }
     }
 
@@ -357,6 +293,7 @@ impl ControlState {
             deployment.grids.clear();
             deployment.emptied_at = layout.epoch;
             deployment.lifecycle.apply(event);
+            (deployment.retried_after).take_if(|_| !deployment.lifecycle.is_active());
         }
     }
 }
@@ -366,12 +303,18 @@ impl ControlState {
 ///
 /// It is the newest of those that are at least a quarter as large as the largest. A view that has
 /// been running for a long time is more likely to be relied on, and less likely to be the cause.
-/// But kept views go before any other, whatever their size.
-pub fn first_to_suspend(sizes: &[(ViewId, u64)], worthwhile_bytes: u64) -> Option<ViewId> {
+/// But views that [give way](Deployment::gives_way) go before any other, whatever their size.
+pub fn first_to_suspend(
+    sizes: &[(ViewId, u64)],
+    worthwhile_bytes: u64,
+    gives_way: impl Fn(ViewId) -> bool,
+) -> Option<ViewId> {
     let bytes = || sizes.iter().map(|(_, bytes)| *bytes);
     let largest = bytes().max().filter(|largest| *largest > 0)?;
     let large = (sizes.iter())
-        .filter(|(view, bytes)| *bytes > if is_kept(*view) { 0 } else { largest / 4 });
-    let newest = large.map(|(view, _)| *view).max();
-    newest.filter(|_| bytes().fold(0, u64::saturating_add) >= worthwhile_bytes)
+        .filter(|(view, bytes)| *bytes > if gives_way(*view) { 0 } else { largest / 4 });
+    let first = large
+        .map(|(view, _)| *view)
+        .max_by_key(|view| (gives_way(*view), *view));
+    first.filter(|_| bytes().fold(0, u64::saturating_add) >= worthwhile_bytes)
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{View, ViewOptions};
 
-use crate::{Blob, DerivedRows, Hold, Lifecycle, Node, Position, Version};
+use crate::{Blob, DerivedRows, Hold, Lifecycle, Node, Position, Start, Version};
 
 /// Identifies one period of a worker's membership. A worker that is evicted and admitted again gets
 /// a new, greater id.
@@ -62,6 +62,15 @@ pub struct Deployment {
     /// The epoch at which the view last lost all its cells at once. What workers have reported under
     /// earlier layouts is about those cells.
     pub emptied_at: u64,
+    /// The reason for its suspension, while it is being tried again. To its readers it is still suspended.
+    #[serde(default)]
+    pub retried_after: Option<String>,
+    /// Whether it is suspended with nothing kept for it, and is therefore not tried again.
+    #[serde(default)]
+    pub has_let_go: bool,
+    /// Where it was first built from, once that build has begun.
+    #[serde(default)]
+    pub start: Option<Start>,
 }
 
 /// A plan, together with the cell that fills each of its positions.
@@ -178,6 +187,20 @@ pub enum ReplayStart {
     /// At the start of the trimmed log, with this saved partition state, and after the partition's
     /// archive if it has one. This works only for a view that needs no record that is gone.
     Origin(Blob, Option<Blob>),
+    /// The same, for a view that does without the records that are gone.
+    Retained(Blob, Option<Blob>),
+    /// At a checkpoint that the log no longer reaches. The view's records since then are the last in
+    /// the archive.
+    Archived {
+        /// The checkpoint's version.
+        version: Version,
+        /// The saved state of the partition at the checkpoint.
+        partition_state: Blob,
+        /// Its saved state at the start of the trimmed log.
+        origin: Blob,
+        /// The index of its archive, if it has one.
+        archive: Option<Blob>,
+    },
 }
 
 impl HistorySource {
@@ -245,7 +268,23 @@ impl Deployment {
             grids: Vec::new(),
             lifecycle: Lifecycle::Created,
             emptied_at: 0,
+            retried_after: None,
+            has_let_go: false,
+            start: None,
         }
+    }
+
+    /// Why it is suspended, if it is. That lasts until an attempt to bring it back has succeeded.
+    pub fn suspension(&self) -> Option<&str> {
+        match &self.lifecycle {
+            Lifecycle::Suspended(why) => Some(why),
+            _ => self.retried_after.as_deref(),
+        }
+    }
+
+    /// Whether it is suspended or has failed, so that its readers get an error.
+    pub fn is_stopped(&self) -> bool {
+        !self.lifecycle.is_active() || self.retried_after.is_some()
     }
 
     /// The newest grid that has taken over, which answers for all new versions.

@@ -28,12 +28,12 @@ mod entry;
 mod eras;
 mod format;
 mod halt;
+mod holding;
 mod kept;
 mod lag;
 mod layout;
 mod lifecycle;
 mod logged_filters;
-mod lost_workers;
 mod needs;
 mod node;
 mod owners;
@@ -58,6 +58,7 @@ pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, 
 pub use eras::Eras;
 pub use format::{Format, STORED, StoredFormat, Unreadable};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
+pub use holding::Start;
 pub use kept::{Keep, KeptView, is_kept};
 pub use lag::{Lag, LagChange, ViewState, first_to_suspend};
 pub use layout::{
@@ -66,12 +67,11 @@ pub use layout::{
 };
 pub use lifecycle::{Lifecycle, Purpose};
 pub use logged_filters::{FilterPiece, LoggedFilter, LoggedFilters};
-pub use lost_workers::LostWorkers;
 pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};
 pub use past_leaders::PastLeader;
 pub use premises::{OUTDATED, Premise};
-pub use retention::{Archiving, Origin, Retention, TrimPoint};
+pub use retention::{Archiving, Origin, Retention, StepEnd, TrimPoint};
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
 

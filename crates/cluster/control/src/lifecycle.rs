@@ -8,7 +8,7 @@
 //!        abort, if it has no cells                finish, or abort
 //!
 //!   any state ──fail──▶ Failed      any state ──suspend──▶ Suspended
-//!   any state ──restart──▶ Created, when a view is detached or resumed
+//!   any state ──restart──▶ Created, when a view is detached, resumed or tried again
 //! ```
 //!
 //! The state is part of the control state, so every node agrees on it. The coordinator decides
@@ -39,8 +39,7 @@ pub enum Lifecycle {
     Recovering(Build),
     /// The view has no cells and cannot be built, for this reason.
     Failed(String),
-    /// The view's cells were taken away for this reason. It keeps its checkpoints for as long as
-    /// the input after them is in the log.
+    /// The view's cells were taken away for this reason. `holding.rs` says what is kept for it.
     Suspended(String),
 }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, Defined, PlainView, SqlError};
+use skewproof_query::{Catalog, Defined, History, PlainView, SqlError};
 
 use crate::ViewId;
 
@@ -90,6 +90,18 @@ impl Owners {
         let mut touched = (after.iter()).filter(|view| !before.contains(view) || is_changed(view));
         if touched.any(is_critical) {
             return Err(denied("only an administrator may have a view be critical"));
+        }
+        let is_complete = |catalog: &Catalog, id| catalog.options(id).history == History::Complete;
+        let holding = new.views().chain(new.pending_views()).find(|view| {
+            let was_allowed = before.contains(&view.id) && is_complete(old, view.id);
+            !was_allowed && is_complete(new, view.id) && view.could_hold_input()
+        });
+        if let Some(view) = holding {
+            return Err(denied(format_args!(
+                "view \"{}\" needs records for longer than their retention, so it could have input \
+                 refused, which only an administrator may allow: say WITH (history = 'retained')",
+                view.name
+            )));
         }
         let owned = (after.iter()).filter(|view| !before.contains(view) || is_own(**view));
         let creates =

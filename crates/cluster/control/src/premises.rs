@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Defined, SqlError, Stream, View};
 
-use crate::{Command, ControlState, Entry, STORED, Version, ViewId, try_definition};
+use crate::{Command, ControlState, Entry, STORED, ViewId, try_definition};
 
 /// The code of the answer to a command whose premise no longer held. It has had no effect.
 pub const OUTDATED: &str = "40001";
@@ -24,7 +24,7 @@ pub enum Premise {
         /// The views that a router has found could be built again.
         views: BTreeSet<ViewId>,
         /// The value of [`ControlState::new_origin`] before the router was asked.
-        origin: Option<Version>,
+        origin: Option<u64>,
     },
     /// What kept `view` from being read has done so ever since.
     Stopped {
@@ -51,21 +51,21 @@ impl Premise {
 }
 
 impl ControlState {
-    /// The version of the origin for a view that is defined now.
-    pub fn new_origin(&self) -> Option<Version> {
-        (self.retention.origin_for(None)).map(|origin| origin.point.version)
+    /// The [extent](crate::Retention::extent_for) of the origin for a view that is defined now.
+    pub fn new_origin(&self) -> Option<u64> {
+        (self.retention.origin_for(None)).map(|_| self.retention.extent_for(None))
     }
 
     /// The views that a statement drops without `FORCE`, and that may be the only record of input
     /// which it does not drop.
     pub fn views_at_risk<'a>(&'a self, defined: &'a Defined) -> impl Iterator<Item = &'a View> {
-        let is_bereft = |it: &Stream| {
+        let has_trimmed_input = |it: &Stream| {
             it.retention_micros.is_some()
                 && self.retention.has_passed(it.id)
                 && !defined.dropped.contains(&it.id)
         };
         let cascaded =
-            (defined.cascaded.iter()).filter(move |it| it.logged_streams().any(is_bereft));
+            (defined.cascaded.iter()).filter(move |it| it.logged_streams().any(has_trimmed_input));
         let views = defined.unforced.iter().chain(cascaded).map(|it| &**it);
         views.filter(|it| self.may_be_only_record(it))
     }
@@ -81,7 +81,7 @@ impl ControlState {
         let provider = self.provider(view);
         let sources = (provider.into_iter()).flat_map(|it| self.layout.all_sources(it));
         (provider.into_iter().chain(sources))
-            .filter(|it| !it.lifecycle.is_active())
+            .filter(|it| it.is_stopped())
             .map(|it| (it.view.id, it.emptied_at))
     }
 

@@ -127,9 +127,8 @@ impl ControlState {
     /// suspended or reads one that is, and nobody is replacing it. Ids are never reused, so however
     /// late this is asked, it cannot name another view.
     pub(crate) fn removal_of_failed(&self, id: ViewId) -> Option<String> {
-        let has_failed = (self.provider(id)).is_some_and(|it| {
-            !it.lifecycle.is_active() || self.layout.suspended_source(it).is_some()
-        });
+        let has_failed = (self.provider(id))
+            .is_some_and(|it| it.is_stopped() || self.layout.suspended_source(it).is_some());
         let mut replaced = self.catalog.replacements().iter().flat_map(|it| &it.views);
         let is_useless = has_failed && replaced.all(|(old, _)| *old != id);
         let failed = self.catalog.views().find(|it| it.id == id && is_useless);

@@ -11,6 +11,12 @@
 //! much is freed as is copied. Otherwise the origin waits, and the log is then at most about twice
 //! as large as the retentions require.
 //!
+//! # Why a full disk heals
+//!
+//! Archiving needs room before trimming frees any, and the store may share the log's disk. So an archiving
+//! that fails is given up, and the origin then moves in *steps*: each router stops once it has copied a
+//! limited amount, and saves the partition's state there. Steps shrink while they fail, and grow otherwise.
+//!
 //! # Why trimming loses nothing that is needed
 //!
 //! The origin moves to a trim point only when all of these hold:
@@ -18,6 +24,8 @@
 //! - Each record before the point is older than its stream's retention, or is in an archive.
 //! - Every view that has neither failed nor been suspended can be recovered from verified
 //!   checkpoints at or after the point.
+//! - So can every suspended view that holds input (see `holding.rs`), or else its streams' records since
+//!   its checkpoints are in an archive.
 //! - No build is replaying the log.
 //!
 //! The origin and the archives are part of the control state and change together, and the leader
@@ -31,15 +39,16 @@
 //! A new view needs the origin until it has its checkpoints, and on a busy cluster some view is always
 //! new. So a move that has to wait notes which views there are, and waits for those alone. To a view
 //! that is defined later, the origin has already moved. It reads nothing before the new one, and so
-//! the last two conditions need not hold for it.
+//! the last three conditions need not hold for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::Catalog;
+use skewproof_query::{Catalog, History};
 
 use crate::checkpoints::Checkpoints;
+use crate::holding::held_streams;
 use crate::{Blob, Checkpoint, Cut, HistorySource, Layout, Position, Subject, Version, ViewId};
 
 /// The log is trimmed about this many times in one length of the shortest retention.
@@ -56,6 +65,9 @@ const POINTS_OF_GRACE: usize = 4;
 const LONGEST_GRACE_MICROS: i64 = 10_000_000;
 /// Up to this many values are archived at a time, however little that frees.
 const FEW_VALUES: u64 = 4 << 20;
+/// The first step after a failure archives about this much of each partition.
+const FIRST_STEP_BYTES: u64 = 16 << 20;
+const SMALLEST_STEP_BYTES: u64 = 1 << 20;
 
 /// The start of the input, and its archives.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -68,12 +80,15 @@ pub struct Retention {
     pub archiving: Option<Arc<Archiving>>,
     /// The points to which the origin can move, oldest first.
     trim_points: Vec<Arc<TrimPoint>>,
+    /// The size of the next step, if the origin is moving in steps.
+    #[serde(default)]
+    step_bytes: Option<u64>,
 }
 
 /// The positions and partition states of a checkpoint, kept as a possible start of the log.
 #[derive(Serialize, Deserialize)]
 pub struct TrimPoint {
-    /// The checkpoint's version.
+    /// The checkpoint's version. The end of a step has that of the checkpoint which it leads to.
     pub version: Version,
     /// All input before it had been logged by this time.
     pub time_micros: i64,
@@ -94,10 +109,28 @@ pub struct Archiving {
     pub point: Arc<TrimPoint>,
     /// The streams whose records between the two origins must be copied.
     pub streams: BTreeSet<u64>,
+    /// The streams that suspended views hold, each with the version after which none of its records may
+    /// be given up.
+    #[serde(default)]
+    pub held: BTreeMap<u64, Version>,
+    /// If this is a step, how many bytes of those streams each router copies before it stops.
+    #[serde(default)]
+    pub step_bytes: Option<u64>,
     /// The next value of [`Retention::archives`], once the routers have finished.
     pub written: Option<Vec<Blob>>,
     /// The views that the move waits for, if it could not be made once the archives were written.
     awaited: Option<BTreeSet<ViewId>>,
+}
+
+/// Where the routers stopped in a step. The fields are those of a [`TrimPoint`].
+#[derive(Serialize, Deserialize)]
+pub struct StepEnd {
+    /// The prefix of each partition that lies before it.
+    pub positions: Vec<Position>,
+    /// The saved state of each partition.
+    pub partitions: Vec<Blob>,
+    /// How many records of each stream lie before it.
+    pub records: BTreeMap<u64, u64>,
 }
 
 /// Where a view that has no checkpoint starts to read: a point in the log, and the archives of what
@@ -110,7 +143,70 @@ pub struct Origin<'a> {
     pub archives: &'a [Blob],
 }
 
+/// Those for whom input is kept beyond its retention.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs<'a> {
+    pub layout: &'a Layout,
+    pub checkpoints: &'a Checkpoints,
+    /// The suspended views that hold input, each with the version after which it does.
+    pub holders: &'a BTreeMap<ViewId, Version>,
+}
+
+impl Needs<'_> {
+    /// The version up to which neither the routers nor the running views for which `counts` holds need the
+    /// input. A view that has no checkpoint would have to be rebuilt from the origin.
+    fn unneeded_through(self, counts: impl Fn(ViewId) -> bool) -> Option<Version> {
+        if self.is_replaying(&counts) {
+            return None;
+        }
+        let views = self.layout.views.keys().copied();
+        (self.checkpoints)
+            .covers(views.filter(|it| self.layout.needs_checkpoints(*it) && counts(*it)))
+    }
+
+    fn is_replaying(self, counts: impl Fn(ViewId) -> bool) -> bool {
+        let builds = self.layout.builds().filter(|(it, _)| counts(it.view.id));
+        let mut sources = builds.flat_map(|(_, build)| &build.sources);
+        sources.any(|source| matches!(source, HistorySource::Replay { .. }))
+    }
+
+    /// What the suspended views for which `counts` holds need of the input before `point`: some
+    /// streams, each with the version after which it is needed.
+    fn held_before(
+        self,
+        point: &TrimPoint,
+        counts: impl Fn(ViewId) -> bool,
+    ) -> BTreeMap<u64, Version> {
+        let mut held = BTreeMap::new();
+        let holders = self.holders.iter();
+        for (view, &from) in holders.filter(|(id, from)| **from < point.version && counts(**id)) {
+            for stream in held_streams(&self.layout.views[view].view) {
+                let oldest = held.entry(stream).or_insert(from);
+                *oldest = from.min(*oldest);
+            }
+        }
+        held
+    }
+
+    /// Whether a running view for which `counts` holds is reading its origin, or would have to find exactly
+    /// the same records there again.
+    fn relies_on_origin(self, counts: impl Fn(ViewId) -> bool) -> bool {
+        let mut views = self.layout.named().filter(|it| counts(it.view.id));
+        self.is_replaying(&counts)
+            || views.any(|it| {
+                it.options.history == History::Retained
+                    && it.lifecycle.is_active()
+                    && self.checkpoints.newest(Subject::View(it.view.id)).is_none()
+            })
+    }
+}
+
 impl TrimPoint {
+    /// Whether some records of the stream with this id lie before it.
+    pub(crate) fn has_records_of(&self, stream: u64) -> bool {
+        self.records.get(&stream) > Some(&0)
+    }
+
     /// The first entry of an input partition that a reader needs in order to start here. It checks
     /// the entry before the point.
     pub fn first_needed(&self, partition: u32) -> u64 {
@@ -123,7 +219,7 @@ impl TrimPoint {
         (self.positions.get(partition as usize)).is_some_and(|it| it.offset > birth.offset)
     }
 
-    fn age(&self, time_micros: i64) -> i64 {
+    pub(crate) fn age(&self, time_micros: i64) -> i64 {
         time_micros.saturating_sub(self.time_micros)
     }
 }
@@ -146,14 +242,24 @@ impl Retention {
         next.or((self.origin.as_deref()).map(|point| Origin { point, archives }))
     }
 
+    /// How many entries of the log lie before [the origin for](Self::origin_for) `view`. That tells one
+    /// origin from another.
+    pub fn extent_for(&self, view: Option<ViewId>) -> u64 {
+        let positions = self
+            .origin_for(view)
+            .into_iter()
+            .flat_map(|it| &it.point.positions);
+        positions.map(|it| it.offset).fold(0, u64::saturating_add)
+    }
+
     /// Whether some records of the stream with this id lie before a new view's origin.
     pub(crate) fn has_passed(&self, stream: u64) -> bool {
-        (self.origin_for(None)).is_some_and(|origin| origin.point.records.get(&stream) > Some(&0))
+        (self.origin_for(None)).is_some_and(|origin| origin.point.has_records_of(stream))
     }
 
     /// Whether some records of the stream with this id lie before the origin.
     pub(crate) fn has_trimmed(&self, stream: u64) -> bool {
-        (self.origin.as_ref()).is_some_and(|origin| origin.records.get(&stream) > Some(&0))
+        (self.origin.as_ref()).is_some_and(|origin| origin.has_records_of(stream))
     }
 
     /// The first entry of an input partition that must still be in the log.
@@ -208,84 +314,113 @@ impl Retention {
         }
     }
 
+    /// Gives up the archiving that began at `version`, unless it has ended. The next one copies less.
+    pub(crate) fn give_up_archiving(&mut self, version: Version) {
+        let is_it = |it: &mut Arc<Archiving>| it.version == version && it.written.is_none();
+        if self.archiving.take_if(is_it).is_some() {
+            let less = self.step_bytes.map_or(FIRST_STEP_BYTES, |bytes| bytes / 2);
+            self.step_bytes = Some(less.max(SMALLEST_STEP_BYTES));
+        }
+    }
+
+    /// Makes `end` the next origin, if the step that began at `version` is still running.
+    pub(crate) fn shorten_archiving(&mut self, version: Version, end: StepEnd) {
+        let is_it = |it: &&mut Arc<Archiving>| it.version == version && it.written.is_none();
+        if let Some(step) = self.archiving.as_mut().filter(is_it).map(Arc::make_mut) {
+            step.point = Arc::new(TrimPoint {
+                positions: end.positions,
+                partitions: end.partitions,
+                records: end.records,
+                ..*step.point
+            });
+        }
+    }
+
     /// Moves the origin as far as the streams, the checkpoints and the builds allow, or begins the
     /// archiving that this needs.
-    pub(crate) fn advance(
-        &mut self,
-        catalog: &Catalog,
-        layout: &Layout,
-        checkpoints: &Checkpoints,
-        cut: &Cut,
-    ) -> Option<()> {
+    pub(crate) fn advance(&mut self, catalog: &Catalog, needs: Needs<'_>, cut: &Cut) -> Option<()> {
         if self.trim_points.is_empty() && self.archiving.is_none() {
             return None;
         }
         if self.archiving.is_none() {
-            self.archiving = Some(Arc::new(self.next_move(
-                catalog,
-                layout,
-                checkpoints,
-                cut,
-            )?));
+            self.archiving = Some(Arc::new(self.next_move(catalog, needs, cut)?));
         }
         let next = self.archiving.clone()?;
-        let written = next.written.as_ref()?;
         let is_awaited = |view| next.awaited.as_ref().is_none_or(|it| it.contains(&view));
-        if self.unneeded_through(layout, checkpoints, cut, is_awaited) >= Some(next.point.version) {
+        let is_archived = |(stream, from)| next.held.get(&stream).is_some_and(|it| *it <= from);
+        if !(needs.held_before(&next.point, is_awaited).into_iter()).all(is_archived) {
+            // A view has been suspended since the move was planned, so it is planned again.
+            (self.archiving).take_if(|_| !needs.relies_on_origin(|view| !is_awaited(view)));
+            return None;
+        }
+        let written = next.written.as_ref()?;
+        if needs.unneeded_through(is_awaited) >= Some(next.point.version) {
             self.archives = Arc::new(written.clone());
-            self.trim_points
-                .retain(|it| it.version > next.point.version);
+            let is_unreached = |it: &Arc<TrimPoint>| {
+                it.version == next.point.version && it.positions != next.point.positions
+            };
+            (self.trim_points).retain(|it| it.version > next.point.version || is_unreached(it));
+            self.step_bytes = (next.step_bytes.map(|bytes| bytes.saturating_mul(2)))
+                .filter(|_| self.trim_points.iter().any(is_unreached));
             (self.origin, self.archiving) = (Some(next.point.clone()), None);
         } else if next.awaited.is_none() {
             Arc::make_mut(self.archiving.as_mut()?).awaited =
-                Some(layout.views.keys().copied().collect());
+                Some(needs.layout.views.keys().copied().collect());
         }
         Some(())
     }
 
     /// The furthest move that is worth making, and that only new views can be in the way of.
-    fn next_move(
-        &self,
-        catalog: &Catalog,
-        layout: &Layout,
-        checkpoints: &Checkpoints,
-        cut: &Cut,
-    ) -> Option<Archiving> {
+    fn next_move(&self, catalog: &Catalog, needs: Needs<'_>, cut: &Cut) -> Option<Archiving> {
+        let checkpoints = needs.checkpoints;
         let is_new = |view| {
             checkpoints.covers([view].into_iter()).is_none()
                 && checkpoints.trouble(Subject::View(view)).is_none()
         };
-        let (unneeded, grace) = match self.unneeded_through(layout, checkpoints, cut, |_| true) {
+        let (unneeded, grace) = match needs.unneeded_through(|_| true) {
             Some(unneeded) => (unneeded, 0),
             None => (
-                self.unneeded_through(layout, checkpoints, cut, |view| !is_new(view))?,
+                needs.unneeded_through(|view| !is_new(view))?,
                 POINTS_OF_GRACE,
             ),
         };
         let is_recent = |point: &&Arc<TrimPoint>| point.age(cut.time_micros) < LONGEST_GRACE_MICROS;
         let grace = grace.min(self.trim_points.iter().filter(is_recent).count());
         let points = self.trim_points.iter().rev().skip(grace);
-        let (point, streams) = (points.filter(|point| point.version <= unneeded))
-            .find_map(|point| Some((point.clone(), self.to_archive(point, catalog, cut)?)))?;
+        let mut points = points.filter(|point| point.version <= unneeded);
+        let (point, streams, held) = points.find_map(|point| {
+            let held = needs.held_before(point, |_| true);
+            let streams = self.to_archive(point, catalog, &held, cut)?;
+            Some((point.clone(), streams, held))
+        })?;
         Some(Archiving {
             version: cut.version,
             point,
             written: (streams.is_empty() && self.archives.is_empty()).then(Vec::new),
             streams,
+            held,
+            step_bytes: self.step_bytes,
             awaited: None,
         })
     }
 
     /// The streams that would have to be archived for the origin to move to `point` now, or `None`
     /// if the move is not worth that.
-    fn to_archive(&self, point: &TrimPoint, catalog: &Catalog, cut: &Cut) -> Option<BTreeSet<u64>> {
+    fn to_archive(
+        &self,
+        point: &TrimPoint,
+        catalog: &Catalog,
+        held: &BTreeMap<u64, Version>,
+        cut: &Cut,
+    ) -> Option<BTreeSet<u64>> {
         let (mut kept, mut kept_values, mut freed_values) = (BTreeSet::new(), 0_u64, 0_u64);
         let (age, mut frees_a_stream) = (point.age(cut.time_micros), false);
         for stream in catalog.streams() {
             let before = |point: &TrimPoint| point.records.get(&stream.id).copied().unwrap_or(0);
             let records = before(point).abs_diff(self.origin.as_deref().map_or(0, before));
             let values = records.saturating_mul(stream.columns.len() as u64);
-            if stream.retention_micros.is_some_and(|it| it <= age.max(0)) {
+            let has_expired = stream.retention_micros.is_some_and(|it| it <= age.max(0));
+            if has_expired && !held.contains_key(&stream.id) {
                 freed_values = freed_values.saturating_add(values);
                 frees_a_stream |= records > 0 && stream.table.is_none();
             } else if records > 0 {
@@ -299,34 +434,10 @@ impl Retention {
             return None;
         }
         let is_worth_it = freed_values > 0 && kept_values <= freed_values.max(FEW_VALUES);
-        (kept.is_empty() || is_worth_it).then_some(kept)
-    }
-
-    /// The version up to which neither the routers nor the views for which `counts` holds need the input. A view that
-    /// has no checkpoint would have to be rebuilt from the origin.
-    fn unneeded_through(
-        &self,
-        layout: &Layout,
-        checkpoints: &Checkpoints,
-        cut: &Cut,
-        counts: impl Fn(ViewId) -> bool,
-    ) -> Option<Version> {
-        let builds = layout.builds().filter(|(it, _)| counts(it.view.id));
-        let mut sources = builds.flat_map(|(_, build)| &build.sources);
-        if sources.any(|source| matches!(source, HistorySource::Replay { .. })) {
-            return None;
-        }
-        let is_in_grace = |view: ViewId| {
-            let grace = layout.views[&view].lifecycle.keeps_input_for();
-            // An idle cluster takes no checkpoints, so the view's own may be far older than that input.
-            let saved = checkpoints.newest_version(Subject::View(view));
-            let next = self.trim_points.iter().find(|it| Some(it.version) > saved);
-            let age = next.map_or(0, |it| it.age(cut.time_micros));
-            saved.is_some() && grace.is_some_and(|grace| age < grace)
-        };
-        let holds = |view: &ViewId| layout.holds_input(*view) || is_in_grace(*view);
-        let views = layout.views.keys().copied().filter(holds);
-        checkpoints.covers(views.filter(|view| counts(*view)))
+        // A move that has failed was worth making, and still is if the streams that it frees have been dropped.
+        let frees_dropped = self.step_bytes.is_some()
+            && (point.records.keys()).any(|id| catalog.streams().all(|it| it.id != *id));
+        (kept.is_empty() || is_worth_it || frees_dropped).then_some(kept)
     }
 }
 
@@ -357,7 +468,8 @@ mod tests {
             time_micros: 60 * SECOND,
             ..Cut::default()
         };
-        (Retention::default().to_archive(&point, &catalog, &cut)).map(Vec::from_iter)
+        (Retention::default().to_archive(&point, &catalog, &BTreeMap::new(), &cut))
+            .map(Vec::from_iter)
     }
 
     #[test]
@@ -412,6 +524,8 @@ mod tests {
                 positions: Vec::new(),
                 partitions: Vec::new(),
                 records: [(1, version)].into(),
+                input_bytes: BTreeMap::new(),
+                outlasting: BTreeSet::new(),
                 views: state
                     .layout
                     .views
@@ -436,7 +550,7 @@ mod tests {
                 time_micros: state.clock_micros,
                 ..Cut::default()
             };
-            (state.retention).advance(&state.catalog, &state.layout, &state.checkpoints, &cut);
+            state.advance_origin(&cut);
             // The two newest views have yet to get both their checkpoints.
             let mut new = starts.values().rev().take(2);
             assert!(new.all(|start| state.retention.origin_version() <= *start));
@@ -455,6 +569,8 @@ mod tests {
                 positions: Vec::new(),
                 partitions: Vec::new(),
                 records: BTreeMap::new(),
+                input_bytes: BTreeMap::new(),
+                outlasting: BTreeSet::new(),
                 views: BTreeMap::new(),
             };
             retention.note(&checkpoint, &catalog, version.cast_signed() * SECOND);

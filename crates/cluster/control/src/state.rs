@@ -36,8 +36,8 @@ use crate::retention::Retention;
 use crate::sharing::Sharing;
 use crate::{
     Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
-    LostWorkers, Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version,
-    ViewId, WorkerId, try_definition,
+    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version, ViewId,
+    WorkerId, try_definition,
 };
 
 /// How many recent definitions and drains are remembered, so that a repeat of one can be
@@ -74,6 +74,9 @@ pub struct ControlState {
     pub halted: Option<Halt>,
     /// The views whose input is refused because they fill a worker and cannot be suspended, with the reasons.
     pub backpressure: Arc<BTreeMap<ViewId, String>>,
+    /// The views whose streams are refused because too much input is kept for them, with the reasons.
+    #[serde(default)]
+    pub holding_too_much: Arc<BTreeMap<ViewId, String>>,
     /// The views that are far behind.
     pub lagging: Arc<BTreeMap<ViewId, Lag>>,
     /// The nodes that record the length of this log on their disks. After a full outage, they can
@@ -117,8 +120,6 @@ pub struct ControlState {
     /// The latest time that any decision has given.
     pub clock_micros: i64,
     pub(crate) last_id: u64,
-    /// The workers that are missing.
-    pub lost_workers: LostWorkers,
 }
 
 impl ControlState {
@@ -389,7 +390,6 @@ impl ControlState {
         match change {
             Change::Admit(node) => {
                 let (id, joined) = (self.next_id(), self.head());
-                self.lost_workers.note_admission();
                 self.edit_layout().workers.insert(
                     id,
                     Member {
@@ -435,6 +435,7 @@ impl ControlState {
             Change::Cut(cut) => self.cut(cut),
             Change::Checkpoints(change) => self.change_checkpoints(change),
             Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),
+            Change::HoldingTooMuch(views) => self.holding_too_much = Arc::new(views),
             Change::Witnesses(names) => self.witnesses = Arc::new(names),
         }
         self.change_providers();
@@ -444,7 +445,6 @@ impl ControlState {
         let Some(member) = self.edit_layout().workers.remove(&worker) else {
             return;
         };
-        self.lost_workers.note_eviction(&member, self.clock_micros);
         self.abandon_checkpoint_that_needs(worker);
         let why = format!("{} was lost", member.node.name);
         for view in Vec::from_iter(self.layout.views.keys().copied()) {
@@ -455,12 +455,7 @@ impl ControlState {
     fn cut(&mut self, mut cut: Cut) {
         cut.time_micros = self.clock_micros;
         cut.hold.eras = self.advance_eras(&cut);
-        let origin = self.retention.origin_version();
-        self.retention
-            .advance(&self.catalog, &self.layout, &self.checkpoints, &cut);
-        if self.retention.origin_version() != origin {
-            self.prune_checkpoints();
-        }
+        self.advance_origin(&cut);
         cut.hold_for_dependents(&self.layout);
         // A cell that is behind may still have to be saved.
         let saving = self.checkpoint_attempt.as_ref().map(|(cut, _)| cut.version);

@@ -104,12 +104,8 @@ pub const BUILD_RETRY_PAUSE: Duration = Duration::from_millis(300);
 pub const MAX_BUILD_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A grid is not reshaped for fewer workers until the lost ones have had this long to return.
 pub const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
-/// A view that is suspended within this time of a worker's loss is not held to blame.
-pub const LOST_WORKERS_MISSED_FOR: Duration = Duration::from_secs(3600);
 /// Rows that a view lacks within this time of a change of routers may have been lost with one.
 pub const LOST_ROUTER_BLAMED_FOR: Duration = Duration::from_secs(30);
-/// A suspended view holds back the trimming of other streams for at most this long.
-pub const SUSPENDED_INPUT_KEPT_FOR: Duration = Duration::from_secs(3600);
 /// A worker that took over a lost cell must be overloaded for this long before the grid is
 /// reshaped to relieve it. A checkpoint or a backlog passes sooner.
 pub const OVERLOADED_FOR: Duration = Duration::from_secs(10);
@@ -194,6 +190,16 @@ pub const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(1);
 /// A view is suspended only if it stays too far behind for this long while the leader runs. After a
 /// pause of the whole machine, every view seems far behind for a moment.
 pub const SUSPENSION_GRACE: Duration = Duration::from_secs(1);
+/// A suspended view is tried again after this long.
+pub const FIRST_RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// That pause doubles with each attempt that fails, up to this.
+pub const MAX_RETRY_PAUSE: Duration = Duration::from_secs(600);
+/// An attempt has succeeded once the view has kept up, within its limits, for this long.
+pub const RETRY_SUCCEEDS_AFTER: Duration = Duration::from_secs(1);
+/// Once it has for this long, its next suspension counts as its first.
+pub const RETRIES_FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
+/// Nothing is kept for a suspended view if the trimmed records leave its range this soon.
+pub const REBUILD_MAY_WAIT: Duration = Duration::from_secs(5);
 /// Once some worker has received no version for this long, though there are newer ones, the time no
 /// longer counts towards any view's suspension.
 pub const DELIVERY_STALLED_AFTER: Duration = Duration::from_secs(2);

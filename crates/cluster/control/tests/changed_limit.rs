@@ -46,7 +46,10 @@ fn is_suspended_after(statement: &str, suspension: LagChange) -> bool {
 fn a_suspension_counts_only_under_the_limit_that_caused_it() {
     for (limit, is_suspended) in [("1 kB", true), ("none", false), ("1 GB", false)] {
         let alter = format!("ALTER MATERIALIZED VIEW v SET (memory_limit = '{limit}')");
-        let suspension = LagChange::over_limit(5000, 1024);
+        let suspension = LagChange::OverLimit {
+            held: 5000,
+            limit: 1024,
+        };
         assert_eq!(
             is_suspended_after(&alter, suspension),
             is_suspended,
@@ -58,10 +61,10 @@ fn a_suspension_counts_only_under_the_limit_that_caused_it() {
 #[test]
 fn lifting_the_limit_stops_no_other_suspension() {
     let alter = "ALTER MATERIALIZED VIEW v SET (memory_limit = 'none')";
-    // A log that holds the second must be replayed as it was first applied.
+    // The words of a reason mean nothing to the state.
     for reason in [
         "it cannot keep up",
-        "it held 5000 bytes, and its memory_limit is 1024 bytes",
+        "it held 5000 bytes, but its memory_limit is 1024 bytes",
     ] {
         assert!(is_suspended_after(alter, LagChange::Suspend(reason.into())));
     }

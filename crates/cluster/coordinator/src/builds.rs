@@ -103,11 +103,7 @@ pub fn conclude(
                     .collect();
             }
             Some(Outcome::Impossible(why)) if whole.is_none() => {
-                let why = why.clone();
-                return vec![match has_reader_to_spare(state, deployment) {
-                    true => Change::Lag(view, LagChange::Suspend(why)),
-                    false => Change::LoseView { view, why },
-                }];
+                return vec![when_impossible(state, deployment, why.clone())];
             }
             Some(Outcome::Failed(why) | Outcome::Impossible(why)) => return vec![abort(why)],
             None | Some(Outcome::AwaitingStore) => {
@@ -160,6 +156,23 @@ pub fn reader_to_replace<'a>(
                 && !liveness.report(node)?.sources.iter().any(is_delivered))
             .then_some(node)
         })
+}
+
+/// What becomes of a view whose build lacks input. One that is suspended is tried again if that could help:
+/// an archive may be on a disk that is not mounted, and trimmed records leave a range in time.
+fn when_impossible(state: &ControlState, deployment: &Deployment, why: String) -> Change {
+    let view = deployment.view.id;
+    let is_saved = state.checkpoints.newest(Subject::View(view)).is_some();
+    let is_retried = deployment.retried_after.is_some();
+    if is_saved && deployment.is_never_suspended() {
+        Change::AbortBuild { view, why }
+    } else if !(is_saved || is_retried || has_reader_to_spare(state, deployment)) {
+        Change::LoseView { view, why }
+    } else if is_saved || !(deployment.view.could_hold_input() || deployment.is_never_suspended()) {
+        Change::Lag(view, LagChange::Suspend(why))
+    } else {
+        Change::Lag(view, LagChange::Unbuildable(why))
+    }
 }
 
 /// Whether a view that has been built, or could not be built again, reads `source`, which is being
@@ -455,12 +468,23 @@ fn from_checkpoint_and_log(
         state.checkpoints.doubts.get(&Subject::View(view)) == Some(&Doubt::Unreadable);
     let checkpoint = (state.checkpoints.newest(Subject::View(view)))
         .filter(|_| !(is_unreadable && state.can_replay(definition)));
+    let skips_trimmed = state.skips_trimmed(state.layout.views.get(&view)?);
     let start = |partition: u32| {
         let (index, birth) = (
             partition as usize,
             state.before_streams(definition, partition),
         );
         match (checkpoint, state.retention.origin_for(Some(view))) {
+            (Some(saved), Some(origin))
+                if origin.point.is_after(partition, saved.positions[index]) =>
+            {
+                ReplayStart::Archived {
+                    version: saved.version,
+                    partition_state: saved.partitions[index],
+                    origin: origin.point.partitions[index],
+                    archive: origin.archives.get(index).copied(),
+                }
+            }
             (Some(saved), _) => ReplayStart::Checkpoint {
                 version: saved.version,
                 partition_state: saved.partitions[index],
@@ -468,7 +492,10 @@ fn from_checkpoint_and_log(
             },
             (None, Some(origin)) if origin.point.is_after(partition, birth) => {
                 let archive = origin.archives.get(index).copied();
-                ReplayStart::Origin(origin.point.partitions[index], archive)
+                match skips_trimmed {
+                    true => ReplayStart::Retained(origin.point.partitions[index], archive),
+                    false => ReplayStart::Origin(origin.point.partitions[index], archive),
+                }
             }
             (None, _) => ReplayStart::StreamsCreated(birth),
         }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart, ControlState, Cut, Deployment,
-    HistorySource, Node, Subject, Version, ViewCheckpoint, ViewId, timing,
+    Archiving, Blob, Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart, ControlState,
+    Cut, Deployment, HistorySource, Node, StepEnd, Subject, Version, ViewCheckpoint, ViewId,
+    timing,
 };
 
 use crate::janitor::{Archived, Findings};
@@ -30,6 +31,8 @@ pub struct CheckpointSchedule {
     /// The janitor's findings that have not been logged yet, and the error from its last pass.
     findings: Vec<CheckpointChange>,
     store_trouble: Option<String>,
+    /// Why archiving last failed, and when.
+    not_archived: Option<(String, Duration)>,
     /// What the routers have archived. It is logged only once the janitor has found it in the store.
     pub archived: Option<Archived>,
 }
@@ -97,9 +100,8 @@ impl CheckpointSchedule {
         if let [CheckpointChange::Fail(_)] = changes[..] {
             self.failed_at = Some(liveness.now);
         }
-        let archived = conclude_archiving(state, liveness);
-        let not_archived = archived.as_ref().and_then(|it| it.as_ref().err()).cloned();
-        self.archived = archived.and_then(Result::ok);
+        changes.extend(self.review_archiving(state, liveness));
+        let not_archived = self.not_archived.as_ref().map(|(why, _)| why.clone());
         changes.append(&mut self.findings);
         let limit = interval + timing::SLOW_CHECKPOINT;
         let slow = || format!("a checkpoint has been running for more than {limit:?}");
@@ -111,6 +113,37 @@ impl CheckpointSchedule {
         }
         changes
     }
+
+    /// What there is to log about the running archiving. One that has failed is given up, which makes garbage
+    /// of what it wrote. The reason is shown until another succeeds, or none is wanted.
+    fn review_archiving(
+        &mut self,
+        state: &ControlState,
+        liveness: &Liveness,
+    ) -> Option<CheckpointChange> {
+        self.archived = None;
+        let has_paused = (self.not_archived.as_ref())
+            .is_none_or(|(_, at)| liveness.now >= *at + timing::CHECKPOINT_RETRY_PAUSE);
+        let Some(task) = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none())
+        else {
+            self.not_archived.take_if(|_| has_paused);
+            return None;
+        };
+        match conclude_archiving(task, state, liveness)? {
+            Ok((_, end)) if end.positions != task.point.positions => {
+                Some(CheckpointChange::ShortenArchiving(task.version, end))
+            }
+            Ok((archives, _)) => {
+                (self.archived, self.not_archived) = (Some((task.version, archives)), None);
+                None
+            }
+            Err(why) if has_paused => {
+                self.not_archived = Some((why, liveness.now));
+                Some(CheckpointChange::ArchiveAgain(task.version))
+            }
+            Err(_) => None,
+        }
+    }
 }
 
 /// The attempt to start at `cut`, if one is possible and there is something new to save.
@@ -118,7 +151,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
     let (layout, checkpoints) = (&state.layout, &state.checkpoints);
     // A view is left out while a build is reading one of its checkpoints. Otherwise newer
     // checkpoints could replace that one, and it would be deleted. A lagging view is left out too,
-    // because the others would have to wait for it.
+    // because the others would have to wait for it, and so is one that is being tried again.
     let can_save = |deployment: &Deployment| {
         let mut sources = (deployment.lifecycle.build().into_iter()).flat_map(|it| &it.sources);
         deployment
@@ -126,6 +159,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
             .is_some_and(|grid| layout.is_whole(grid))
             && layout.needs_checkpoints(deployment.view.id)
             && !state.lagging.contains_key(&deployment.view.id)
+            && !deployment.is_stopped()
             && !sources.any(|source| matches!(source, HistorySource::Checkpoint { .. }))
     };
     let base = |view| Some(checkpoints.trusted(Subject::View(view))?.version);
@@ -139,14 +173,17 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
                 && (newest.views.keys()).all(|view| layout.needs_checkpoints(*view))
                 && checkpoints.failures.is_empty()
         });
-    // Input is trimmed only up to the older checkpoint, so a table's last records need one more.
-    let has_tables = state.catalog.streams().any(|stream| stream.table.is_some());
+    // Input is trimmed only up to the older checkpoint, so the last records need one more.
+    let is_trimmed = (state.catalog.streams()).any(|it| it.retention_micros.is_some());
     let older = checkpoints.all().iter().nth_back(1);
     let is_current =
-        is_current && (!has_tables || older.is_some_and(|older| older.positions == cut.positions));
+        is_current && (!is_trimmed || older.is_some_and(|older| older.positions == cut.positions));
     let possible = !layout.workers.is_empty()
         && layout.assignment.iter().all(Option::is_some)
-        && (!bases.is_empty() || layout.named().all(|view| view.serving().is_none()));
+        && (!bases.is_empty()
+            || layout
+                .named()
+                .all(|it| it.serving().is_none() || it.is_stopped()));
     (possible && !is_current).then(|| CheckpointAttempt {
         bases: Arc::new(bases),
         spread_ms: (interval / 3).as_millis().try_into().unwrap_or(u32::MAX),
@@ -207,17 +244,19 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
             Err(why) => drop(failures.insert(Subject::View(*id), why)),
         }
     }
-    let mut records = BTreeMap::<u64, u64>::new();
-    for (stream, count) in reports.values().flat_map(|saved| &saved.records) {
-        let total = records.entry(*stream).or_default();
-        *total = total.saturating_add(*count);
-    }
+    // A view that has not been saved still needs the records that once made it outlasting.
+    let earlier = state.checkpoints.newest(Subject::Partitions).into_iter();
+    let earlier = (earlier.flat_map(|it| &it.outlasting))
+        .filter(|id| state.layout.views.contains_key(id) && !views.contains_key(id));
+    let outlasting = reports.values().flat_map(|saved| &saved.outlasting);
     let checkpoint = Checkpoint {
         version: cut.version,
         time_micros: cut.time_micros,
         positions: cut.positions.clone(),
         partitions,
-        records,
+        records: totals(reports.values().flat_map(|saved| &saved.records)),
+        input_bytes: totals(reports.values().flat_map(|saved| &saved.input_bytes)),
+        outlasting: outlasting.chain(earlier).copied().collect(),
         views,
     };
     Some(CheckpointChange::Complete {
@@ -226,32 +265,44 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     })
 }
 
-/// Ends the running archiving once every partition has its archive, or says why one is failing.
+/// The sum of the numbers for each stream.
+fn totals<'a>(numbers: impl Iterator<Item = &'a (u64, u64)>) -> BTreeMap<u64, u64> {
+    let mut totals = BTreeMap::<u64, u64>::new();
+    for (stream, number) in numbers {
+        let total = totals.entry(*stream).or_default();
+        *total = total.saturating_add(*number);
+    }
+    totals
+}
+
+/// The indexes that `task` has written and where they end, once every partition has one, or why it has failed.
 fn conclude_archiving(
+    task: &Archiving,
     state: &ControlState,
     liveness: &Liveness,
-) -> Option<Result<Archived, String>> {
-    let task = (state.retention.archiving.as_ref()).filter(|task| task.written.is_none())?;
-    let outcome = |(partition, router): (u32, &Option<Node>)| {
+) -> Option<Result<(Vec<Blob>, StepEnd), String>> {
+    let report = |(partition, router): (u32, &Option<Node>)| {
         let mut saved = liveness.report(router.as_ref()?)?.saved.iter();
-        let wanted = (task.version, CheckpointPart::Archive(partition));
-        Some(
-            (saved.find(|it| (it.version, it.part) == wanted))?
-                .outcome
-                .clone(),
-        )
+        saved.find(|it| (it.version, it.part) == (task.version, CheckpointPart::Archive(partition)))
     };
-    let outcomes = Vec::from_iter((0..).zip(&state.layout.assignment).filter_map(outcome));
-    let mut written = match Result::<Vec<_>, _>::from_iter(outcomes) {
-        Ok(written) if written.len() < state.layout.assignment.len() => return None,
-        Ok(written) => written,
-        Err(why) => return Some(Err(format!("input cannot be archived: {why}"))),
-    };
+    let reports = Vec::from_iter((0..).zip(&state.layout.assignment).filter_map(report));
+    let mut written =
+        match Result::<Vec<_>, _>::from_iter(reports.iter().map(|it| it.outcome.clone())) {
+            Ok(written) if written.len() < state.layout.assignment.len() => return None,
+            Ok(written) => written,
+            Err(why) => return Some(Err(format!("input cannot be archived: {why}"))),
+        };
     if written.iter().all(|(_, bytes)| *bytes == 0) {
         written.clear();
     }
     let archives = written.into_iter().map(|(index, _)| index).collect();
-    Some(Ok((task.version, archives)))
+    let (positions, partitions) = Option::from_iter(reports.iter().map(|it| it.end))?;
+    let end = StepEnd {
+        positions,
+        partitions,
+        records: totals(reports.iter().flat_map(|it| &it.records)),
+    };
+    Some(Ok((archives, end)))
 }
 
 #[cfg(test)]

@@ -164,20 +164,18 @@ impl Decider {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
             self.last.cut = now;
-            // These come first, so that they undo nothing that the review has decided.
-            changes.splice(..0, self.lag.pardons(&self.state, &cut));
+            changes.extend(self.lag.outrun_again(&self.state, &cut));
             changes.push(Change::Cut(cut));
         }
         // A leader that hears no router stays quiet, so that a better connected one can take over.
         let show_life =
             now >= self.last.decision + timing::SIGN_OF_LIFE_INTERVAL && self.hears_a_router();
-        let mut decision = (show_life || !changes.is_empty()).then_some(Decision {
+        let decision = (show_life || !changes.is_empty()).then_some(Decision {
             term,
             follows,
             time_micros,
             changes,
         })?;
-        self.lag.spell_out_suspensions(&self.state, &mut decision);
         Some(Entry::Decision(decision))
     }
 

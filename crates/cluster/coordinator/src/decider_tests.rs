@@ -80,6 +80,8 @@ fn save(state: &mut ControlState, view: ViewId) {
     };
     let cut = state.cuts.back().expect("there is a version");
     let checkpoint = Checkpoint {
+        input_bytes: Default::default(),
+        outlasting: Default::default(),
         version: cut.version,
         time_micros: cut.time_micros,
         positions: cut.positions.clone(),
@@ -162,10 +164,9 @@ fn a_dependent_that_is_outrun_twice_is_suspended_unless_large_statements_hold_it
 }
 
 #[test]
-fn a_dependent_that_is_suspended_for_being_outrun_keeps_its_input() {
+fn a_dependent_that_is_suspended_for_being_outrun_is_told_so() {
     let (_, reason) = outrun("SELECT sum(n) FROM source JOIN s USING (k)", false, 3);
-    let end = "the views that it reads; its input is kept for 60 s";
-    assert!(reason.ends_with(end), "{reason}");
+    assert!(reason.ends_with("the views that it reads"), "{reason}");
 }
 
 /// A cluster of one worker in which `v`, which has this many copies, is live. Also that cluster's leader.

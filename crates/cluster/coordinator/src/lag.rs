@@ -5,18 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Cut, Decision, Deployment, LagChange, Role, Version, ViewId, ViewState,
+    Change, ControlState, Cut, Deployment, Lag, LagChange, Node, Role, Version, ViewId, ViewState,
     first_to_suspend, timing,
 };
 use skewproof_net::{Setback, ViewStatus};
 
-use crate::Policy;
-use crate::excuses::Excuses;
+use crate::large_writes::LargeWriteGrace;
 use crate::liveness::Liveness;
-use crate::old_versions;
 use crate::overflows::Remedy;
-use crate::shortage::{Shortage, keeping_input};
+use crate::placement::CellCounts;
+use crate::retries::Retries;
 use crate::stuck_sharing::{self, StuckSharing};
+use crate::suspects::Suspects;
+use crate::{Policy, held_input, old_versions};
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
@@ -42,7 +43,7 @@ struct Reported<'a> {
     awaited: Option<Version>,
     deferred: Option<Version>,
     /// Whether the cause of its backlog may be a large statement, and not the view itself.
-    is_excused: bool,
+    has_large_write: bool,
     /// Whether a partition has lately changed routers, which would explain rows that are lost.
     has_new_router: bool,
     /// Whether a view that it reads has lately held it up.
@@ -129,7 +130,11 @@ fn lower(least: &mut Option<Version>, version: Version) {
 }
 
 /// Each view's progress and costs.
-pub fn status(state: &ControlState, liveness: &Liveness) -> BTreeMap<ViewId, ViewStatus> {
+pub fn status(
+    state: &ControlState,
+    liveness: &Liveness,
+    policy: &Policy,
+) -> BTreeMap<ViewId, ViewStatus> {
     let describe = |((id, sum), deployment): ((ViewId, Reported), &Deployment)| {
         let detached_at = state.lagging.get(&id).and_then(|lag| lag.detached_at);
         let detached_for = (detached_at.filter(|_| deployment.serving().is_none()))
@@ -139,6 +144,8 @@ pub fn status(state: &ControlState, liveness: &Liveness) -> BTreeMap<ViewId, Vie
             lag_seconds: sum.waited.0.as_secs_f64().max(detached_for),
             state_bytes: sum.state_bytes,
             cpu_seconds: sum.cpu_seconds,
+            held_input_bytes: held_input::bytes(state, deployment),
+            held_input_limit_bytes: policy.hold_input_bytes,
         };
         (id, status)
     };
@@ -160,14 +167,14 @@ pub struct LagMonitor {
     /// Since when each of these views has been far enough behind to be suspended.
     overdue: BTreeMap<ViewId, Duration>,
     /// For how long each of these views has been behind while it had the chance to catch up. A
-    /// suspension can cost a view for good, so time that is lost to a fault does not count.
+    /// suspension ends its subscriptions, so time that is lost to a fault does not count.
     chances: BTreeMap<ViewId, Duration>,
     delivery: Delivery,
-    excuses: Excuses,
-    /// The views that were excused at the last review.
-    excused: BTreeSet<ViewId>,
+    large_writes: LargeWriteGrace,
+    /// The views that had that grace at the last review.
+    in_grace: BTreeSet<ViewId>,
     stuck_sharing: StuckSharing,
-    shortage: Shortage,
+    retries: Retries,
     /// When each of these views was last slow enough to hold up its readers.
     slow_at: BTreeMap<ViewId, Duration>,
 }
@@ -180,12 +187,22 @@ struct Delivery {
     /// When that last rose, or was the newest.
     flowed_at: Duration,
     reviewed_at: Duration,
+    /// The router of each partition, and since when it has been so.
+    assignment: (Vec<Option<Node>>, Option<Duration>),
 }
 
 impl Delivery {
+    /// Whether the rows that a view lacks may have been lost with a router.
+    fn has_new_router(&self, now: Duration) -> bool {
+        (self.assignment.1).is_some_and(|since| now < since + timing::LOST_ROUTER_BLAMED_FOR)
+    }
+
     /// How much of the time since the last review the workers are known to have been fed.
     fn review(&mut self, state: &ControlState, liveness: &Liveness) -> Duration {
         let now = liveness.now;
+        if self.assignment.0 != state.layout.assignment {
+            self.assignment = (state.layout.assignment.clone(), Some(now));
+        }
         let workers = state.layout.workers.iter();
         let received = workers.map(|(id, member)| liveness.received(*id, member));
         let received = received.min().unwrap_or(0);
@@ -216,23 +233,26 @@ impl LagMonitor {
             return Vec::new();
         }
         self.next_review = liveness.now + timing::LAG_REVIEW_INTERVAL;
-        let (mut changes, mut scarce) = (self.shortage.review(state, liveness), Vec::new());
+        let workers =
+            CellCounts::new(&state.layout, &Suspects::new(&state.layout, liveness)).workers();
+        let retry = self.retries.next(state, workers, liveness.now);
+        let (mut changes, mut scarce) = (Vec::from_iter(retry), Vec::new());
         let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
         let overdue = std::mem::take(&mut self.overdue);
         let chances = std::mem::take(&mut self.chances);
         let fed = self.delivery.review(state, liveness);
         let newest = liveness.all().map(|(_, it)| it.report.large_statement);
-        (self.excuses).review(newest.max().unwrap_or(0), liveness.now);
+        (self.large_writes).review(newest.max().unwrap_or(0), liveness.now);
         self.stuck_sharing.review(state, liveness);
-        self.excused.clear();
+        self.in_grace.clear();
         (self.slow_at).retain(|_, at| liveness.now < *at + timing::LAGGING_AFTER);
         let views = state.layout.views.values().zip(gather(state, liveness));
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
-            reported.is_excused = self.excuses.covers(id, reported.version, liveness.now);
-            reported.has_new_router = self.shortage.has_new_router(liveness.now);
+            reported.has_large_write = self.large_writes.covers(id, reported.version, liveness.now);
+            reported.has_new_router = self.delivery.has_new_router(liveness.now);
             reported.has_had_to_wait = self.has_had_to_wait(state, view, &reported, liveness.now);
-            self.excused.extend(reported.is_excused.then_some(id));
-            if !reported.is_excused
+            self.in_grace.extend(reported.has_large_write.then_some(id));
+            if !reported.has_large_write
                 && self.stuck_sharing.should_give_up(state, view)
                 && state.layout.may_suspend(view)
             {
@@ -245,20 +265,11 @@ impl LagMonitor {
                 continue;
             }
             let (mut has_lost_rows, mut is_overdue) = (false, false);
-            let mut chance = Duration::ZERO;
-            if reported.waited.0 > timing::CAUGHT_UP_WITHIN {
-                chance = chances.get(&id).copied().unwrap_or_default();
-                if state.late_source(view).is_none() {
-                    chance += match reported.is_excused {
-                        true => fed / LARGE_STATEMENT_PATIENCE,
-                        false => fed,
-                    };
-                }
-                // Time that the view has made up for must not be held against it in a later fault.
-                chance = chance.min(reported.waited.0);
-                self.chances.insert(id, chance);
-            }
-            let patience = patience(state, policy, view, &reported);
+            let before = chances.get(&id).copied().unwrap_or_default();
+            let chance = chance(state, view, &reported, before, fed);
+            self.chances
+                .extend((!chance.is_zero()).then_some((id, chance)));
+            let patience = patience(state, policy, view, &reported) * self.retries.patience(id);
             if reported.waited.0 > patience {
                 let since = *overdue.get(&id).unwrap_or(&liveness.now);
                 self.overdue.insert(id, since);
@@ -276,10 +287,12 @@ impl LagMonitor {
             if let Some((Setback::Memory(_), worker)) = reported.setback {
                 reported.remedy = remedy(id, worker);
             }
-            changes.extend(
-                judge(state, policy, view, &reported, (has_lost_rows, is_overdue))
-                    .map(|it| Change::Lag(id, self.shortage.soften(state, view, it))),
-            );
+            let overdue_after = is_overdue.then_some(patience);
+            let verdict = judge(state, view, &reported, has_lost_rows, overdue_after);
+            let is_well = verdict.is_none() && is_up_to_date(state, view, &reported);
+            let is_back = self.retries.is_back(view, is_well, liveness.now);
+            let verdict = verdict.or(is_back.then_some(LagChange::Resume));
+            changes.extend(verdict.map(|it| Change::Lag(id, it)));
             // A first build that starts again is not behind, and must not have its streams' input refused.
             let is_first_build = view.serving().is_none() && !state.lagging.contains_key(&id);
             if reported.remedy == Remedy::Rebuild && is_first_build {
@@ -292,6 +305,7 @@ impl LagMonitor {
         }
         changes.extend(over_quota(state, &sizes));
         changes.extend(self.release(state, &scarce, liveness.now));
+        changes.extend(held_input::changes(state, policy.hold_input_bytes));
         changes
     }
 
@@ -302,13 +316,12 @@ impl LagMonitor {
         scarce: &[(ViewId, u64)],
         now: Duration,
     ) -> Option<Change> {
-        let view = first_to_suspend(scarce, WORTH_SUSPENDING_BYTES)
+        let gives_way = |id| state.layout.views[&id].gives_way();
+        let view = first_to_suspend(scarce, WORTH_SUSPENDING_BYTES, gives_way)
             .filter(|_| now >= self.next_release)?;
         self.next_release = now + timing::MEMORY_RELEASE_TIME;
         let why = "it is large, and its workers' machines have almost no memory left";
-        let change = LagChange::Suspend(why.into());
-        let change = (self.shortage).soften(state, &state.layout.views[&view], change);
-        Some(Change::Lag(view, change))
+        Some(Change::Lag(view, LagChange::Suspend(why.into())))
     }
 
     /// Whether a source of `view` has lately been slow, which need not have been logged yet. A suspended
@@ -330,29 +343,45 @@ impl LagMonitor {
         times.any(|at| now < *at + timing::LAGGING_AFTER)
     }
 
-    /// Adds to `decision` the suspensions that it implies, so that they keep input like any other.
-    pub fn spell_out_suspensions(&self, state: &ControlState, decision: &mut Decision) {
-        for (id, change) in state.implied_suspensions(decision) {
-            let change = (self.shortage).soften(state, &state.layout.views[&id], change);
-            decision.changes.push(Change::Lag(id, change));
-        }
-    }
-
-    /// What must be logged with `cut`, so that it suspends no view that a large statement holds up.
-    ///
-    /// A cut that outruns a dependent counts as detaching it, and suspends one that has been detached
-    /// already. Logging that the view is only behind takes the earlier detachment off its record.
-    pub fn pardons(&self, state: &ControlState, cut: &Cut) -> Vec<Change> {
-        let detached = (state.lagging.iter()).filter(|(_, lag)| lag.detached_at.is_some());
-        let is_outrun = |id| {
-            let dependent = (state.layout.views.get(id)).filter(|it| it.view.reads_views());
-            dependent.is_some_and(|it| cut.outruns(it))
-        };
-        detached
-            .filter(|(id, _)| self.excused.contains(id) && is_outrun(*id))
-            .map(|(id, lag)| Change::Lag(*id, LagChange::Behind(lag.reason.clone())))
+    /// The suspensions of the views that `cut` leaves too far behind their sources, although they have been
+    /// detached already. Otherwise a view that can never keep up would be resynced without a pause.
+    pub fn outrun_again(&self, state: &ControlState, cut: &Cut) -> Vec<Change> {
+        let detached = (state.lagging.iter())
+            .filter(|(id, lag)| lag.detached_at.is_some() && !self.in_grace.contains(id))
+            .filter_map(|(id, _)| state.layout.views.get(id));
+        let outrun = detached.filter(|it| it.view.reads_views() && cut.outruns(it));
+        outrun
+            .filter(|it| state.late_source(it).is_none() && state.layout.may_suspend(it))
+            .map(|it| Change::Lag(it.view.id, LagChange::Suspend(Lag::OUTRUN.into())))
             .collect()
     }
+}
+
+/// For how long `view` has been behind while it had the chance to catch up. That was `before` at the last
+/// review, since when the workers have been `fed` for this long.
+fn chance(
+    state: &ControlState,
+    view: &Deployment,
+    reported: &Reported,
+    before: Duration,
+    fed: Duration,
+) -> Duration {
+    let more = match reported.waited.0 {
+        waited if waited <= timing::CAUGHT_UP_WITHIN => return Duration::ZERO,
+        _ if state.late_source(view).is_some() => Duration::ZERO,
+        _ if reported.has_large_write => fed / LARGE_STATEMENT_PATIENCE,
+        _ => fed,
+    };
+    // Time that the view has made up for must not be held against it in a later fault.
+    (before + more).min(reported.waited.0)
+}
+
+/// Whether `view` has cells that answer, and no backlog.
+fn is_up_to_date(state: &ControlState, view: &Deployment, reported: &Reported) -> bool {
+    view.serving().is_some()
+        && reported.version.is_some()
+        && reported.waited.0 < timing::LAGGING_AFTER
+        && !state.lagging.contains_key(&view.view.id)
 }
 
 /// Whether `view` may be suspended for its own limit, or for its owner's.
@@ -396,15 +425,15 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
         let is_only_theirs = |shared: &ViewId| {
             !views().any(|it| is_others(it.id) && provider(it.id) == Some(*shared))
         };
+        let gives_way = |id| state.layout.views[&id].gives_way();
         let view = match sum(&own) > limit.min(sum(&shared)) {
-            true => first_to_suspend(&own, 1)?,
+            true => first_to_suspend(&own, 1, gives_way)?,
             // Built apart, others' views might each hold as much, and cost their owners their quotas.
-            false => first_to_suspend(&shared, 1).filter(is_only_theirs)?,
+            false => first_to_suspend(&shared, 1, gives_way).filter(is_only_theirs)?,
         };
         let why =
             format!("the views of user \"{user}\" held {total} bytes, and its limit is {limit}");
-        let change = keeping_input(state, &state.layout.views[&view], LagChange::Suspend(why));
-        Some(Change::Lag(view, change))
+        Some(Change::Lag(view, LagChange::Suspend(why)))
     });
     changes.collect()
 }
@@ -434,21 +463,23 @@ fn patience(
     patience.min(policy.suspend_after)
 }
 
-/// The next decision about one view, if one is due.
+/// The next decision about one view, if one is due. `overdue_after` is how long its input may wait, if it
+/// has waited longer.
 fn judge(
     state: &ControlState,
-    policy: &Policy,
     view: &Deployment,
     reported: &Reported,
-    (has_lost_rows, is_overdue): (bool, bool),
+    has_lost_rows: bool,
+    overdue_after: Option<Duration>,
 ) -> Option<LagChange> {
     let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
     let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
-    let is_to_blame = was_detached && !reported.is_excused && !reported.has_had_to_wait;
+    let is_to_blame = was_detached && !reported.has_large_write && !reported.has_had_to_wait;
     let may_suspend = || state.layout.may_suspend(view);
     let memory_limit = (view.options.memory_limit).filter(|_| is_limited(state, view));
     if let Some(limit) = memory_limit.filter(|limit| reported.limited_bytes > *limit) {
-        return Some(LagChange::over_limit(reported.limited_bytes, limit));
+        let held = reported.limited_bytes;
+        return Some(LagChange::OverLimit { held, limit });
     }
     let lost = "its routers could not keep up with it, or one was lost with input for it";
     let setback = match reported.setback {
@@ -485,8 +516,11 @@ fn judge(
         let place = reported.awaited.map_or(worker, |_| "a router");
         format!("it cannot keep up: its input has waited more than {seconds} s on {place}")
     };
-    if is_overdue && may_suspend() && state.late_source(view).is_none() {
-        let why = behind(patience(state, policy, view, reported));
+    if let Some(patience) = overdue_after
+        && may_suspend()
+        && state.late_source(view).is_none()
+    {
+        let why = behind(patience);
         // A source's old versions cost more the older they are, so starting from its newest may help.
         Some(match view.view.reads_views() && !was_detached {
             true => LagChange::Detach(why),

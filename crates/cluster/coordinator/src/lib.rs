@@ -21,13 +21,14 @@ mod controller;
 mod cover;
 mod cuts;
 mod decider;
-mod excuses;
 mod gauges;
+mod held_input;
 mod histories;
 mod inventory;
 mod janitor;
 mod lag;
 mod laggards;
+mod large_writes;
 mod links;
 mod liveness;
 mod marker;
@@ -39,8 +40,8 @@ mod placement;
 mod predecessors;
 mod reservations;
 mod reshape_delay;
+mod retries;
 mod room;
-mod shortage;
 mod snapshots;
 mod space;
 mod starvation;
@@ -103,6 +104,8 @@ pub struct Policy {
     pub lift_halt: Option<u32>,
     /// A view is suspended once a version has waited this long for it.
     pub suspend_after: Duration,
+    /// The most input that is kept for a view that is suspended or behind.
+    pub hold_input_bytes: u64,
 }
 
 impl Default for Policy {
@@ -119,6 +122,7 @@ impl Default for Policy {
             witness_timeout: Duration::from_secs(30),
             lift_halt: None,
             suspend_after: Duration::from_secs(60),
+            hold_input_bytes: 200 << 30,
         }
     }
 }
@@ -265,7 +269,12 @@ impl Coordinator {
             Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
             Incoming::Notice(address, Notice::Hangup) => decider.liveness.note_hangup(&address),
             Incoming::Call(caller, Call::Status) => {
-                let status = overview::status(&decider.state, &decider.liveness, &decider.views);
+                let status = overview::status(
+                    &decider.state,
+                    &decider.liveness,
+                    &decider.views,
+                    &decider.policy,
+                );
                 self.endpoint.reply(&caller, Reply::Status(status));
             }
             Incoming::Notice(..) | Incoming::Call(..) => {}

@@ -6,10 +6,11 @@ use skewproof_control::{Blob, ControlState, Node, Role, Subject, is_kept};
 use skewproof_log::Damage;
 use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, WorkerStatus};
 
+use crate::Policy;
 use crate::liveness::Liveness;
 use crate::views::Views;
 
-pub fn status(state: &ControlState, liveness: &Liveness, views: &Views) -> Status {
+pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: &Policy) -> Status {
     let mut status = Status {
         migrations: state
             .migrations
@@ -23,7 +24,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views) -> Statu
             .filter(|it| state.is_current(it.view.id))
             .filter_map(|view| views.status(view))
             .collect(),
-        views: crate::lag::status(state, liveness),
+        views: crate::lag::status(state, liveness, policy),
         checkpoints: checkpoints(state),
         damage: damage(liveness),
         ..Status::default()

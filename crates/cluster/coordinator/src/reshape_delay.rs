@@ -45,10 +45,12 @@ impl ReshapeDelay {
         let is_bearable = missing * CELLS_FOR_EACH_SHARED <= grid.cells.len()
             && (self.overloaded_since).is_none_or(|since| now < since + timing::OVERLOADED_FOR);
         let is_draining = state.layout.workers.len() > present;
-        let awaits_workers = |it: &Deployment| it.lifecycle.awaits_more_workers_than().is_some();
+        let may_need_room = |it: &Deployment| {
+            it.suspension().is_some() && !it.has_let_go && it.options.memory_limit.is_none()
+        };
         // If half the cells or more have been lost, no survivor is likely to have room to spare.
         let is_pressed = missing < present
-            && (!state.backpressure.is_empty() || state.layout.views.values().any(awaits_workers));
+            && (!state.backpressure.is_empty() || state.layout.views.values().any(may_need_room));
         match !is_draining
             && !is_pressed
             && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS)

@@ -1,5 +1,5 @@
 //! The records of one input partition that have been trimmed from the log, and are kept in the
-//! checkpoint store because their streams' retentions have not passed.
+//! checkpoint store because their streams' retentions have not passed, or a suspended view holds them.
 //!
 //! An [`Archive`] is an index of *segments*. A segment is a blob that holds some records of one
 //! stream, without duplicates, packed as input entries. Segments expire oldest first, so what is
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skewproof_control::Blob;
+use skewproof_control::{Blob, Version};
 use skewproof_input::{Fresh, Malformed, Producer, Records, Seen, pack};
 use skewproof_query::{Catalog, Row};
 
@@ -74,7 +74,8 @@ impl Archive {
     }
 
     /// Drops the segments whose streams have been dropped, or no longer keep them at `now_micros`.
-    pub fn expire(&mut self, catalog: &Catalog, now_micros: i64) {
+    /// A stream in `held` keeps all that may have been logged after the version that it has there.
+    pub fn expire(&mut self, catalog: &Catalog, held: &BTreeMap<u64, Version>, now_micros: i64) {
         let streams = catalog.streams().map(|it| (it.id, it.retention_micros));
         let retentions = BTreeMap::from_iter(streams);
         self.damaged.retain(|id| retentions.contains_key(id));
@@ -83,13 +84,26 @@ impl Archive {
                 return false;
             };
             let age = |segment: &Segment| now_micros.saturating_sub(segment.times_micros.1);
-            segments.retain(|segment| retention.is_none_or(|it| age(segment) < it));
+            let is_held =
+                |segment: &Segment| held.get(id).is_some_and(|it| segment.blob.version > *it);
+            let is_kept = |segment: &Segment| {
+                retention.is_none_or(|it| age(segment) < it) || is_held(segment)
+            };
+            let expired = segments.iter().take_while(|it| !is_kept(it)).count();
+            segments.drain(..expired);
             !segments.is_empty()
         });
     }
 
+    /// Notes that some of a stream's records could not be archived. Its earlier ones go too, so that
+    /// there is no gap.
+    pub fn lose(&mut self, stream: u64) {
+        self.segments.remove(&stream);
+        self.damaged.insert(stream);
+    }
+
     /// Turns the marks of all that is before the origin into those of the records that are gone.
-    pub fn exclude_from(&self, marks: &mut HighWaterMarks) {
+    pub(crate) fn exclude_from(&self, marks: &mut HighWaterMarks) {
         for (stream, segments) in &self.segments {
             let first = segments.first();
             marks.set(*stream, first.and_then(|it| it.marks_before.clone()));

@@ -6,14 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::max;
 use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
 use serde::{Deserialize, Serialize};
-use skewproof_input::{Fresh, Malformed};
-use skewproof_query::{Catalog, Row, Value, View};
+use skewproof_query::{Row, Value, View};
 
 /// For each stream with records in the prefix, the greatest value of each column that could be a
 /// time. Streams without a retention are left out, since their records are never given up.
@@ -21,33 +20,29 @@ use skewproof_query::{Catalog, Row, Value, View};
 pub struct HighWaterMarks(BTreeMap<u64, Row>);
 
 impl HighWaterMarks {
-    /// Updates the marks with new records. `catalog` may be too old to contain their stream.
-    pub fn note(&mut self, fresh: &Fresh, catalog: &Catalog) -> Result<(), Malformed> {
-        let known = |id: u64| catalog.streams().find(|stream| stream.id == id);
-        let is_table = |id: u64| known(id).is_some_and(|stream| stream.table.is_some());
-        // A table's view has no range, so it only matters that there were records.
-        for (id, _) in fresh.streams().filter(|(id, n)| *n > 0 && is_table(*id)) {
-            self.0.entry(id).or_default();
-        }
-        let may_be_trimmed = |id: u64| {
-            known(id).is_none_or(|it| it.retention_micros.is_some() && it.table.is_none())
-        };
-        if !fresh.streams().any(|(id, _)| may_be_trimmed(id)) {
-            return Ok(());
-        }
-        let note = |id, batch: RecordBatch| {
-            if !may_be_trimmed(id) {
-                return;
+    /// Updates the marks with some columns of new records.
+    pub(crate) fn note(&mut self, stream: u64, columns: &[ArrayRef]) {
+        let values = columns.iter().map(|it| greatest(it).unwrap_or_default());
+        self.raise(stream, values);
+    }
+
+    fn raise(&mut self, stream: u64, values: impl ExactSizeIterator<Item = Value>) {
+        let known = self.0.entry(stream).or_default();
+        known.resize(values.len(), Value::Null);
+        for (known, value) in known.iter_mut().zip(values) {
+            if !value.is_null() && (known.is_null() || value > *known) {
+                *known = value;
             }
-            let known = self.0.entry(id).or_default();
-            known.resize(batch.num_columns(), Value::Null);
-            for (known, column) in known.iter_mut().zip(batch.columns()) {
-                if let Some(value) = greatest(column).filter(|v| known.is_null() || *v > *known) {
-                    *known = value;
-                }
+        }
+    }
+
+    /// Raises the marks of the streams that have any to those in `other`.
+    pub(crate) fn raise_to(&mut self, other: &Self) {
+        for (stream, marks) in &other.0 {
+            if self.0.contains_key(stream) {
+                self.raise(*stream, marks.iter().cloned());
             }
-        };
-        fresh.decode(|id, _| may_be_trimmed(id), note)
+        }
     }
 
     /// One stream's marks, unless it has no records in the prefix.
@@ -75,6 +70,19 @@ impl HighWaterMarks {
             greatest.is_some_and(|greatest| !view.has_outlived(*input, greatest, time_micros))
         })?;
         Some(&input.stream.name)
+    }
+
+    /// Whether records in the prefix may still be in `view`'s range a whole retention after `time_micros`.
+    pub fn outlast_retention_in(&self, view: &View, time_micros: i64) -> bool {
+        view.inputs().any(|input| {
+            let known = self
+                .0
+                .get(&input.stream.id)
+                .zip(input.stream.retention_micros);
+            known.is_some_and(|(greatest, retention)| {
+                !view.has_outlived(input, greatest, time_micros.saturating_add(retention))
+            })
+        })
     }
 }
 

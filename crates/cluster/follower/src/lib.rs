@@ -9,6 +9,7 @@
 //! the node's heartbeat and disk. Start with `handle.rs`, and then read `follower.rs`.
 
 mod archive;
+mod dated_ahead;
 mod follower;
 mod handle;
 mod high_water;

@@ -1,12 +1,16 @@
 //! The state that a reader needs in order to resume an input partition after a given prefix.
 //! Checkpoints save it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Deserializer, Serialize};
 use skewproof_control::Position;
 use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
+use skewproof_query::Catalog;
 
-use crate::ChecksummedEntry;
+use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
+use crate::{Archive, ChecksummedEntry};
 
 /// How far an input partition has been read, and which records that prefix holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -19,20 +23,28 @@ pub struct PartitionState {
     pub seen: Seen,
     /// The greatest times in the prefix.
     pub high_water: HighWaterMarks,
-    /// The pieces of the large entries that the prefix does not complete. This must stay the last field.
+    /// The pieces of the large entries that the prefix does not complete.
     #[serde(deserialize_with = "none_if_absent")]
     pub unfinished: Unfinished,
+    /// How many bytes of the prefix each stream takes.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub input_bytes: BTreeMap<u64, u64>,
+    /// The records in the prefix that are dated in the future. `high_water` does not show their times.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub dated_ahead: DatedAhead,
 }
 
-/// Checkpoints from before entries had pieces end without the field. Damage cannot be taken for
+/// Checkpoints of earlier releases end without the last fields. Damage cannot be taken for
 /// that, because a blob's checksum is verified before it is decoded.
-fn none_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Unfinished, D::Error> {
-    Ok(Unfinished::deserialize(rest).unwrap_or_default())
+fn none_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl PartitionState {
     /// Moves past the partition's next entry, and returns the new records that enter there. The caller
-    /// must update `high_water` itself.
+    /// must [note](Self::note) them if the state is to be saved.
     pub fn admit(&mut self, entry: ChecksummedEntry) -> Result<Fresh, Malformed> {
         self.position = self
             .position
@@ -42,6 +54,52 @@ impl PartitionState {
             Some(whole) => self.seen.admit(whole),
             None => self.seen.admit(pack(&[])?),
         }
+    }
+
+    /// Sums up the records that have just been admitted. `catalog` may be too old to contain their stream.
+    pub fn note(&mut self, fresh: &Fresh, catalog: &Catalog) -> Result<(), Malformed> {
+        for (stream, bytes) in fresh.stream_bytes() {
+            *self.input_bytes.entry(stream).or_default() += bytes as u64;
+        }
+        self.dated_ahead.expire(catalog, fresh.logged_micros())?;
+        let known = |id: u64| catalog.streams().find(|stream| stream.id == id);
+        let is_table = |id: u64| known(id).is_some_and(|stream| stream.table.is_some());
+        // A table's view has no range, so it only matters that there were records.
+        for (id, _) in fresh.streams().filter(|(id, n)| *n > 0 && is_table(*id)) {
+            self.high_water.note(id, &[]);
+        }
+        let may_be_trimmed = |id: u64| {
+            known(id).is_none_or(|it| it.retention_micros.is_some() && it.table.is_none())
+        };
+        if !fresh.streams().any(|(id, _)| may_be_trimmed(id)) {
+            return Ok(());
+        }
+        let note = |id, position, batch| {
+            if may_be_trimmed(id) {
+                let columns =
+                    self.dated_ahead
+                        .take((id, position), &batch, fresh.logged_micros())?;
+                self.high_water.note(id, &columns);
+            }
+            Ok(())
+        };
+        fresh.decode_with_positions(|id, _| may_be_trimmed(id), note)
+    }
+
+    /// The marks of the records that are gone, if the log starts here and this is its archive.
+    pub fn marks_of_gone(&self, archive: &Archive) -> HighWaterMarks {
+        let mut marks = self.high_water.clone();
+        archive.exclude_from(&mut marks);
+        marks.raise_to(&self.dated_ahead.expired);
+        marks
+    }
+
+    /// Frees what it holds for a stream that has been dropped.
+    pub fn forget(&mut self, stream: u64) {
+        self.seen.forget(stream);
+        self.high_water.forget(stream);
+        self.input_bytes.remove(&stream);
+        self.dated_ahead.forget(stream);
     }
 }
 

@@ -22,16 +22,20 @@ pub struct ViewHealth {
     pub owner: Option<Arc<str>>,
     /// The name of the shared view that it is read from, whose progress and costs `status` then gives.
     pub shared: Option<String>,
+    /// The time since which it has every record, if it started without older ones.
+    pub history_from_micros: Option<i64>,
 }
 
 impl ViewHealth {
     fn of(state: &ControlState, status: Option<&Status>, view: ViewId) -> Option<Self> {
         let provider = state.provider(view)?;
         let owner = state.owners.of(view).map(|owner| owner.name.clone());
+        let history_from_micros = state.history_from_micros(provider);
         let (state, reason) = state.view_state(provider);
         Some(Self {
             state,
             owner,
+            history_from_micros,
             shared: (provider.view.id != view).then(|| provider.view.name.clone()),
             reason: reason.map(String::from),
             status: status.and_then(|status| status.views.get(&provider.view.id).copied()),

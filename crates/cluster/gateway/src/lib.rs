@@ -48,7 +48,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 pub use skewproof_control::Owner;
 use skewproof_control::{
-    Command, ControlState, Lifecycle, OUTDATED, Premise, Version, timing, try_definition,
+    Command, ControlState, OUTDATED, Premise, Version, timing, try_definition,
 };
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
@@ -134,14 +134,14 @@ fn halted(state: &ControlState) -> Result<(), SqlError> {
     state.halted.as_ref().map(error).map_or(Ok(()), Err)
 }
 
-/// Fails if `view` will have no other version, unless somebody resumes it.
+/// Fails if `view` cannot be read, and waiting a little would not help.
 fn readable(state: &ControlState, view: &View) -> Result<(), SqlError> {
     halted(state)?;
     let dropped = || SqlError::new("42P01", format!("view \"{}\" has been dropped", view.name));
     let deployment = state.provider(view.id).ok_or_else(dropped)?;
-    let message = match &deployment.lifecycle {
-        Lifecycle::Failed(why) => format!("view \"{}\" cannot be built: {why}", view.name),
-        Lifecycle::Suspended(why) => format!("view \"{}\" is suspended: {why}", view.name),
+    let message = match (deployment.lifecycle.failure(), deployment.suspension()) {
+        (Some(why), _) => format!("view \"{}\" cannot be built: {why}", view.name),
+        (_, Some(why)) => format!("view \"{}\" is suspended: {why}", view.name),
         _ => match state.layout.suspended_source(deployment) {
             Some((source, why)) => {
                 format!(
@@ -455,9 +455,9 @@ impl Client {
     /// the outcome is unknown.
     async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
         let settled = |state: &ControlState| {
-            let has_stopped = state.provider(view.id).is_none_or(|d| {
-                !d.lifecycle.is_active() || state.layout.suspended_source(d).is_some()
-            });
+            let has_stopped = state
+                .provider(view.id)
+                .is_none_or(|d| d.is_stopped() || state.layout.suspended_source(d).is_some());
             has_stopped || state.is_built(view.id)
         };
         let state = self.until_logged(settled).await?;

@@ -116,6 +116,10 @@ pub struct ViewStatus {
     pub state_bytes: u64,
     /// The time that the running workers and routers have spent on it.
     pub cpu_seconds: f64,
+    /// The input that is kept for it, while it is suspended or behind.
+    pub held_input_bytes: u64,
+    /// The most that may be.
+    pub held_input_limit_bytes: u64,
 }
 
 /// One worker's part in one view. Counters run from the worker's start.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_control::{Archiving, Blob, ControlState, Position};
+use skewproof_control::{Archiving, Blob, CheckpointPart, ControlState, Position, Saved};
 use skewproof_follower::{Archive, ArchivedEntries, InputReader, PartitionState, Segment};
 use skewproof_log::Log;
 use skewproof_transfer::{Blobs, Pace};
@@ -39,8 +39,8 @@ struct OpenSegment {
 }
 
 impl Archiver {
-    /// Returns the index of the new archive, and its size, which is zero only if it is empty.
-    pub async fn run(&self) -> Result<(Blob, u64), String> {
+    /// Reports the index of the new archive, and its size, which is zero only if it is empty.
+    pub async fn run(&self) -> Result<Saved, String> {
         let (retention, index) = (&self.state.retention, self.partition as usize);
         let start = match &retention.origin {
             Some(origin) => self.blobs.read(origin.partitions[index]).await,
@@ -60,28 +60,84 @@ impl Archiver {
                 }
             }
         }
-        archive.expire(&self.state.catalog, self.state.time_micros());
+        archive.expire(
+            &self.state.catalog,
+            &self.task.held,
+            self.state.time_micros(),
+        );
+        let point = &self.task.point;
+        let mut end = (point.positions[index], point.partitions[index]);
         match start {
-            Ok(start) => self.copy(start, &mut archive).await?,
+            Ok(start) => {
+                end = self.end_of_step(start.clone()).await?.unwrap_or(end);
+                self.copy(start, end, &mut archive).await?;
+            }
             // Repeats cannot be told from new records without it, so no view could read these.
             Err(why) => {
                 tracing::error!("the start of input partition {index} is lost: {why}");
-                archive.damaged.extend(&self.task.streams);
+                self.task.streams.iter().for_each(|id| archive.lose(*id));
             }
         }
         let bytes = archive.blobs().map(|blob| blob.bytes()).sum::<u64>();
         let bytes = bytes.max(archive.damaged.len() as u64);
-        match old.filter(|(old, _)| *old == archive) {
-            Some((_, blob)) => Ok((blob, bytes)),
-            None => Ok((self.blobs.write(self.task.version, archive).await?, bytes)),
+        let written = match old.filter(|(old, _)| *old == archive) {
+            Some((_, blob)) => blob,
+            None => self.blobs.write(self.task.version, archive).await?,
+        };
+        let part = CheckpointPart::Archive(self.partition);
+        let mut saved = Saved::new(self.task.version, part, Ok((written, bytes)));
+        saved.end = Some(end);
+        if self.task.step_bytes.is_some() {
+            let seen = self.blobs.read::<PartitionState>(end.1).await?.seen;
+            saved.records = seen.streams().map(|id| (id, seen.records(id))).collect();
         }
+        Ok(saved)
     }
 
-    async fn copy(&self, mut state: PartitionState, archive: &mut Archive) -> Result<(), String> {
-        let (point, index) = (&self.task.point, self.partition as usize);
+    /// Where a limited step ends, with the partition's saved state there, if that is before the task's
+    /// point. It follows from the log, so a router that takes over finds the same place.
+    async fn end_of_step(
+        &self,
+        mut state: PartitionState,
+    ) -> Result<Option<(Position, Blob)>, String> {
+        let Some(mut left) = self
+            .task
+            .step_bytes
+            .filter(|_| !self.task.streams.is_empty())
+        else {
+            return Ok(None);
+        };
+        let end = self.task.point.positions[self.partition as usize];
+        let mut reader = InputReader::new(self.log.clone(), self.partition, &state);
+        while state.position.offset < end.offset {
+            if left == 0 {
+                let position = state.position;
+                return Ok(Some((
+                    position,
+                    self.blobs.write(self.task.version, state).await?,
+                )));
+            }
+            let entry = reader.next(|| end.offset).await.map_err(text)?;
+            let fresh = state.admit(entry).map_err(text)?;
+            state.note(&fresh, &self.state.catalog).map_err(text)?;
+            let kept = fresh
+                .stream_bytes()
+                .filter(|(id, _)| self.task.streams.contains(id));
+            left = left.saturating_sub(kept.map(|(_, bytes)| bytes as u64).sum());
+            self.pace.step().await;
+        }
+        Ok(None)
+    }
+
+    async fn copy(
+        &self,
+        mut state: PartitionState,
+        (end, saved_end): (Position, Blob),
+        archive: &mut Archive,
+    ) -> Result<(), String> {
         let mut open = BTreeMap::new();
         if !self.task.streams.is_empty() {
-            let end: PartitionState = self.blobs.read(point.partitions[index]).await?;
+            let end: PartitionState = self.blobs.read(saved_end).await?;
             let has_records = |id: &&u64| end.seen.records(**id) != state.seen.records(**id);
             for &stream in self.task.streams.iter().filter(has_records) {
                 open.insert(stream, self.reopen(stream, archive).await);
@@ -90,7 +146,7 @@ impl Archiver {
         if open.is_empty() {
             return Ok(());
         }
-        let (start, end) = (state.clone(), point.positions[index]);
+        let start = state.clone();
         let mut reader = InputReader::new(self.log.clone(), self.partition, &state);
         while state.position.offset < end.offset {
             let entry = reader.next(|| end.offset).await.map_err(text)?;

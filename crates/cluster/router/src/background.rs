@@ -154,15 +154,21 @@ impl Background {
     pub fn save_partition(&mut self, index: u32, reader: &PartitionReader) {
         let (version, state) = (reader.version(), reader.closed().clone());
         let (blobs, endpoint) = (self.blobs.clone(), self.endpoint.clone());
+        let control = self.control.state();
         self.jobs.start(Job::SavePartition(index), async move {
             let seen = &state.seen;
             let records = seen.streams().map(|id| (id, seen.records(id))).collect();
+            let input_bytes = Vec::from_iter(state.input_bytes.clone());
+            let outlasting = origin::outlasting_views(&state, &control);
             let outcome = blobs.write(version, state).await;
             let saved = Saved {
                 version,
                 part: CheckpointPart::Partition(index),
                 outcome: outcome.map(|blob| (blob, blob.bytes())),
                 records,
+                input_bytes,
+                outlasting,
+                end: None,
             };
             report_saved(&endpoint, saved);
             None
@@ -181,8 +187,8 @@ impl Background {
         }
     }
 
-    /// Archives this router's partitions if the control state asks for that. Each is tried until
-    /// it succeeds, or is no longer asked for.
+    /// Archives this router's partitions if the control state asks for that. Each is tried once.
+    /// If that fails, the leader asks again, for less.
     pub fn archive(&mut self, state: &Arc<ControlState>) {
         let task = (state.retention.archiving.as_ref()).filter(|task| task.written.is_none());
         let own = (0..).zip(&state.layout.assignment);
@@ -210,20 +216,10 @@ impl Background {
             };
             let endpoint = self.endpoint.clone();
             self.jobs.start(job, async move {
-                loop {
-                    let saved = Saved {
-                        version: archiver.task.version,
-                        part: CheckpointPart::Archive(partition),
-                        outcome: archiver.run().await,
-                        records: Vec::new(),
-                    };
-                    let is_done = saved.outcome.is_ok();
-                    report_saved(&endpoint, saved);
-                    if is_done {
-                        return None;
-                    }
-                    tokio::time::sleep(timing::CHECKPOINT_RETRY_PAUSE).await;
-                }
+                let part = CheckpointPart::Archive(partition);
+                let failed = |why| Saved::new(archiver.task.version, part, Err(why));
+                report_saved(&endpoint, archiver.run().await.unwrap_or_else(failed));
+                None
             });
         }
     }

@@ -14,14 +14,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use skewproof_control::{
-    Blob, Build, Deployment, Eras, Grid, GridId, Position, ReplayStart, Subject, Version,
+    Build, Deployment, Eras, Grid, GridId, Position, ReplayStart, Subject, Version,
 };
-use skewproof_follower::{Archive, ArchivedEntries, Control, InputReader, PartitionState};
+use skewproof_follower::{Archive, ArchivedEntries, Control, InputReader, PartitionState, Segment};
 use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes};
 use skewproof_input::{Fresh, Malformed};
 use skewproof_join::{Program, join_graph};
 use skewproof_log::{Log, LogError};
 use skewproof_net::Outcome;
+use skewproof_query::Input;
 use skewproof_transfer::{Blobs, Pace, Routable, StateSender, Workload, owned_by};
 use tokio::time::Instant;
 
@@ -120,7 +121,9 @@ impl History {
             | ReplayStart::Checkpoint { offset, .. } => {
                 recent.tail(self.program.view().id, partition, offset, to)
             }
-            ReplayStart::Origin(..) => (to, Vec::new()),
+            ReplayStart::Origin(..) | ReplayStart::Retained(..) | ReplayStart::Archived { .. } => {
+                (to, Vec::new())
+            }
         };
         self.deliver_both((partition, from, to), kept, control)
     }
@@ -205,14 +208,35 @@ impl History {
         to: Position,
         eras: &Eras,
     ) -> Result<(), Fault> {
+        let (oldest_era, _) = eras.at(partition, 0);
         let mut state = match from {
             ReplayStart::StreamsCreated(position) => PartitionState {
                 position,
                 ..PartitionState::default()
             },
             ReplayStart::Origin(blob, archive) => {
-                let (oldest, _) = eras.at(partition, 0);
-                self.replay_archive(blob, archive, oldest).await?
+                let view = self.program.view();
+                let opened =
+                    origin::open(&self.blobs, (blob, archive), view, self.time_micros).await;
+                self.replay_archive(opened.map_err(Fault::Trimmed)?, false, oldest_era)
+                    .await?
+            }
+            ReplayStart::Retained(blob, archive) => {
+                let read = origin::read(&self.blobs, (blob, archive)).await;
+                self.replay_archive(read.map_err(Fault::Trimmed)?, true, oldest_era)
+                    .await?
+            }
+            ReplayStart::Archived {
+                version,
+                partition_state,
+                origin,
+                archive,
+            } => {
+                let saved = self.blobs.read(partition_state).await;
+                let saved = saved.map_err(|why| Fault::Checkpoint(version, why))?;
+                let read = origin::read(&self.blobs, (origin, archive)).await;
+                self.replay_archive_since(&saved, read.map_err(Fault::Trimmed)?, oldest_era)
+                    .await?
             }
             ReplayStart::Checkpoint { offset, .. } if offset == to.offset => return Ok(()),
             ReplayStart::Checkpoint {
@@ -254,27 +278,74 @@ impl History {
     }
 
     /// Delivers the view's records from before the start of the trimmed log, and returns the
-    /// partition's state at that point. Fails if the view may need records that are gone.
+    /// partition's state at that point.
     async fn replay_archive(
         &mut self,
-        origin: Blob,
-        index: Option<Blob>,
+        (origin, archive): (PartitionState, Archive),
+        skips_trimmed: bool,
         era: i64,
     ) -> Result<PartitionState, Fault> {
-        let view = self.program.view().clone();
-        let opened = origin::open(&self.blobs, (origin, index), &view, self.time_micros).await;
-        let (origin, archive) = opened.map_err(Fault::Trimmed)?;
-        let lost = |why: String| Fault::Trimmed(origin::unreadable("archive", &why));
-        for stream in BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id)) {
-            for segment in archive.of(stream) {
-                let entries = self.blobs.read::<ArchivedEntries>(segment.blob).await;
-                for entry in entries.map_err(lost)? {
-                    let fresh = Archive::unpack(entry).map_err(unreadable)?;
-                    self.carry_entries(vec![fresh], era).await?;
-                }
+        for stream in self.streams() {
+            let archived = self
+                .carry_archived(archive.of(stream), u64::MAX, era)
+                .await?;
+            let trimmed = origin.seen.records(stream).saturating_sub(archived);
+            // A view that starts late must get the same records in every build, and these expire.
+            let view = self.program.view();
+            let outlasts = |it: Input<'_>| it.stream.id == stream && view.outlasts_retention(it);
+            if skips_trimmed && view.inputs().any(outlasts) {
+                continue;
+            }
+            let ahead = origin.dated_ahead.among_first(stream, trimmed);
+            let ahead = Result::from_iter(ahead.map(Archive::unpack));
+            self.carry_entries(ahead.map_err(unreadable)?, era).await?;
+        }
+        Ok(origin)
+    }
+
+    /// The same for only the records since `saved`. A stream's archive ends at the origin and has no gap,
+    /// so the two states' counts say how many of its last records those are.
+    async fn replay_archive_since(
+        &mut self,
+        saved: &PartitionState,
+        (origin, archive): (PartitionState, Archive),
+        era: i64,
+    ) -> Result<PartitionState, Fault> {
+        for stream in self.streams() {
+            let count = (origin.seen.records(stream)).saturating_sub(saved.seen.records(stream));
+            if self.carry_archived(archive.of(stream), count, era).await? < count {
+                let why = "it lacks records that were kept for this view";
+                return Err(Fault::Trimmed(origin::unreadable("archive", why)));
             }
         }
         Ok(origin)
+    }
+
+    fn streams(&self) -> BTreeSet<u64> {
+        let streams = self.program.view().logged_streams();
+        streams.map(|stream| stream.id).collect()
+    }
+
+    /// Carries the last records of these segments, up to `most`, and returns how many there were. Their
+    /// order makes no difference to a cell, so the newest go first.
+    async fn carry_archived(
+        &mut self,
+        segments: &[Segment],
+        most: u64,
+        era: i64,
+    ) -> Result<u64, Fault> {
+        let lost = |why: String| Fault::Trimmed(origin::unreadable("archive", &why));
+        let (mut segments, mut left) = (segments.iter(), most);
+        while let Some(segment) = segments.next_back().filter(|_| left > 0) {
+            let mut entries: ArchivedEntries = self.blobs.read(segment.blob).await.map_err(lost)?;
+            while let Some(entry) = entries.pop_if(|_| left > 0) {
+                let mut fresh = Archive::unpack(entry).map_err(unreadable)?;
+                fresh.keep_last(left.try_into().unwrap_or(usize::MAX));
+                left -= fresh.records() as u64;
+                self.carry_entries(vec![fresh], era).await?;
+            }
+        }
+        Ok(most - left)
     }
 
     /// Carries these entries in one step, except that the parts of a large statement take one each.

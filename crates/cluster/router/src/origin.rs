@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use skewproof_control::{Blob, ControlState, ViewId};
+use skewproof_control::{Blob, ControlState, ViewId, timing};
 use skewproof_follower::{Archive, PartitionState};
 use skewproof_query::View;
 use skewproof_transfer::Blobs;
@@ -14,25 +14,33 @@ pub fn unreadable(what: &str, why: &str) -> String {
     format!("the log has been trimmed, and its {what} is unreadable: {why}")
 }
 
-/// One partition's state at the origin, and its archive. Fails if `view` may need, at `time_micros`,
-/// records that are gone.
-pub async fn open(
+/// One partition's state at the origin, and its archive.
+pub async fn read(
     blobs: &Blobs,
     (origin, index): (Blob, Option<Blob>),
-    view: &View,
-    time_micros: i64,
 ) -> Result<(PartitionState, Archive), String> {
     let origin = blobs.read::<PartitionState>(origin).await;
-    let mut origin = origin.map_err(|why| unreadable("new start", &why))?;
+    let origin = origin.map_err(|why| unreadable("new start", &why))?;
     let archive = match index {
         Some(index) => (blobs.read(index).await).map_err(|why| unreadable("archive", &why))?,
         None => Archive::default(),
     };
-    archive.exclude_from(&mut origin.high_water);
-    if let Some(stream) = origin.high_water.needed_by(view, time_micros) {
+    Ok((origin, archive))
+}
+
+/// The same, but fails if `view` may need, at `time_micros`, records that are gone.
+pub async fn open(
+    blobs: &Blobs,
+    saved: (Blob, Option<Blob>),
+    view: &View,
+    time_micros: i64,
+) -> Result<(PartitionState, Archive), String> {
+    let (origin, archive) = read(blobs, saved).await?;
+    if let Some(stream) = origin.marks_of_gone(&archive).needed_by(view, time_micros) {
         return Err(format!(
             "it may need records of \"{stream}\" that have been trimmed from the log; \
-             only a recent range within the stream's retention can do without them"
+             only a recent range within the stream's retention can do without them, \
+             or else WITH (history = 'retained') starts a view from the records that are kept"
         ));
     }
     let streams = BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id));
@@ -40,6 +48,17 @@ pub async fn open(
         return Err(unreadable("archive", "an earlier index was beyond repair"));
     }
     Ok((origin, archive))
+}
+
+/// The views whose ranges lie within their retentions, and that will need records of `partition` after those
+/// have been trimmed all the same. That takes more records from the future than can be kept.
+pub fn outlasting_views(partition: &PartitionState, state: &ControlState) -> Vec<ViewId> {
+    let soon = (state.time_micros()).saturating_add(timing::REBUILD_MAY_WAIT.as_micros() as i64);
+    let marks = partition.marks_of_gone(&Archive::default());
+    let views = state.layout.named().map(|it| &it.view);
+    let outlasting = (views.filter(|view| !view.ranges.is_empty()))
+        .filter(|view| marks.outlast_retention_in(view, soon) && !view.could_hold_input());
+    outlasting.map(|view| view.id).collect()
 }
 
 /// Fails if a view that is defined now, and is like the one with this id, would be refused.

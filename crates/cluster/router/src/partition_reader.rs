@@ -162,7 +162,7 @@ impl PartitionReader {
     ) -> Result<(), Malformed> {
         let mut after = self.newest().clone();
         let fresh = after.admit(entry)?;
-        after.high_water.note(&fresh, &control.catalog)?;
+        after.note(&fresh, &control.catalog)?;
         // Every cut that the state still has will be closed, so only entries before the oldest of
         // those may be merged.
         let settled = control.frontier().min(control.applied());
@@ -193,8 +193,7 @@ impl PartitionReader {
             for stream in catalog.dropped_among(self.closed.seen.streams()) {
                 let uncut = self.uncut.iter_mut().map(|entry| &mut entry.after);
                 for state in uncut.chain([&mut self.closed]) {
-                    state.seen.forget(stream);
-                    state.high_water.forget(stream);
+                    state.forget(stream);
                 }
             }
         }

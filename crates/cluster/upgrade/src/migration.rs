@@ -12,7 +12,13 @@ use skewproof_control::ControlState;
 const MAX_DEPTH: usize = u16::MAX as usize;
 
 /// What has changed since format 25, in order. Each step edits the state with [`crate::tree`].
-const STEPS: &[fn(&mut Value) -> Result<()>] = &[];
+const STEPS: &[fn(&mut Value) -> Result<()>] = &[forget_lost_workers];
+
+/// What is kept for a suspended view no longer depends on whether workers are missing.
+fn forget_lost_workers(state: &mut Value) -> Result<()> {
+    crate::tree::take(state, "lost_workers");
+    Ok(())
+}
 
 /// The state that an export of format 25 stands for.
 pub fn from_format_25(mut export: &[u8]) -> Result<ControlState> {

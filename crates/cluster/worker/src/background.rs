@@ -219,12 +219,10 @@ impl Background {
                     (manifest, bytes)
                 });
                 let part = CheckpointPart::Cell(cell);
-                self.endpoint.report().saved.push(Saved {
-                    version,
-                    part,
-                    outcome,
-                    records: Vec::new(),
-                });
+                self.endpoint
+                    .report()
+                    .saved
+                    .push(Saved::new(version, part, outcome));
             }
         }
         self.endpoint.hurry_report();

@@ -69,6 +69,7 @@ struct HostedView {
     /// Whether none of its grids answers reads yet.
     has_first_cells: bool,
     may_suspend: bool,
+    gives_way: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
     work: ViewWork,
@@ -127,6 +128,7 @@ impl Cells {
                 setback.is_none()
             });
             view.may_suspend = layout.may_suspend(deployment);
+            view.gives_way = deployment.gives_way();
             view.is_urgent = layout.is_urgent(deployment);
             view.cells = own.keys().copied().collect();
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
@@ -488,6 +490,7 @@ impl Cells {
                 leaving_bytes: work.limited_bytes.saturating_sub(staying_bytes),
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
                 may_suspend: view.may_suspend,
+                gives_way: view.gives_way,
             }
         };
         let footprints = Vec::from_iter(self.views.values().zip(&work).map(footprint));

@@ -38,6 +38,8 @@ pub struct Footprint {
     /// The size of its waiting version with a large statement, which is no part of the backlog.
     pub statement_bytes: u64,
     pub may_suspend: bool,
+    /// Whether it is suspended before any view that does not.
+    pub gives_way: bool,
 }
 
 /// The view whose cells must be dropped now, if any.
@@ -56,7 +58,9 @@ pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setba
     let limit = limit.filter(|limit| state_bytes(views) >= *limit)?;
     let candidates = views.iter().filter(|it| it.may_suspend);
     let sizes = Vec::from_iter(candidates.map(|it| (it.view, it.state_bytes)));
-    let view = skewproof_control::first_to_suspend(&sizes, limit / WORTH_SUSPENDING_DIVISOR)?;
+    let gives_way = |id| views.iter().any(|it| it.view == id && it.gives_way);
+    let view =
+        skewproof_control::first_to_suspend(&sizes, limit / WORTH_SUSPENDING_DIVISOR, gives_way)?;
     Some((view, Setback::Memory(limit)))
 }
 
@@ -117,6 +121,7 @@ mod tests {
             backlog_bytes: 0,
             statement_bytes: 0,
             may_suspend: view > 0,
+            gives_way: false,
         };
         let views = Vec::from_iter((0..).zip(sizes).map(footprint));
         setback(&views, Some(100)).map(|(view, _)| view)
@@ -132,6 +137,7 @@ mod tests {
                 leaving_bytes,
                 backlog_bytes: 0,
                 may_suspend: false,
+                gives_way: false,
             };
             has_room_for_history(&[footprint], Some(100))
         };

@@ -99,6 +99,9 @@ pub(crate) const TABLES: &[SystemTable] = &[
             ("memory_limit", BigInt),
             ("owner", Text),
             ("shared_view", Text),
+            ("history", Text),
+            ("history_from", Type::TimestampTz),
+            ("held_input_bytes", BigInt),
         ],
         source: RowSource::Views,
     },
@@ -367,12 +370,19 @@ async fn views(snapshot: &Snapshot) -> Vec<Row> {
             options.memory_limit.map(count),
             health.owner.as_deref().map(text),
             health.shared.as_deref().map(text),
+            Some(text(&options.history.to_string())),
+            health.history_from_micros.map(Value::TimestampTz),
+            status.map(|it| count(it.held_input_bytes)),
         ];
         Some(row.map(Option::unwrap_or_default).to_vec())
     });
     let broken = catalog.broken_views().map(|view| {
         let known = [&*view.name, &view.sql, &view.reason, "suspended"].map(text);
-        Vec::from_iter(known.into_iter().chain(std::iter::repeat_n(Value::Null, 8)))
+        Vec::from_iter(
+            known
+                .into_iter()
+                .chain(std::iter::repeat_n(Value::Null, 11)),
+        )
     });
     applied.chain(broken).collect()
 }

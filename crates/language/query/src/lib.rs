@@ -28,7 +28,7 @@ pub use captured::SOURCE_PREFIX;
 pub use catalog::{BrokenView, Catalog, Defined, PlainView, Replacement};
 use effort::position_or_push;
 pub use effort::within_effort;
-pub use options::{OnError, Priority, Replicas, ViewOptions};
+pub use options::{History, OnError, Priority, Replicas, ViewOptions};
 pub use ordered_text::{from_ordered_text, ordered_text, sort_key};
 pub use range::RecentRange;
 pub use ranking::{RankFunction, Ranker, Ranking};

@@ -21,6 +21,31 @@ pub struct ViewOptions {
     // cannot be shared. Set it for a view whose growth is in doubt. See journal/views-apart.md.
     /// The most bytes that its cells may hold, over the whole cluster, before it is suspended.
     pub memory_limit: Option<u64>,
+    /// Whether it may do without records that have been trimmed.
+    #[serde(default)]
+    pub history: History,
+}
+
+/// Which of its streams' records a view must have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum History {
+    /// All of them. It is refused if some are gone, and input is refused before it would miss any.
+    #[default]
+    Complete,
+    // Gains views on streams that have been trimmed, which is nothing to measure. Off because the
+    // answer then lacks old records, and a long suspension gives the view up. Turn it on for a view that
+    // may start again. See journal/suspension-without-loss.md.
+    /// Those that are still kept when it starts.
+    Retained,
+}
+
+impl fmt::Display for History {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Complete => "complete",
+            Self::Retained => "retained",
+        })
+    }
 }
 
 /// How many copies of each of a view's cells are kept.
@@ -104,6 +129,7 @@ impl ViewOptions {
     pub fn shared(self) -> Option<Self> {
         self.memory_limit.is_none().then_some(Self {
             on_error: OnError::default(),
+            history: History::default(),
             ..self
         })
     }

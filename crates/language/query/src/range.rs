@@ -49,16 +49,37 @@ impl View {
     /// Whether `input` surely keeps, from `now` on, no record whose columns are at most `greatest`.
     /// A NULL there stands for a column of which nothing is known.
     pub fn has_outlived(&self, input: Input<'_>, greatest: &[Value], now: i64) -> bool {
+        self.rising_ranges(input).any(|(range, step)| {
+            matches!(step.eval(greatest), Ok(Value::Timestamp(at)) if range.expiry(at) <= now)
+        })
+    }
+
+    /// Whether `input` keeps records for longer than its stream does, or cannot be shown not to.
+    pub fn outlasts_retention(&self, input: Input<'_>) -> bool {
+        input.stream.retention_micros.is_some_and(|retention| {
+            let mut ranges = self.rising_ranges(input);
+            !ranges.any(|(range, _)| range.step.saturating_sub(range.shift) <= retention)
+        })
+    }
+
+    /// Whether it could not always be built from what its streams retain, so that input must be kept for
+    /// it while it is suspended. A table is never suspended.
+    pub fn could_hold_input(&self) -> bool {
+        self.table().is_none() && self.inputs().any(|input| self.outlasts_retention(input))
+    }
+
+    /// The ranges of `input` whose time rises with one of its stream's columns, each with that time.
+    fn rising_ranges(&self, input: Input<'_>) -> impl Iterator<Item = (&RecentRange, Expr)> {
         let bindings = &self.aliases[input.alias].bindings;
-        self.ranges_of(input.alias).any(|range| {
-            let step = bindings.iter().find(|(bound, _)| *bound == range.variable);
-            let step = step.map(|(_, step)| match input.branch {
+        self.ranges_of(input.alias).filter_map(move |range| {
+            let (_, step) = bindings
+                .iter()
+                .find(|(bound, _)| *bound == range.variable)?;
+            let step = match input.branch {
                 Some(branch) => step.substitute(&mut |at, _| branch.outputs[at].clone()),
                 None => step.clone(),
-            });
-            step.filter(Expr::never_falls).is_some_and(
-                |step| matches!(step.eval(greatest), Ok(Value::Timestamp(at)) if range.expiry(at) <= now),
-            )
+            };
+            step.never_falls().then_some((range, step))
         })
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use sqlparser::ast;
 
-use crate::{OnError, Priority, Replicas, SqlError, ViewOptions, syntax};
+use crate::{History, OnError, Priority, Replicas, SqlError, ViewOptions, syntax};
 
 /// `options`, with each of `settings` applied.
 pub(crate) fn with(
@@ -24,6 +24,9 @@ pub(crate) fn with(
                 options.priority = one_of(&name, value, &[Priority::Normal, Priority::Critical])?
             }
             "replicas" => options.replicas = one_of(&name, value, &[Replicas::One, Replicas::Two])?,
+            "history" => {
+                options.history = one_of(&name, value, &[History::Complete, History::Retained])?
+            }
             "memory_limit" => options.memory_limit = memory_limit(value)?,
             _ => return Err(invalid(format!("unrecognized parameter \"{name}\""))),
         }

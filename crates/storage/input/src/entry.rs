@@ -210,6 +210,17 @@ impl Entry {
         self.columns.len()
     }
 
+    /// The bytes that each section takes packed. Columns that cannot be parsed count for the first such.
+    pub fn section_bytes(&self) -> impl Iterator<Item = usize> {
+        let after_count = postcard::take_from_bytes::<usize>(&self.columns);
+        let mut rest = after_count.map_or(&[][..], |(_, rest)| rest);
+        self.sections.iter().map(move |_| {
+            let parsed = postcard::take_from_bytes::<Vec<Column<&[u8]>>>(rest);
+            let after = parsed.map_or(&[][..], |(_, after)| after);
+            std::mem::replace(&mut rest, after).len() - after.len()
+        })
+    }
+
     /// About the memory that all its columns take once decoded, and never less than they take packed.
     /// Columns that cannot be parsed count as packed, since [`Self::batches`] refuses them.
     pub fn decoded_bytes(&self) -> usize {

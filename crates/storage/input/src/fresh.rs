@@ -30,6 +30,11 @@ impl Fresh {
         sections.map(|(section, rows)| (section.stream, rows.iter().map(Range::len).sum()))
     }
 
+    /// When the entry was logged, by the clock of the gateway that wrote it.
+    pub fn logged_micros(&self) -> i64 {
+        self.entry.stamp.time_micros
+    }
+
     /// How many fresh records there are.
     pub fn records(&self) -> usize {
         self.streams().map(|(_, records)| records).sum()
@@ -38,6 +43,23 @@ impl Fresh {
     /// The memory that they take while packed.
     pub fn bytes(&self) -> usize {
         self.entry.bytes()
+    }
+
+    /// A stream's id and the bytes that it takes in the log, duplicates included, for each part of the entry.
+    pub fn stream_bytes(&self) -> impl Iterator<Item = (u64, usize)> {
+        let streams = self.entry.sections.iter().map(|section| section.stream);
+        streams.zip(self.entry.section_bytes())
+    }
+
+    /// Leaves out all but the last `count` records.
+    pub fn keep_last(&mut self, mut count: usize) {
+        for rows in self.rows.iter_mut().rev() {
+            for range in rows.iter_mut().rev() {
+                range.start = range.start.max(range.end.saturating_sub(count));
+                count -= range.len();
+            }
+            rows.retain(|range| !range.is_empty());
+        }
     }
 
     /// About the memory that the entry takes once decoded, which may be thousands of times more.

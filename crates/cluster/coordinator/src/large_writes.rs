@@ -7,15 +7,15 @@ use skewproof_control::{Version, ViewId, timing};
 
 /// Times are on the clock of [`Liveness`](crate::liveness::Liveness).
 #[derive(Default)]
-pub struct Excuses {
+pub struct LargeWriteGrace {
     /// The newest version that is known to have a large statement.
     version: Version,
-    /// Until then every view is excused, since one that has lost its cells reports no version.
+    /// Until then every view has the grace, since one that has lost its cells reports no version.
     all_until: Duration,
     until: BTreeMap<ViewId, Duration>,
 }
 
-impl Excuses {
+impl LargeWriteGrace {
     /// Notes the newest version in which routers report a large statement.
     pub fn review(&mut self, reported: Version, now: Duration) {
         if reported > self.version {
@@ -24,7 +24,7 @@ impl Excuses {
         self.until.retain(|_, until| now < *until);
     }
 
-    /// Whether `view`, whose cells have applied `applied`, is excused. Ask this at each review.
+    /// Whether `view`, whose cells have applied `applied`, has the grace. Ask this at each review.
     pub fn covers(&mut self, view: ViewId, applied: Option<Version>, now: Duration) -> bool {
         if applied.is_some_and(|applied| applied < self.version) {
             self.until.insert(view, now + timing::LARGE_STATEMENT_GRACE);
@@ -38,12 +38,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_view_is_excused_until_a_while_after_it_has_applied_the_statement() {
-        let mut excuses = Excuses::default();
+    fn a_view_has_the_grace_until_a_while_after_it_has_applied_the_statement() {
+        let mut grace = LargeWriteGrace::default();
         let mut covers = |reported, view, applied, graces| {
             let now = timing::LARGE_STATEMENT_GRACE.mul_f64(graces);
-            excuses.review(reported, now);
-            excuses.covers(view, applied, now)
+            grace.review(reported, now);
+            grace.covers(view, applied, now)
         };
         assert!(!covers(0, 1, Some(4), 0.0));
         assert!(covers(5, 2, None, 1.0));

@@ -1,0 +1,219 @@
+//! What is kept for a view that is suspended, so that a suspension cannot lose it.
+//!
+//! A view that could be built again from what its streams retain needs nothing. Any other *holds* its
+//! checkpoints, and its streams' records since then. Those stay in the log, or are archived if the log
+//! is mostly other streams' (see `retention.rs`). A view that has no checkpoint yet holds all that it
+//! was first built from.
+//!
+//! The leader limits how much input a view may hold. Past that its streams are refused, unless it has
+//! `history = 'retained'`. Such a view *lets go*: it gives up its checkpoints and its input, and `RESUME`
+//! starts it afresh.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::{History, View};
+
+use crate::lifecycle::Event;
+use crate::retention::Needs;
+use crate::{
+    Checkpoint, ControlState, Cut, Deployment, Lifecycle, Retention, Subject, Version, ViewId,
+};
+
+/// Where a view was first built from.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// The [extent](crate::Retention::extent_for) of the last origin that offered exactly the records
+    /// which the view started from.
+    pub(crate) origin: u64,
+    /// How many bytes its streams had logged by then.
+    input_bytes: u64,
+    /// Whether it did without the records that had been trimmed.
+    skips_trimmed: bool,
+    /// If it did, and there were some: it has all that were logged since this time.
+    complete_since_micros: Option<i64>,
+}
+
+/// The ids of the streams whose records `view` can hold. No others are ever given up.
+pub(crate) fn held_streams(view: &View) -> BTreeSet<u64> {
+    let streams = view.logged_streams();
+    let expiring = streams.filter(|it| it.retention_micros.is_some() && it.table.is_none());
+    expiring.map(|stream| stream.id).collect()
+}
+
+fn input_bytes(view: &View, checkpoint: &Checkpoint) -> u64 {
+    let streams = held_streams(view).into_iter();
+    let sizes = streams.filter_map(|id| checkpoint.input_bytes.get(&id).copied());
+    sizes.fold(0, u64::saturating_add)
+}
+
+impl ControlState {
+    /// The names of the views whose suspension could have their streams' input refused.
+    pub fn views_that_could_hold_input(&self) -> Vec<&str> {
+        let views = self.catalog.views();
+        let complete = views.filter(|it| self.catalog.options(it.id).history == History::Complete);
+        let holding = complete.filter(|view| view.could_hold_input());
+        holding.map(|view| view.name.as_str()).collect()
+    }
+
+    /// Whether `view` would be lost without its checkpoints and the input since.
+    fn needs_its_input(&self, view: &Deployment) -> bool {
+        let newest = self.checkpoints.newest(Subject::Partitions);
+        let is_outlasting = newest.is_some_and(|it| it.outlasting.contains(&view.view.id));
+        (is_outlasting || view.view.could_hold_input())
+            && !view.has_let_go
+            && view.lifecycle.failure().is_none()
+    }
+
+    /// The suspended views that hold input, each with the version after which it needs every record.
+    pub(crate) fn holders(&self) -> BTreeMap<ViewId, Version> {
+        let holding = (self.layout.named())
+            .filter(|it| !it.lifecycle.is_active() && self.needs_its_input(it))
+            .map(|it| it.view.id);
+        let saved = |id| self.checkpoints.covers([id].into_iter()).unwrap_or(0);
+        holding.map(|id| (id, saved(id))).collect()
+    }
+
+    /// Whether `view` could still be built from its checkpoint at `version`.
+    pub(crate) fn can_use_checkpoint(&self, view: &Deployment, version: Version) -> bool {
+        match view.lifecycle {
+            Lifecycle::Failed(_) => false,
+            _ if view.has_let_go => false,
+            _ => Some(version) >= self.retention.origin_version() || self.needs_its_input(view),
+        }
+    }
+
+    /// The size in the log of the input that `view` cannot do without, and that is in none of its
+    /// checkpoints. It is measured at each checkpoint of the cluster.
+    pub fn unsaved_input_bytes(&self, view: &Deployment) -> u64 {
+        let newest = self.checkpoints.newest(Subject::Partitions);
+        let Some(newest) = newest.filter(|_| self.needs_its_input(view)) else {
+            return 0;
+        };
+        let own = self.checkpoints.newest(Subject::View(view.view.id));
+        let saved = own.map(|own| input_bytes(&view.view, own));
+        let saved = saved.or(view.start.map(|start| start.input_bytes));
+        saved.map_or(0, |it| input_bytes(&view.view, newest).saturating_sub(it))
+    }
+
+    /// Why `stream` is refused, if some view holds too much of it.
+    pub(crate) fn refusal_for_holding(&self, stream: u64) -> Option<&String> {
+        let holds_it = |id| {
+            let view = self.layout.views.get(id);
+            view.is_some_and(|it| held_streams(&it.view).contains(&stream))
+        };
+        let (_, why) = self.holding_too_much.iter().find(|(id, _)| holds_it(*id))?;
+        Some(why)
+    }
+
+    /// The time since which `view` has every record, if it or a view that it reads lacks older ones.
+    pub fn history_from_micros(&self, view: &Deployment) -> Option<i64> {
+        let views = self.layout.all_sources(view).into_iter().chain([view]);
+        views.filter_map(|it| it.start?.complete_since_micros).max()
+    }
+
+    /// Whether a build of `view` from the origin may do without the records that have been trimmed. Once
+    /// the view has started, that is so only while it would get the same records again.
+    pub fn skips_trimmed(&self, view: &Deployment) -> bool {
+        let origin = self.retention.extent_for(Some(view.view.id));
+        match view.start {
+            Some(start) => start.skips_trimmed && start.origin == origin,
+            None => view.options.history == History::Retained,
+        }
+    }
+
+    /// Where `view` starts, if its first build begins now.
+    pub(crate) fn start_of(&self, deployment: &Deployment) -> Start {
+        let (view, skips_trimmed) = (&deployment.view, self.skips_trimmed(deployment));
+        let origin = self.retention.origin_for(Some(view.id));
+        let trimmed = view.logged_streams().filter_map(|stream| {
+            let (retention, point) = (stream.retention_micros?, origin?.point);
+            let is_trimmed =
+                point.has_records_of(stream.id) && self.age_micros(stream.id) > retention;
+            is_trimmed.then(|| retention.max(point.age(self.clock_micros)))
+        });
+        let newest = self.checkpoints.newest(Subject::Partitions);
+        Start {
+            origin: self.retention.extent_for(Some(view.id)),
+            input_bytes: newest.map_or(0, |newest| input_bytes(view, newest)),
+            skips_trimmed,
+            complete_since_micros: (trimmed.min().filter(|_| skips_trimmed))
+                .map(|kept| self.time_micros().saturating_sub(kept)),
+        }
+    }
+
+    /// The deployments of one statement's view and its inner views. They must start from the same
+    /// records, or an outer join could lack the padding for some of its rows.
+    fn with_inner_views(&self, id: ViewId) -> Vec<&Deployment> {
+        let ids = |view: &View| {
+            let inner = self.catalog.inner_views(view).map(|inner| inner.id);
+            BTreeSet::from_iter(inner.chain([view.id]))
+        };
+        let families = self.catalog.views().map(|view| ids(view));
+        let related = families.filter(|it| it.contains(&id)).flatten();
+        let related = BTreeSet::from_iter(related.chain([id]));
+        Vec::from_iter(related.iter().filter_map(|id| self.layout.views.get(id)))
+    }
+
+    /// Whether its user has allowed the view with this id to be given up.
+    pub fn may_let_go(&self, id: ViewId) -> bool {
+        let may =
+            |it: &Deployment| it.options.history == History::Retained && !self.layout.is_urgent(it);
+        self.layout.views.get(&id).is_some_and(may)
+            && self.with_inner_views(id).into_iter().all(may)
+    }
+
+    /// Suspends a view until `RESUME`, and keeps nothing for it.
+    pub(crate) fn let_go(&mut self, id: ViewId, why: &str) {
+        let ids = match self.may_let_go(id) {
+            true => Vec::from_iter(self.with_inner_views(id).iter().map(|it| it.view.id)),
+            false => vec![id],
+        };
+        for id in ids {
+            self.drop_cells(id, why, Event::Suspend(why.into()));
+            let views = &mut self.edit_layout().views;
+            views.entry(id).and_modify(|it| it.has_let_go = true);
+        }
+        self.prune_checkpoints();
+    }
+
+    /// Moves the log's origin as far as `cut`, which is the next, allows.
+    pub(crate) fn advance_origin(&mut self, cut: &Cut) {
+        let (before, holders) = (self.retention.clone(), self.holders());
+        let needs = Needs {
+            layout: &self.layout,
+            checkpoints: &self.checkpoints,
+            holders: &holders,
+        };
+        self.retention.advance(&self.catalog, needs, cut);
+        if self.retention.origin_version() != before.origin_version() {
+            self.prune_checkpoints();
+        }
+        self.review_starts(&before, &holders);
+    }
+
+    /// Notes that the origin may no longer be what it was `before`. Those of `holders` that have
+    /// no checkpoint are still offered the same records. If a move has been given up, a view that started
+    /// from its end would now be offered more than its cells have.
+    fn review_starts(&mut self, before: &Retention, holders: &BTreeMap<ViewId, Version>) {
+        let layout = self.layout.clone();
+        for (&id, view) in &layout.views {
+            let Some(start) = view.start.filter(|start| start.skips_trimmed) else {
+                continue;
+            };
+            let origin = self.retention.extent_for(Some(id));
+            if start.origin == origin || self.checkpoints.newest(Subject::View(id)).is_some() {
+                continue;
+            }
+            if start.origin > origin {
+                self.let_go(
+                    id,
+                    "the start of the log changed before it had a checkpoint",
+                );
+            } else if holders.contains_key(&id) && start.origin == before.extent_for(Some(id)) {
+                let views = &mut self.edit_layout().views;
+                (views.entry(id)).and_modify(|it| it.start = Some(Start { origin, ..start }));
+            }
+        }
+    }
+}
