@@ -22,6 +22,7 @@ mod syntax;
 mod time_windows;
 mod tokens;
 mod topic;
+mod unsupported;
 pub mod walk;
 mod write;
 

@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Token;
 use crate::definition::Definition;
 use crate::tokens::Unparsed;
 use crate::tokens::{self, Source, is_word, parse_word};
-use crate::{SqlError, lower, syntax};
+use crate::{SqlError, lower, syntax, unsupported};
 
 /// One statement of a client's text.
 #[derive(Clone, Debug, PartialEq)]
@@ -65,6 +65,8 @@ fn classify(text: &str, parser: &mut Parser) -> Result<Statement, Unparsed> {
             "an option of COPY (SUBSCRIBE ...)",
         )])?;
         Statement::Subscribe(query)
+    } else if let Some(name) = unsupported::statement(parser) {
+        return Err(SqlError::unsupported(name).into());
     } else {
         match parser.parse_statement()? {
             insert @ ast::Statement::Insert(_) => Statement::Insert(Box::new(insert)),
