@@ -33,6 +33,7 @@ const KEEP_ALIVE: Duration = Duration::from_secs(15);
 const CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Request {
     sql: String,
 }
@@ -42,7 +43,11 @@ pub async fn subscribe(
     Caller(user): Caller,
     request: Result<Query<Request>, QueryRejection>,
 ) -> Result<impl IntoResponse, Rejection> {
-    let Query(request) = request.map_err(|_| Rejection::invalid("expected ?sql=SELECT..."))?;
+    let Query(request) = request.map_err(|error| {
+        Rejection::invalid(format!(
+            "expected ?sql=SELECT... and no other parameter ({error})"
+        ))
+    })?;
     // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
     // It then calls `Client::subscribe`.
     let (columns, subscription) =

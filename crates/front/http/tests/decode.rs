@@ -273,7 +273,7 @@ fn lossy_arrow_is_named() {
         ("name", Arc::new(BinaryArray::from_vec(vec![b"a", b"b"])), 1),
         (
             "at",
-            Arc::new(TimestampNanosecondArray::from(vec![1000, 1001])),
+            Arc::new(arrow::array::TimestampSecondArray::from(vec![1, i64::MAX])),
             2,
         ),
     ];

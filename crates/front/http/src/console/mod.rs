@@ -12,8 +12,9 @@ mod report;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
+use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -26,7 +27,7 @@ use self::observer::Observer;
 use self::report::ConsoleReport;
 use crate::Rejection;
 use crate::body::Bodies;
-use crate::guard::Caller;
+use crate::guard::{self, Caller};
 
 const MAX_ROWS: usize = 1000;
 /// Keeps the page from loading or running anything that this gateway did not serve.
@@ -90,7 +91,21 @@ pub fn api<S: Clone + Send + Sync + 'static>(client: Client) -> Router<S> {
         .route("/v1/status", get(status))
         .route("/metrics", get(scrape))
         .route("/v1/sql", post(query).with_state((queries, bodies)))
+        .route_layer(middleware::from_fn(refuse_parameters))
         .with_state(Arc::new(Observer::new(client)))
+}
+
+/// A parameter that was ignored would seem to have had an effect.
+async fn refuse_parameters(request: Request, next: Next) -> Response {
+    let query = request.uri().query().unwrap_or_default();
+    // Only a name is quoted, since a value may be a password.
+    let Some(name) = query.split(['&', '=']).find(|name| !name.is_empty()) else {
+        return next.run(request).await;
+    };
+    let path = request.uri().path();
+    let why = Rejection::invalid(format!("{path} takes no parameters: leave out \"{name}\""));
+    let (head, body) = request.into_parts();
+    guard::refuse(why, &head.headers, body).await
 }
 
 async fn status(State(observer): State<Arc<Observer>>) -> Response {

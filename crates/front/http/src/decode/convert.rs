@@ -117,11 +117,17 @@ fn retype(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
         }),
         Type::Timestamp | Type::TimestampTz => {
             each::<TimestampMicrosecondType>(nanos()?, column, |time| {
-                whole(time, 1000)?.try_into().ok()
+                nearest_micros(time.digits).try_into().ok()
             })
         }
         _ => Err(mismatch()),
     }
+}
+
+/// Halves go to the even microsecond, as they do in a time that is written as text.
+fn nearest_micros(nanos: i128) -> i128 {
+    let (micros, rest) = (nanos.div_euclid(1000), nanos.rem_euclid(1000));
+    micros + i128::from(rest + (micros & 1) > 500)
 }
 
 /// PostgreSQL's clients cannot read a text that has a zero byte.
