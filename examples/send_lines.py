@@ -49,18 +49,22 @@ class Producer:
     """Sends records to one stream, in order. A batch leaves when it is full, or at `flush`.
 
     The cluster discards a number that it has seen. So reuse a `name` only for a source that can be
-    read again, where a number means the same record every time.
+    read again, where a number means the same record every time. `saved` counts the records that
+    have entered the stream, and `duplicates` those that were discarded.
     """
 
     def __init__(self, gateways, stream, name=None, sequence=0, token=None):
         self.gateways = itertools.cycle(gateways)
+        self.counts_duplicates = bool(name)  # Nobody can have taken the numbers of a made-up name.
         name = name or f"producer-{uuid.uuid4().hex}"
         self.path = f"/v1/streams/{quote(stream, safe='')}/records?producer={quote(name, safe='')}"
+        self.path += "&wait=counted" if self.counts_duplicates else ""
         self.headers = {"Content-Type": "application/x-ndjson"}
         if token:
             self.headers["Authorization"] = f"Bearer {token}"
         self.opener = urllib.request.build_opener(NoRedirects)
-        self.saved = sequence  # Every record below this number is saved.
+        self.sequence = sequence  # The number of the first of `lines`.
+        self.saved, self.duplicates = 0, 0
         self.lines, self.bytes = [], 0
 
     def send(self, record):
@@ -79,6 +83,7 @@ class Producer:
         """Saves the batch, in halves if it proves too large: short lines can stand for wide records."""
         count = len(self.lines)
         while batch := self.lines[:count]:
+            earlier_duplicates = self.duplicates
             try:
                 self._deliver(b"".join(batch))
             except TooLarge:
@@ -86,7 +91,8 @@ class Producer:
                     raise
                 count = (len(batch) + 1) // 2
             else:
-                self.saved += len(batch)
+                self.sequence += len(batch)
+                self.saved += len(batch) - (self.duplicates - earlier_duplicates)
                 del self.lines[:count]
         self.bytes = 0
 
@@ -100,10 +106,12 @@ class Producer:
 
     def _attempt(self, body):
         """None once the batch is saved, and otherwise the seconds that the cluster asks us to wait."""
-        url = f"{next(self.gateways).rstrip('/')}{self.path}&sequence={self.saved}"
+        url = f"{next(self.gateways).rstrip('/')}{self.path}&sequence={self.sequence}"
         request = urllib.request.Request(url, body, self.headers)
         try:
-            self.opener.open(request, timeout=ANSWER_TIMEOUT_SECONDS).close()
+            with self.opener.open(request, timeout=ANSWER_TIMEOUT_SECONDS) as answer:
+                if self.counts_duplicates:
+                    self.duplicates += json.load(answer)["duplicates"]
             return None
         except urllib.error.HTTPError as answer:
             if answer.code == 429:
@@ -112,7 +120,7 @@ class Producer:
             if answer.code < 500 and answer.code != 408:
                 reason = answer.read().decode(errors="replace")
                 kind = TooLarge if answer.code == 413 else Rejected
-                raise kind(f"the batch that starts at record {self.saved}: {answer.code}: {reason}") from None
+                raise kind(f"the batch that starts at record {self.sequence}: {answer.code}: {reason}") from None
             problem = answer
         except (OSError, http.client.HTTPException) as error:
             problem = error
@@ -129,3 +137,8 @@ if __name__ == "__main__":
         producer.send_line(line)
     producer.flush()
     print(f"saved {producer.saved} records")
+    if producer.duplicates:
+        print(
+            f"discarded {producer.duplicates} duplicates, whose numbers an earlier run or attempt had taken: "
+            "if this is new input, send it under a new producer's name"
+        )

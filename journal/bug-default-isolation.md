@@ -4,7 +4,7 @@
 
 **The cause.** Outside `BEGIN`, every statement took the newest version.
 
-**The fix.** Under that default, or `serializable`, the reads [share a version](../crates/front/postgres/src/session.rs) until the string or pipeline ends, or does something other than read.
+**The fix.** Under that default, or `serializable`, the reads [share a version](../crates/front/postgres/src/session/transaction.rs) until the string or pipeline ends, or does something other than read.
 
 **The test.** [`test_default_isolation.py`](../tests/clients/test_default_isolation.py).
 

@@ -7,7 +7,7 @@
 - After its first read, a transaction can be made `READ WRITE` or `READ COMMITTED`. It then reads newer versions. PostgreSQL refuses that with 25001.
 - `SET client_encoding = 'LATIN1'` and `SET quote_all_identifiers = on` are accepted, and ignored.
 
-**The cause.** [The session](../crates/front/postgres/src/session.rs) keeps a transaction's start only with its version, drops a mode when no transaction is open, and adopts any other.
+**The cause.** [The session](../crates/front/postgres/src/session/transaction.rs) keeps a transaction's start only with its version, drops a mode when no transaction is open, and adopts any other.
 The two settings are not among [those that change answers](../crates/front/postgres/src/settings.rs).
 
 **The fix.** Every statement of a transaction has its start for `now()`. A change of mode that would let go of a version fails with 25001, and `SET TRANSACTION` of a stricter mode without `BEGIN` with 25P01.

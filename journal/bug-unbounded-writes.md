@@ -11,7 +11,7 @@ The limit of 256 MiB was checked once a statement's records, or a whole message'
 ## The fix
 
 An `INSERT` is refused from its number of rows, if even NULLs would be too much. A `COPY` checks after each batch, and stops splitting a line that has too many fields.
-All of a gateway's [writers](../crates/cluster/gateway/src/writer.rs) share a pool of 1 GiB.
+All of a gateway's [writers](../crates/cluster/gateway/src/transaction/writer.rs) share a pool of 1 GiB.
 At first one producer's unfinished copies could hold all of it, and everybody's writes of over 4 MiB were refused. Now one user may hold 768 MiB, which leaves room for the largest statement.
 
 ## The test

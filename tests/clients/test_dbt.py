@@ -36,6 +36,20 @@ def test_dbt_runs_twice_tests_and_documents(cluster, tmp_path):
     # The plain view in the middle changes, so the view that was built from it must be built again.
     dbt("run", "--vars", "{least: 25}")
     assert cluster.sql(REGIONS) == [("east", 1), ("west", 1)]
+
+    # A full refresh drops the model with CASCADE and creates it again, in one transaction.
+    model = project / "models/spending.sql"
+    model.write_text((good := model.read_text()).replace("sum(amount)", "sum(misspelt)"))
+    with pytest.raises(subprocess.CalledProcessError):
+        dbt("run", "--full-refresh", "--select", "spending")
+    assert cluster.sql(REGIONS) == [("east", 1), ("west", 1)]
+    model.write_text(good)
+    dbt("run", "--full-refresh", "--select", "spending")
+    with pytest.raises(errors.UndefinedTable):
+        cluster.sql(REGIONS)
+    dbt("run", "--full-refresh", "--select", "spending+")
+    assert cluster.sql(REGIONS) == [("east", 2), ("west", 1)]
+
     dbt("test")
     dbt("docs", "generate")
     nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]

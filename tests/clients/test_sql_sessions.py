@@ -232,17 +232,16 @@ def test_a_read_only_transaction_holds_one_version(cluster, db):
 
 def test_an_implicit_transaction_creates_writes_and_reads(cluster):
     with psycopg.connect(cluster.sql_urls[0]) as db:
-        warnings = []
-        db.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
         db.execute("CREATE STREAM notes (n INT)")
         db.execute("CREATE MATERIALIZED VIEW noted AS SELECT sum(n) FROM notes")
         assert db.info.transaction_status == TransactionStatus.INTRANS
         for n in range(1, 9):
             db.execute("INSERT INTO notes VALUES (%s)", [1])
+            db.commit()
             assert one(db, "SELECT * FROM noted") == n
+        db.execute("INSERT INTO notes VALUES (1000)")
         cluster.sql("INSERT INTO notes VALUES (100)", gateway=1)
         db.rollback()
-        assert "not undone" in warnings[0]
         assert one(db, "SELECT * FROM noted") == 108
 
 

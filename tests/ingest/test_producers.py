@@ -1,6 +1,7 @@
 """The Rust library and the Python example, each through its `send_lines` program."""
 
 import http.server
+import re
 import subprocess
 import sys
 import threading
@@ -10,6 +11,7 @@ import pytest
 
 from support.harness import BINARY, PATIENCE, ROOT, Cluster, ndjson
 
+REPORT = r"saved (\d+) records\ndiscarded (\d+) duplicates"
 SCHEMA = """CREATE STREAM s (n BIGINT);
             CREATE MATERIALIZED VIEW counts AS SELECT COUNT(*), COUNT(DISTINCT n) AS apart, SUM(n) FROM s"""
 
@@ -62,8 +64,20 @@ def test_each_record_counts_once_through_killed_gateways_and_a_killed_producer(t
         # Started again on the same input and a little more, it batches differently.
         numbers = range(written + 1000)
         again = subprocess.run(command, input=lines(numbers), stdout=subprocess.PIPE, timeout=PATIENCE, cwd=ROOT)
-        assert (again.returncode, again.stdout.decode()) == (0, f"saved {len(numbers)} records\n")
+        saved, discarded = map(int, re.match(REPORT, again.stdout.decode()).groups())
+        assert again.returncode == 0 and saved + discarded == len(numbers) and count <= discarded <= written
         cluster.await_rows("SELECT * FROM counts", [(len(numbers), len(numbers), sum(numbers))])
+
+
+def test_a_producer_that_starts_again_at_0_is_not_told_that_its_records_were_saved(cluster, send_lines):
+    cluster.sql("DROP STREAM IF EXISTS restarted; CREATE STREAM restarted (n BIGINT)")
+
+    def send(numbers):
+        command = [*send_lines, "restarted", "p", *cluster.http_urls]
+        return subprocess.check_output(command, input=lines(numbers), timeout=PATIENCE, cwd=ROOT).decode()
+
+    assert send(range(10)) == "saved 10 records\n"
+    assert re.match(REPORT, send(range(100, 113))).groups() == ("3", "10")
 
 
 def test_a_bad_record_stops_the_producer_with_the_reason(cluster, send_lines):

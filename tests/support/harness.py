@@ -136,6 +136,7 @@ class Cluster:
     def __init__(self, directory, *flags, workers=3, kafka=None):
         self.directory = Path(directory)
         self.flags = ["--workers", workers, *flags, *(["--kafka", kafka.bootstrap] if kafka else [])]
+        self.flags += ["--kafka-durable"] if "--unguarded" in getattr(kafka, "flags", ()) else []
         self.process = None
         self.by_hand = []
 

@@ -56,8 +56,10 @@ def test_a_create_that_finds_a_suspended_view_leaves_it_alone(cluster):
     assert run(cluster, "SELECT view, state FROM skewproof.views") == [("tight", "suspended")]
 
 
-def test_an_error_says_whether_earlier_statements_of_its_string_stay(cluster):
-    for first, stays in [("INSERT INTO s VALUES (0)", True), ("SELECT 1", False)]:
-        with pytest.raises(psycopg.errors.DivisionByZero) as failure:
-            cluster.sql(f"{first}; SELECT 1 / 0")
-        assert ("earlier statements have taken effect" in str(failure.value)) == stays
+def test_an_error_leaves_nothing_of_the_earlier_statements_of_its_string(cluster):
+    records = "SELECT records FROM skewproof.streams WHERE stream = 's'"
+    [(before,)] = run(cluster, records)
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        cluster.sql("INSERT INTO s VALUES (0); SELECT 1 / 0")
+    run(cluster, "INSERT INTO s VALUES (0)")
+    assert run(cluster, records) == [(before + 1,)]

@@ -35,21 +35,19 @@ def settle(cluster, relation):
 def test_a_write_that_is_interrupted_while_it_waits_to_be_seen_says_unknown(cluster):
     cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW seen AS SELECT k FROM s")
     coordinators = [node["id"] for node in cluster.nodes("coordinator")]
-    codes, warnings = {}, []
+    codes = {}
 
     def interrupt(key, statement, how):
         with cluster.connect() as connection, ThreadPoolExecutor() as pool:
             if how == "timeout":
-                connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
-                connection.execute("SET statement_timeout = '500ms'; BEGIN")
+                connection.execute(f"BEGIN; {statement}; SET statement_timeout = '500ms'")
+                statement = "COMMIT"
             running = pool.submit(attempt, connection, statement)
             # A cancel that overtakes its statement is lost, so it is repeated.
             while not wait([running], timeout=0.5).done:
                 if how == "cancel":
                     connection.cancel_safe()
             codes[key] = running.result()
-            if how == "timeout":
-                connection.execute("ROLLBACK")
 
     for name in coordinators:
         cluster.kill(name, signal.SIGSTOP)
@@ -64,7 +62,7 @@ def test_a_write_that_is_interrupted_while_it_waits_to_be_seen_says_unknown(clus
     settle(cluster, "s")
     found = {key for (key,) in cluster.sql("SELECT k FROM seen") + cluster.sql("SELECT matviewname FROM pg_matviews")}
     assert all(code == UNKNOWN for key, code in codes.items() if key in found), codes
-    assert (codes[1] == UNKNOWN) == any("not undone" in warning for warning in warnings)
+    assert None not in codes.values(), codes
 
 
 def test_every_reply_is_true_when_cancels_and_timeouts_come_at_drawn_moments(cluster):
@@ -121,20 +119,19 @@ def test_a_copy_that_fails_after_250_megabytes_has_saved_nothing(cluster):
     cluster.sql("DROP STREAM wide")
 
 
-def test_an_error_warns_that_the_earlier_writes_of_its_string_or_pipeline_stay(cluster):
+def test_an_error_takes_back_the_earlier_writes_of_its_string_or_pipeline(cluster):
     cluster.sql("CREATE TABLE earlier (k INT PRIMARY KEY)")
 
-    def warnings_of(action):
+    def rows_after(action):
         def run():
-            warnings = []
             with cluster.connect() as connection, pytest.raises(psycopg.errors.DivisionByZero):
-                connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
                 action(connection)
-            return sum("not undone" in warning for warning in warnings)
 
-        return patiently(run)
+        patiently(run)
+        settle(cluster, "earlier")
+        return cluster.sql("SELECT k FROM earlier WHERE k > 0")
 
     insert = "INSERT INTO earlier SELECT 1 / %s"
-    assert warnings_of(lambda it: it.execute(f"{insert % 1}; {insert % 0}")) == 1
-    assert warnings_of(lambda it: it.cursor().executemany(insert, [(1,), (0,)])) == 1
-    assert warnings_of(lambda it: (it.execute(insert % 1), it.execute(f"SELECT 1; {insert % 0}"))) == 0
+    assert rows_after(lambda it: it.execute(f"{insert % 1}; {insert % 0}")) == []
+    assert rows_after(lambda it: it.cursor().executemany(insert, [(1,), (0,)])) == []
+    assert rows_after(lambda it: (it.execute(insert % 1), it.execute(f"SELECT 1; {insert % 0}"))) == [(1,)]

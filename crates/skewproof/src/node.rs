@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use skewproof_connectors::Topics;
 use skewproof_coordinator::Policy;
-use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
+use skewproof_log::{Brokers, Durability, Location, Log, LogError, Partitions};
 use skewproof_node::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
 use skewproof_security::{Listener, NodeTls, bind};
 
@@ -150,6 +150,12 @@ struct LogArgs {
     /// Starts the names of this cluster's Kafka topics.
     #[arg(long, env = "SKEWPROOF_KAFKA_PREFIX", default_value = "skewproof")]
     kafka_prefix: String,
+    // Gains a log on a managed Kafka, which cannot run the guard. Off because plain Kafka lost 480 of 720
+    // acknowledged entries to one old disk. Turn it on if the service promises that it loses none. See
+    // journal/managed-kafka.md.
+    /// Declares that the brokers lose no acknowledged message, although they do not run the guard.
+    #[arg(long, env = "SKEWPROOF_KAFKA_DURABLE")]
+    kafka_durable: bool,
     /// The node that keeps the embedded log.
     #[arg(
         long,
@@ -161,9 +167,13 @@ struct LogArgs {
     /// Where that node keeps it. This is the cluster's only copy of its data.
     #[arg(long, env = "SKEWPROOF_LOG_DIR", required_if_eq("role", "log"))]
     log_dir: Option<PathBuf>,
-    /// Partitions of a new log's input. Routers share them, so choose a multiple of their number.
-    #[arg(long, env = "SKEWPROOF_INPUT_PARTITIONS", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..=1024))]
-    input_partitions: u32,
+    /// Partitions of the log's input, which never change [default for a new log: 12]. Routers share
+    /// them, so choose a multiple of their number.
+    #[arg(long, env = "SKEWPROOF_INPUT_PARTITIONS", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    input_partitions: Option<u32>,
+    /// Those of a new log, if `--input-partitions` is not given. `up` chooses by the cluster's size.
+    #[arg(long, hide = true, default_value_t = 12)]
+    default_input_partitions: u32,
 }
 
 impl Args {
@@ -222,6 +232,7 @@ impl Args {
             Some(addresses) => Location::Kafka {
                 brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
                 prefix: log.kafka_prefix.clone(),
+                durability: Durability::declared_if(log.kafka_durable),
             },
             None => Location::Embedded {
                 address: log.log.clone(),
@@ -270,7 +281,9 @@ impl Args {
 impl LogArgs {
     fn partitions(&self) -> Partitions {
         Partitions {
-            input: self.input_partitions,
+            input: self
+                .input_partitions
+                .unwrap_or(self.default_input_partitions),
         }
     }
 }
@@ -321,6 +334,7 @@ async fn play(args: &Args) -> Result<()> {
             let policy = Policy {
                 durable_checkpoints: args.checkpoints.may_replace_input(on_kafka),
                 private_checkpoints: args.checkpoints.is_cloned_with_log(on_kafka),
+                input_partitions: log.input_partitions,
                 ..args.tuning.policy()
             };
             run_coordinator(args.config()?, args.open_log(true).await?, store, policy).await?
@@ -354,6 +368,9 @@ async fn play(args: &Args) -> Result<()> {
         Role::Log => {
             let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
             private::create_dir(dir)?;
+            if let Some(existing) = skewproof_log::partitions_in(dir) {
+                existing.confirm(log.input_partitions)?;
+            }
             let tls = args.tls()?.map(|tls| tls.acceptor);
             retry_while_unavailable(async || {
                 let listener = Listener::new(bind(args.listen())?, tls.clone());

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use skewproof_log::{Brokers, Location, Log, LogError, Partitions};
+use skewproof_log::{Brokers, Durability, Location, Log, LogError, Partitions};
 
 use crate::checkpoints::Checkpoints;
 use crate::credentials::Security;
@@ -28,6 +28,9 @@ pub struct StoppedCluster {
     /// Starts the names of the Kafka topics [default: what --dir records, or else skewproof].
     #[arg(long, env = "SKEWPROOF_KAFKA_PREFIX")]
     kafka_prefix: Option<String>,
+    /// Declares that the brokers lose no acknowledged message, although they do not run the guard.
+    #[arg(long, env = "SKEWPROOF_KAFKA_DURABLE")]
+    kafka_durable: bool,
     #[command(flatten)]
     checkpoints: Checkpoints,
     #[command(flatten)]
@@ -56,6 +59,7 @@ impl StoppedCluster {
             let location = Location::Kafka {
                 brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
                 prefix: prefix.unwrap_or("skewproof".into()),
+                durability: Durability::declared_if(self.kafka_durable),
             };
             return Ok(skewproof_log::open(&location, partitions, false).await?);
         }

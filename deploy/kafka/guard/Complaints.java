@@ -63,10 +63,12 @@ public final class Complaints {
         installed = this;
     }
 
-    /** Has the broker pass its requests on. It fails if Kafka's class has already been loaded. */
+    /** Has the broker pass its requests on, and its answers to {@link TopicSettings}. It fails if Kafka's class has already been loaded. */
     static void install() throws NotFoundException, CannotCompileException {
         CtClass helper = new ClassPool(true).get(ControllerServer.class.getPackageName() + ".ConfigHelper");
-        helper.getDeclaredMethod("handleDescribeConfigsRequest").insertBefore("skewproof.Complaints.hear($1, $2);");
+        var describe = helper.getDeclaredMethod("handleDescribeConfigsRequest");
+        describe.insertBefore("skewproof.Complaints.hear($1, $2);");
+        describe.insertAfter("skewproof.TopicSettings.announceGuard($_);");
         helper.toClass(ControllerServer.class);
     }
 

@@ -1,5 +1,6 @@
 package skewproof;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -10,6 +11,9 @@ import javassist.NotFoundException;
 import kafka.server.ControllerServer;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /**
  * Has the controller refuse to weaken the settings of a log's topics.
@@ -20,6 +24,8 @@ import org.apache.kafka.common.errors.PolicyViolationException;
  */
 public final class TopicSettings {
     private static final String NAMES = ".*-(control|input)";
+    /** The same as in crates/storage/log/src/kafka/requirements.rs. */
+    private static final String GUARDED = "skewproof.guarded";
 
     private record Requirement(String name, String wanted, Predicate<String> allows) {
         static Requirement exactly(String name, String wanted) {
@@ -45,7 +51,7 @@ public final class TopicSettings {
 
     private static final Requirement FLUSHED = Requirement.equalTo("flush.messages", 1);
     private static final Requirement LARGE_ENTRIES = Requirement.atLeast("max.message.bytes", 33 << 20);
-    /** The same as in crates/storage/log/src/kafka/settings.rs. */
+    /** The same as in crates/storage/log/src/kafka/requirements.rs. */
     private static final List<Requirement> REQUIREMENTS = List.of(
             FLUSHED,
             LARGE_ENTRIES,
@@ -64,6 +70,22 @@ public final class TopicSettings {
         CtClass[] parameters = classes.get(new String[] {ConfigResource.class.getName(), "java.util.Map", "java.util.Map"});
         validator.getDeclaredMethod("validate", parameters).insertBefore("skewproof.TopicSettings.check($1, $2, $3);");
         validator.toClass(ControllerServer.class);
+    }
+
+    /** Adds a setting to each description of a log's topic, by which Skewproof's nodes know that the broker has a guard. */
+    public static void announceGuard(DescribeConfigsResponseData answer) {
+        for (var result : answer.results()) {
+            boolean isTopic = result.resourceType() == ConfigResource.Type.TOPIC.id();
+            if (isTopic && result.resourceName().matches(NAMES) && !result.configs().isEmpty()) {
+                var settings = new ArrayList<>(result.configs());
+                settings.add(new DescribeConfigsResourceResult()
+                        .setName(GUARDED)
+                        .setValue("true")
+                        .setReadOnly(true)
+                        .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()));
+                result.setConfigs(settings);
+            }
+        }
     }
 
     /** Somebody else's topic may have such a name, but hardly these two settings as well. */

@@ -36,6 +36,8 @@ pub enum Entry {
         /// What is requested.
         command: Command,
     },
+    /// A part of a decision or a command that is too large for the log.
+    Piece(crate::Piece),
     /// The state at an earlier offset, from which a reader can start once the log is trimmed.
     Snapshot(Box<ControlState>),
     /// A part of a snapshot that is too large for one entry.

@@ -116,7 +116,7 @@ impl Owners {
 
     /// The owners once a definition by `author` has taken the catalog from `old` to `new`. The author's
     /// quota may have changed, so it replaces the earlier one. A view keeps its owner when it is replaced.
-    pub(crate) fn after(&self, author: Option<&Owner>, (old, new): (&Catalog, &Catalog)) -> Self {
+    pub fn after(&self, author: Option<&Owner>, (old, new): (&Catalog, &Catalog)) -> Self {
         let (before, predecessors) = (view_ids(old), predecessors(new));
         let owner = |view: ViewId| {
             let heir_of = predecessors.get(&view).copied().unwrap_or(view);

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ControlState, Entry, STORED};
 
-/// Decisions wait behind a piece, so it is far smaller than an entry may be.
-const PIECE_BYTES: usize = 2 << 20;
+/// Decisions wait behind a piece, and every log must accept it.
+const PIECE_BYTES: usize = 896 << 10;
 
 /// A part of the encoding of an [`Entry::Snapshot`].
 #[derive(Serialize, Deserialize)]

@@ -61,6 +61,9 @@ pub struct ControlState {
     /// The prefix that ends with the last entry that a node may have acted on: a claim or decision
     /// that took effect, a definition, or a drain. Losing only later entries does no harm.
     pub binding: Mark,
+    /// The first pieces of large entries.
+    #[serde(default)]
+    unfinished: crate::pieces::Unfinished,
     /// The cluster's id, which is derived from the log's first entry.
     pub cluster: ClusterId,
     /// The running checksum of the claims and decisions that have taken effect.
@@ -190,6 +193,7 @@ impl ControlState {
     /// Applies the log's next entry, whose encoding is `bytes`. For a command, returns its id and
     /// its answer.
     pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
+        let entry = self.unfinished.assemble(entry, self.mark.offset);
         let offset = self.mark.offset;
         self.mark = self.mark.after(bytes);
         if offset == 0 {
@@ -219,6 +223,7 @@ impl ControlState {
             }
             Entry::Claim { .. }
             | Entry::Decision(_)
+            | Entry::Piece(_)
             | Entry::Snapshot(_)
             | Entry::SnapshotPiece(_) => return None,
         }

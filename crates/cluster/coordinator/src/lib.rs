@@ -65,7 +65,7 @@ use skewproof_checkpoint::Store;
 use skewproof_control::{ControlState, Layout, Position, Role, Subject, Version, timing};
 use skewproof_follower::{Control, shortened_input};
 use skewproof_hypercube::{ByTraffic, Partitioning, Replanning};
-use skewproof_log::{Log, Partition, Topic};
+use skewproof_log::{Log, LogError, Partition, Partitions, Topic};
 use skewproof_net::{Call, Endpoint, Heartbeat, Incoming, Notice, Patch, Reply};
 use skewproof_transfer::{Blobs, Jobs};
 use tokio::sync::mpsc;
@@ -81,6 +81,8 @@ use crate::writers::{Strangers, Writers};
 /// What an operator can choose about a cluster's decisions.
 #[derive(Clone, Debug)]
 pub struct Policy {
+    /// How many input partitions the operator takes the log to have, if any number was given.
+    pub input_partitions: Option<u32>,
     /// How views are partitioned.
     pub partitioning: Partitioning,
     /// The time between versions while input flows; by default it follows the cluster's size.
@@ -111,6 +113,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         Self {
+            input_partitions: None,
             partitioning: Partitioning::SkewAware,
             cut_interval: None,
             checkpoint_interval: Duration::from_secs(10),
@@ -136,6 +139,7 @@ pub async fn run(
     policy: Policy,
 ) -> anyhow::Result<()> {
     let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let contradicted = until_contradicted(control.clone(), policy.input_partitions);
     let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
     let writers = Writers::default();
     let janitor = Janitor::new(
@@ -172,8 +176,24 @@ pub async fn run(
     tokio::select! {
         biased;
         result = follower.run() => result,
+        error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
         never = lifter.lift_halt(mistaken_halt) => match never {},
+    }
+}
+
+/// Returns if the cluster was made with another number of input partitions than the one `asked` for.
+/// The log's own count would not show that, since partitions that are added to Kafka's are ignored.
+async fn until_contradicted(control: Control, asked: Option<u32>) -> LogError {
+    let contradiction = |state: &ControlState| {
+        let input = state.input_partitions()?;
+        Partitions { input }.confirm(asked).err()
+    };
+    loop {
+        if let Some(error) = contradiction(&*control.until(|it| contradiction(it).is_some()).await)
+        {
+            return error;
+        }
     }
 }
 

@@ -80,10 +80,15 @@ impl Control {
 
     /// Appends `entry` once. After an error, the entry may still appear in the log.
     pub async fn append(&self, entry: &Entry) -> Result<(), LogError> {
-        self.log
-            .append(Partition::CONTROL, STORED.encode(entry))
-            .await
-            .map(drop)
+        let (whole, max_bytes) = (STORED.encode(entry), self.log.max_entry_bytes());
+        let entries = match whole.len() > max_bytes {
+            true => skewproof_control::pieces_of(&whole, self.endpoint.unique(), max_bytes),
+            false => vec![whole],
+        };
+        for bytes in entries {
+            self.log.append(Partition::CONTROL, bytes).await?;
+        }
+        Ok(())
     }
 
     /// Logs `command`, and returns its answer once the follower has applied it. It retries without

@@ -102,6 +102,10 @@ impl Log for Backlog {
         self.log.partitions(topic)
     }
 
+    fn max_entry_bytes(&self) -> usize {
+        self.log.max_entry_bytes()
+    }
+
     fn lost_leader(&self) -> Option<i32> {
         self.log.lost_leader()
     }

@@ -1,7 +1,9 @@
 //! Saving records, refusing them when the cluster cannot keep up, and waiting until reads see them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use arrow::array::{AsArray, RecordBatch};
 use futures::future::{try_join, try_join_all};
 use skewproof_control::{ControlState, timing};
 use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack, partition_of};
@@ -24,6 +26,32 @@ fn placed_as<'a>(stream: &Stream, producer: &'a Producer) -> &'a Producer {
     }
 }
 
+/// What is known of the deletions among some records.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Deletions {
+    /// They may name keys that have no row.
+    OfAnyKeys,
+    /// A statement has found their rows in the table.
+    OfRowsRead,
+}
+
+/// Whether these records cannot make a table larger. One with a version column remembers each
+/// deletion, so there a deletion of a key that has no row takes memory.
+fn only_shrink<'a>(
+    stream: &Stream,
+    mut batches: impl Iterator<Item = &'a RecordBatch>,
+    deletions: Deletions,
+) -> bool {
+    let Some(table) = &stream.table else {
+        return false;
+    };
+    let only_deletes = |batch: &RecordBatch| {
+        let flags = batch.column(table.deleted_column()).as_boolean_opt();
+        flags.is_some_and(|flags| flags.true_count() == batch.num_rows())
+    };
+    (table.is_ordered() || deletions == Deletions::OfRowsRead) && batches.all(only_deletes)
+}
+
 impl Client {
     /// Where a producer's records for a stream fall among the input partitions.
     pub fn affinity(&self, stream: &Stream, producer: &Producer) -> u16 {
@@ -42,6 +70,14 @@ impl Client {
     /// The same for several requests of one producer for one stream. They enter the stream in this
     /// order, and in one version.
     pub async fn save_together(&self, requests: Vec<Records>) -> Result<Receipt, Refusal> {
+        self.admit(requests, Deletions::OfAnyKeys).await
+    }
+
+    pub(crate) async fn admit(
+        &self,
+        requests: Vec<Records>,
+        deletions: Deletions,
+    ) -> Result<Receipt, Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
         let first = requests.first().expect("there is a request");
@@ -50,10 +86,17 @@ impl Client {
         // been set.
         let (stream, seed) = (first.stream, state.catalog.seed());
         let known = (state.catalog.streams()).find(|known| known.id == stream);
-        let placed_as = placed_as(known.ok_or_else(dropped)?, &first.producer);
+        let known = known.ok_or_else(dropped)?;
+        let placed_as = placed_as(known, &first.producer);
         let partition = partition_of(&seed, stream, placed_as, self.input_partitions().await?);
+        let refusal = self.refusal(
+            &state,
+            known,
+            requests.iter().map(|it| &it.batch),
+            deletions,
+        );
         let saving = self.0.appender.save_in(partition, requests);
-        let outcome = match state.refusal(stream).or_else(|| self.overload(&state)) {
+        let outcome = match refusal {
             Some(why) => Err(Refusal::Overloaded(why)),
             None => try_join(saving, self.confirm(stream))
                 .await
@@ -67,6 +110,24 @@ impl Client {
             Err(Refusal::Unknown(_)) => admission.unconfirmed += count,
         }
         outcome
+    }
+
+    /// Why these records must be refused, if they must. Lack of memory is no reason to refuse those
+    /// that free some.
+    pub(crate) fn refusal<'a>(
+        &self,
+        state: &ControlState,
+        stream: &Stream,
+        batches: impl Iterator<Item = &'a RecordBatch>,
+        deletions: Deletions,
+    ) -> Option<String> {
+        let mut why = state.refusal(stream.id);
+        if why.is_some() && only_shrink(stream, batches, deletions) {
+            let mut with_room = state.clone();
+            with_room.backpressure = Arc::default();
+            why = with_room.refusal(stream.id);
+        }
+        why.or_else(|| self.overload(state))
     }
 
     /// Checks that `stream` had not been dropped when the records came. Otherwise they might have
@@ -139,14 +200,14 @@ impl Client {
         let ends = BTreeSet::from_iter(producers.map(partition)).into_iter();
         let ends = ends.map(|partition| Receipt {
             partition,
-            offset: None,
+            ..Receipt::default()
         });
         let waits = ends.map(|end| self.until_visible(end));
         try_join_all(waits).await.map(drop)
     }
 
     /// An offset that exists, and is no earlier than that of the entry of `receipt`.
-    async fn confirmed_offset(&self, mut receipt: Receipt) -> Result<u64, SqlError> {
+    pub(crate) async fn confirmed_offset(&self, mut receipt: Receipt) -> Result<u64, SqlError> {
         loop {
             let offset = match receipt.offset {
                 Some(offset) => offset,

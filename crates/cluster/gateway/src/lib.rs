@@ -22,6 +22,7 @@ mod backoff;
 mod connections;
 mod copies;
 mod dropping;
+mod duplicates;
 mod ends;
 mod errors;
 mod hedging;
@@ -39,7 +40,7 @@ mod streams;
 mod submission;
 mod subscriptions;
 mod summary;
-mod writer;
+mod transaction;
 
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -48,7 +49,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 pub use skewproof_control::Owner;
 use skewproof_control::{
-    Command, ControlState, OUTDATED, Premise, Version, timing, try_definition,
+    Command, ControlState, OUTDATED, Owners, Premise, Version, timing, try_definition,
 };
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
@@ -79,7 +80,7 @@ use crate::submission::outcome_unknown;
 pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
-pub use crate::writer::Writer;
+pub use crate::transaction::{Changes, Draft, OwnRecord, OwnRows, Savepoint, Writer};
 
 const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";
 const MAX_WAITING: usize = 4096;
@@ -352,12 +353,7 @@ impl Client {
         let answer = loop {
             // Trying it here first keeps mistakes out of the log.
             let state = self.fresh_state().await?;
-            let trial = || try_definition(&state.catalog, sql);
-            let (catalog, tried) = skewproof_query::within_effort(trial)?;
-            if let Some(author) = &author {
-                (state.owners).check(author, (&state.catalog, &catalog), &tried)?;
-                check_owned_name(&tried)?;
-            }
+            let (_, tried) = try_as(author.as_ref(), &state.catalog, &state.owners, sql)?;
             // This check may wait long for a router, which is no reason for others to wait.
             let is_turn_given_up = state.views_at_risk(&tried).next().is_some();
             if is_turn_given_up {
@@ -674,6 +670,21 @@ impl Client {
             why.map_or(Ok(()), Err)
         }
     }
+}
+
+/// Applies a definition to a copy of `catalog`, unless it is wrong or is not for `author` to make.
+fn try_as(
+    author: Option<&Owner>,
+    catalog: &Catalog,
+    owners: &Owners,
+    sql: &str,
+) -> Result<(Catalog, Defined), SqlError> {
+    let (next, tried) = skewproof_query::within_effort(|| try_definition(catalog, sql))?;
+    if let Some(author) = author {
+        owners.check(author, (catalog, &next), &tried)?;
+        check_owned_name(&tried)?;
+    }
+    Ok((next, tried))
 }
 
 /// A new view takes an existing one for its inner view if that has the name and the text. The owner of

@@ -166,6 +166,15 @@ pub enum Call {
         /// The call waits until the router has read this many entries of the control log.
         offset: u64,
     },
+    /// Gateway to router: how many of a request's records were discarded as repeats?
+    Duplicates {
+        /// The input partition.
+        partition: u32,
+        /// The request is in the entry at this offset, or in an earlier one.
+        offset: u64,
+        /// Which request it is.
+        request: skewproof_input::RequestId,
+    },
 }
 
 /// What a gateway can ask a router about the input in one version.
@@ -207,6 +216,8 @@ pub enum Reply {
     Refused(String),
     /// The answer to [`Call::Rebuildable`]: why a build would be refused, if it would.
     Rebuildable(Result<(), String>),
+    /// The answer to [`Call::Duplicates`], or `None` if the router will never know.
+    Duplicates(Option<u64>),
 }
 
 /// One router's rows for one worker in one version.

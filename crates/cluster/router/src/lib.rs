@@ -464,6 +464,22 @@ impl Router {
             Incoming::Call(caller, Call::Rebuildable { view, offset }) => {
                 self.background.check_rebuildable(caller, view, offset);
             }
+            Incoming::Call(
+                caller,
+                Call::Duplicates {
+                    partition,
+                    offset,
+                    request,
+                },
+            ) => {
+                let reply = match self.intake.readers.get(&partition) {
+                    Some(reader) if reader.position().offset > offset => {
+                        Reply::Duplicates(reader.discards.of(request))
+                    }
+                    _ => Reply::Refused("this router has not read so far".into()),
+                };
+                self.endpoint.reply(&caller, reply);
+            }
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
     }

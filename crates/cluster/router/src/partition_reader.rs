@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use skewproof_control::{ControlState, Cut, Position, Subject, Version};
 use skewproof_follower::{ChecksummedEntry, PartitionState};
-use skewproof_input::{Fresh, Malformed, Seen};
+use skewproof_input::{Discards, Fresh, Malformed, Seen};
 use skewproof_query::Catalog;
 
 use crate::filters::Start;
@@ -58,6 +58,7 @@ pub struct PartitionReader {
     /// that catalog was seen.
     pending_catalog: Option<(Version, Arc<Catalog>)>,
     neglected: Neglected,
+    pub discards: Discards,
 }
 
 /// An entry that has been read and is in no closed version.
@@ -90,6 +91,7 @@ impl PartitionReader {
             held: BTreeMap::new(),
             pending_catalog: None,
             neglected: Neglected::default(),
+            discards: Discards::default(),
         }
     }
 
@@ -163,6 +165,7 @@ impl PartitionReader {
         let mut after = self.newest().clone();
         let fresh = after.admit(entry)?;
         after.note(&fresh, &control.catalog)?;
+        self.discards.note(&fresh);
         // Every cut that the state still has will be closed, so only entries before the oldest of
         // those may be merged.
         let settled = control.frontier().min(control.applied());

@@ -6,12 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use skewproof_gateway::Client;
-use skewproof_query::{
-    Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
-};
-
-/// Few enough that each key is looked up, and the table is not scanned.
-const KEYS_IN_A_READ: usize = 1024;
+use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
 
 /// Some columns of each key that has a row.
 pub type Rows = BTreeMap<Row, Row>;
@@ -38,10 +33,9 @@ pub async fn look_up(
 ) -> Result<Rows> {
     let mut view = view_of(client, stream)?;
     if stream.lsn_version().is_some() {
-        view = with_deletions(&view);
+        view = view.with_deletions();
     }
-    let selections = (keys.chunks(KEYS_IN_A_READ)).map(|keys| rows_of(keys, columns, &view));
-    let selections = Option::<Vec<_>>::from_iter(selections).context("it is not a table")?;
+    let selections = Vec::from_iter(Selection::lookups(&view, keys, columns));
     let found = try_join_all(selections.iter().map(|it| client.select(it))).await?;
     let split = |mut key: Row| {
         let values = key.split_off(key.len() - columns.len());
@@ -72,39 +66,4 @@ fn highest_of(at: usize, view: &Arc<View>) -> Selection {
         columns: vec![view.columns[at].clone()],
         ..Selection::all(view.clone())
     }
-}
-
-/// A table's view without the condition that hides the deletions which it remembers. Cells do not know
-/// of it, so it serves only to look up keys, whose rows the gateway finishes.
-fn with_deletions(view: &View) -> Arc<View> {
-    Arc::new(View {
-        having: None,
-        ..view.clone()
-    })
-}
-
-/// Reads the rows of these keys from a table's view. Each comes as its key and then `columns`.
-fn rows_of(keys: &[&Row], columns: &[usize], view: &Arc<View>) -> Option<Selection> {
-    let table = view.table()?;
-    let column = |at: usize| Expr::Column(at, view.columns[at].ty);
-    let test = |operator, args| Expr::Call(operator, args, Type::Boolean);
-    let connect = |operator, mut args: Vec<Expr>| match args.len() {
-        1 => args.swap_remove(0),
-        _ => test(operator, args),
-    };
-    let is_equal = |(&at, value): (&usize, &Value)| {
-        let sides = vec![column(at), Expr::Literal(value.clone(), column(at).ty())];
-        test(Operator::Compare(Comparison::Equal), sides)
-    };
-    let has_key = |key: &&Row| {
-        let parts = table.key.iter().zip(*key).map(is_equal);
-        connect(Operator::And, parts.collect())
-    };
-    let wanted = Vec::from_iter(table.key.iter().chain(columns).copied());
-    Some(Selection {
-        filter: Some(connect(Operator::Or, keys.iter().map(has_key).collect())),
-        outputs: wanted.iter().map(|&at| column(at)).collect(),
-        columns: wanted.iter().map(|&at| view.columns[at].clone()).collect(),
-        ..Selection::all(view.clone())
-    })
 }

@@ -23,7 +23,7 @@ use skewproof_input::{
     DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
 };
 use skewproof_net::lock;
-use skewproof_query::{Catalog, Stream, Type};
+use skewproof_query::{Catalog, SqlError, Stream, Type};
 use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 
@@ -36,8 +36,8 @@ const AFFINITY: HeaderName = HeaderName::from_static("skewproof-affinity");
 const MAX_PRODUCER_BYTES: usize = 256;
 /// Large bodies being decoded at once. Each may take several times its size meanwhile.
 const MAX_DECODERS: usize = 8;
-/// The longest that `wait=visible` holds an answer.
-const VISIBLE_DEADLINE: Duration = Duration::from_secs(60);
+/// The longest that `wait` holds an answer.
+const WAIT_DEADLINE: Duration = Duration::from_secs(60);
 
 /// What all ingest requests share.
 pub struct Ingest {
@@ -91,6 +91,8 @@ enum Wait {
     // Turn it on if the sender reads straight afterwards. See journal/waiting-for-visibility.md.
     /// Until a read on any gateway will see the records.
     Visible,
+    /// Only until it is known how many of them were duplicates.
+    Counted,
 }
 
 #[derive(Serialize)]
@@ -100,6 +102,9 @@ struct Saved {
     /// The number after its last record, if it had numbers.
     #[serde(skip_serializing_if = "Option::is_none")]
     next_sequence: Option<u64>,
+    /// How many of its records were discarded as repeats, if the request waited.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    duplicates: Option<u64>,
 }
 
 /// Whether `request` is one for [`Ingest::post`].
@@ -173,17 +178,19 @@ impl Ingest {
         })?;
 
         let count = records.batch.num_rows() as u64;
-        let saved = Saved {
+        let is_numbered = !records.producer.is_unnumbered();
+        let mut saved = Saved {
             records: count,
-            next_sequence: (!records.producer.is_unnumbered()).then_some(records.sequence + count),
+            next_sequence: is_numbered.then_some(records.sequence + count),
+            duplicates: wait.map(|_| 0),
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
         if count > 0 {
             let receipt = self.client.save(records).await?;
             // A request that only waits must not use up the room for other requests' bodies.
             drop(body);
-            if wait == Some(Wait::Visible) {
-                Box::pin(self.until_visible(receipt)).await?;
+            if let Some(wait) = wait {
+                saved.duplicates = Some(Box::pin(self.wait(wait, receipt, is_numbered)).await?);
             }
         }
         Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
@@ -252,15 +259,17 @@ impl Ingest {
         Ok(records)
     }
 
-    async fn until_visible(&self, receipt: Receipt) -> Result<(), Rejection> {
-        let visible = self.client.until_visible(receipt);
-        let why = match tokio::time::timeout(VISIBLE_DEADLINE, visible).await {
-            Ok(Ok(())) => return Ok(()),
-            Ok(Err(error)) => error.message,
-            Err(_) => format!("no version has taken them in for {VISIBLE_DEADLINE:?}"),
-        };
-        let error = format!("the records are saved, but cannot be read yet: {why}");
-        Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    /// Returns how many of the saved records were duplicates.
+    async fn wait(
+        &self,
+        wait: Wait,
+        receipt: Receipt,
+        is_numbered: bool,
+    ) -> Result<u64, Rejection> {
+        let visible = (wait == Wait::Visible).then(|| self.client.until_visible(receipt));
+        let counted = is_numbered.then(|| self.client.duplicates(receipt));
+        in_time(visible, "cannot be read yet").await?;
+        in_time(counted, "the repeats among them could not be counted").await
     }
 
     fn decoder(&self, stream: &Arc<Stream>) -> Arc<StreamDecoder> {
@@ -325,6 +334,23 @@ impl Ingest {
             .await
             .map_err(|error| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))?
     }
+}
+
+/// Waits for something that follows the saving of records, if it is `wanted`.
+async fn in_time<T: Default>(
+    wanted: Option<impl Future<Output = Result<T, SqlError>>>,
+    otherwise: &str,
+) -> Result<T, Rejection> {
+    let Some(wanted) = wanted else {
+        return Ok(T::default());
+    };
+    let why = match tokio::time::timeout(WAIT_DEADLINE, wanted).await {
+        Ok(Ok(outcome)) => return Ok(outcome),
+        Ok(Err(error)) => error.message,
+        Err(_) => format!("the cluster has not taken them in for {WAIT_DEADLINE:?}"),
+    };
+    let error = format!("unless they were repeats, the records are saved, but {otherwise}: {why}");
+    Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, error))
 }
 
 /// As in SQL, a name that matches no stream is tried in lower case.

@@ -29,8 +29,8 @@ pub(crate) enum Command {
     SetTransaction(Vec<ast::TransactionMode>),
     Commit,
     Rollback,
-    /// A statement about something that is refused or never kept, by its tag. SAVEPOINT is one,
-    /// because ROLLBACK TO is refused, and so is UNLISTEN.
+    Savepoint(SavepointCommand, String),
+    /// A statement about something that is refused or never kept, such as UNLISTEN, by its tag.
     NoEffect(&'static str),
     Cursor(CursorCommand),
     /// Forgets the session's settings, prepared statements and portals, as a pool asks between clients.
@@ -43,6 +43,14 @@ pub(crate) enum Command {
     Show(String),
     /// Forgets one prepared statement, or all.
     Deallocate(Option<String>),
+}
+
+/// A statement about a savepoint.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum SavepointCommand {
+    Make,
+    Release,
+    RollBackTo,
 }
 
 /// A statement about cursors.
@@ -108,6 +116,7 @@ impl Command {
             | Self::SetTransaction(_)
             | Self::Commit
             | Self::Rollback
+            | Self::Savepoint(..)
             | Self::NoEffect(_)
             | Self::Cursor(_)
             | Self::DiscardAll
@@ -131,6 +140,18 @@ impl Command {
             _ => Action::Administer,
         };
         rights.check(action).map_err(forbidden)
+    }
+
+    /// Whether it only returns rows.
+    pub fn is_read(&self) -> bool {
+        matches!(
+            self,
+            Self::Select(_)
+                | Self::Copy(..)
+                | Self::Subscribe(_)
+                | Self::Explain(_)
+                | Self::Show(_)
+        )
     }
 
     /// For each of its parameters, how many times it is used.
@@ -208,16 +229,6 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
         }),
         Sql::Copy { .. } => return Err(SqlError::unsupported("COPY with a file or program")),
         Sql::Update(_) | Sql::Delete(_) | Sql::Truncate(_) => Command::Write(Box::new(statement)),
-        Sql::StartTransaction {
-            modes, statements, ..
-        } if statements.is_empty() => Command::Begin(modes),
-        Sql::Commit { chain: false, .. } => Command::Commit,
-        Sql::Rollback {
-            chain: false,
-            savepoint: None,
-        } => Command::Rollback,
-        Sql::Savepoint { .. } => Command::NoEffect("SAVEPOINT"),
-        Sql::ReleaseSavepoint { .. } => Command::NoEffect("RELEASE"),
         Sql::UNLISTEN { .. } => Command::NoEffect("UNLISTEN"),
         Sql::Declare { stmts } => Command::Cursor(declare(stmts)?),
         Sql::Fetch {
@@ -243,6 +254,29 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
             let is_quoted = name.quote_style.is_some();
             Command::Deallocate(Some(names::folded(&name)).filter(|it| is_quoted || it != "all"))
         }
+        other => classify_transactional(other)?,
+    })
+}
+
+/// Sorts the statements that begin and end transactions, and refuses all others.
+fn classify_transactional(statement: ast::Statement) -> Result<Command, SqlError> {
+    use ast::Statement as Sql;
+    let savepoint = |command, name| Command::Savepoint(command, names::folded(&name));
+    Ok(match statement {
+        Sql::StartTransaction {
+            modes, statements, ..
+        } if statements.is_empty() => Command::Begin(modes),
+        Sql::Commit { chain: false, .. } => Command::Commit,
+        Sql::Rollback {
+            chain: false,
+            savepoint: None,
+        } => Command::Rollback,
+        Sql::Rollback {
+            chain: false,
+            savepoint: Some(name),
+        } => savepoint(SavepointCommand::RollBackTo, name),
+        Sql::Savepoint { name } => savepoint(SavepointCommand::Make, name),
+        Sql::ReleaseSavepoint { name } => savepoint(SavepointCommand::Release, name),
         other => {
             let text = other.to_string();
             let opening: Vec<_> = text.split_whitespace().take(2).collect();

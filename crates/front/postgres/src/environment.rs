@@ -8,8 +8,9 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use skewproof_gateway::Draft;
 use skewproof_query::plan::{Environment, FunctionBody, HostFunction, Relation};
-use skewproof_query::{Catalog, Element, SqlError, Type, Value};
+use skewproof_query::{Catalog, Element, SqlError, Type, Value, View};
 
 use crate::activity;
 use crate::pg_catalog::{self, PG_CATALOG};
@@ -34,6 +35,8 @@ pub(crate) enum Need {
 pub(crate) struct Context<'a> {
     pub settings: &'a Settings,
     pub catalog: Option<Arc<Catalog>>,
+    /// Comes with the catalog, if the transaction has changed anything.
+    pub draft: Option<Draft>,
     pub moment: Option<Moment>,
     is_only_described: bool,
     now_micros: i64,
@@ -45,6 +48,7 @@ impl<'a> Context<'a> {
         Self {
             settings,
             catalog: None,
+            draft: None,
             moment: None,
             is_only_described: false,
             now_micros: micros_since_epoch(now),
@@ -59,6 +63,12 @@ impl<'a> Context<'a> {
             is_only_described: true,
             ..Self::new(settings, now)
         }
+    }
+
+    /// Gives it the catalog: that of `draft` if there is one, and otherwise the `committed` one.
+    pub fn set_catalog(&mut self, committed: Arc<Catalog>, draft: Option<Draft>) {
+        self.catalog = Some(draft.as_ref().map_or(committed, |it| it.catalog().clone()));
+        self.draft = draft;
     }
 
     pub fn take_need(&self) -> Option<Need> {
@@ -178,6 +188,10 @@ impl Environment for Context<'_> {
             None => system::table(&qualified).map(|table| table.columns()),
         };
         Ok(columns.map(|columns| Relation::Table(qualified, columns)))
+    }
+
+    fn has_uncommitted_rows(&self, view: &View) -> bool {
+        (self.draft.as_ref()).is_some_and(|draft| draft.change_under(view).is_some())
     }
 
     fn lacks_parameters(&self) -> bool {

@@ -5,7 +5,7 @@
 //! in `engine`. Each connection is one task that waits only for its own client and its own statement.
 //!
 //! The crate depends on `query` and `execute` for SQL, on `client` and `serve` for reading views,
-//! and on `security` for logging in. Start with `session.rs`, and then read `read.rs`.
+//! and on `security` for logging in. Start with `session/mod.rs`, and then read `read.rs`.
 
 mod activity;
 mod command;
@@ -14,6 +14,7 @@ mod environment;
 mod error;
 mod explain;
 mod names;
+mod own_writes;
 mod parameter;
 mod pg_catalog;
 mod queries;

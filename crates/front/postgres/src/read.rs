@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures::future::OptionFuture;
 use skewproof_execute::Held;
 use skewproof_gateway::{Asker, Client, Fetched, Marker, Read, Snapshot};
-use skewproof_query::plan::{Query, Source};
+use skewproof_query::plan::{Environment, Query, Source};
 use skewproof_query::{Column, Row, SqlError, Type};
 use skewproof_serve::is_light;
 use skewproof_sql::ast;
@@ -15,6 +16,7 @@ use tokio::sync::OnceCell;
 use crate::engine::{Engine, TIME_LIMIT};
 use crate::environment::{Context, Moment, Need};
 use crate::error::timed_out;
+use crate::own_writes::{OwnWrites, TableRead};
 use crate::settings::Settings;
 use crate::{ResultSet, pg_catalog, system};
 
@@ -32,6 +34,8 @@ pub(crate) struct Reading {
     held: bool,
     /// When the statement or the transaction began, by this gateway's clock.
     started: SystemTime,
+    /// Present if the transaction has changed anything.
+    own_writes: Option<OwnWrites>,
 }
 
 impl Reading {
@@ -42,6 +46,7 @@ impl Reading {
             marker: Arc::default(),
             held: false,
             started: SystemTime::now(),
+            own_writes: None,
         }
     }
 
@@ -56,6 +61,14 @@ impl Reading {
     pub fn started_with(self, earlier: &Self) -> Self {
         Self {
             started: earlier.started,
+            ..self
+        }
+    }
+
+    /// The same, with what its transaction has changed so far.
+    pub fn seeing(self, own_writes: &OwnWrites) -> Self {
+        Self {
+            own_writes: (!own_writes.changes.is_empty()).then(|| own_writes.clone()),
             ..self
         }
     }
@@ -89,7 +102,9 @@ impl Reading {
         let columns = plan.columns.clone();
         let (rows, _memory) = match plan.as_selection() {
             // Only the engine counts the memory of what it computes.
-            Ok(selection) if !plan.builds_long_values() => {
+            Ok(selection)
+                if !plan.builds_long_values() && !context.has_uncommitted_rows(&selection.view) =>
+            {
                 let fetched =
                     (self.fetch(Source::View(selection.into()), settings.asker(), engine)).await?;
                 (fetched.rows, (None, Some(fetched.memory)))
@@ -141,16 +156,20 @@ impl Reading {
         context: &mut Context<'_>,
         bind: impl Fn(&Context) -> T,
     ) -> Result<T, SqlError> {
+        let changes = self.own_writes.as_ref().map(|it| &it.changes);
         loop {
             let bound = bind(context);
             match context.take_need() {
                 None => return Ok(bound),
                 Some(Need::Catalog) if !self.is_fixed() => {
-                    context.catalog = Some(self.marker().await?.catalog());
+                    let marker = self.marker().await?;
+                    let draft = OptionFuture::from(changes.map(|it| it.draft_after(marker)));
+                    context.set_catalog(marker.catalog(), draft.await.transpose()?);
                 }
                 Some(Need::Catalog | Need::Version) => {
                     let snapshot = self.snapshot().await?;
-                    context.catalog = Some(snapshot.catalog());
+                    let draft = OptionFuture::from(changes.map(|it| it.draft_at(snapshot)));
+                    context.set_catalog(snapshot.catalog(), draft.await.transpose()?);
                     context.moment = Some(Moment {
                         version: snapshot.version(),
                         time_micros: snapshot.time_micros(),
@@ -168,11 +187,27 @@ impl Reading {
         engine: &Engine,
     ) -> Result<(Vec<Row>, Held), SqlError> {
         let sources = plan.sources();
+        let uncommitted = self.own_writes.as_ref().zip(context.draft.as_ref());
+        if let Some(writes) = &self.own_writes {
+            (sources.iter()).try_for_each(|source| writes.check(context.draft.as_ref(), source))?;
+        }
         if sources.len() > 1 && sources.iter().any(|each| !matches!(each, Source::Table(_))) {
             self.snapshot().await?;
         }
-        let (mut inputs, mut memory) = (engine.inputs(), Vec::new());
+        let (mut inputs, mut memory, mut merged_memory) = (engine.inputs(), Vec::new(), Vec::new());
         for source in sources {
+            if let (Source::View(selection), Some((writes, draft))) = (&source, uncommitted)
+                && let Some(read) = TableRead::new(writes, draft, selection).await?
+            {
+                let is_stored = !draft.is_new(&selection.view);
+                let mut asker = context.settings.asker();
+                asker.keep_above = None;
+                let merging = self.merge(read, is_stored, asker, engine);
+                let (rows, held) = Box::pin(merging).await?;
+                merged_memory.push(held);
+                inputs.add(source, rows)?;
+                continue;
+            }
             let rows = match &source {
                 Source::View(_) | Source::Aggregation(_) => {
                     let fetched =
@@ -189,6 +224,44 @@ impl Reading {
             inputs.add(source, rows)?;
         }
         engine.run(plan, inputs).await
+    }
+
+    /// Answers `read` from the transaction's own rows and, if the table `is_stored`, from the workers'.
+    async fn merge(
+        &self,
+        read: TableRead,
+        is_stored: bool,
+        asker: Asker,
+        engine: &Engine,
+    ) -> Result<(Vec<Row>, Held), SqlError> {
+        let source = Source::View(read.stored_rows().into());
+        let (finish, mut inputs) = (read.finish(source.clone()), engine.inputs());
+        let (reading, threads, all) = (self.clone(), engine.clone(), source.clone());
+        let merging = async move {
+            let mut memory = Vec::new();
+            let mut keep = |fetched: Option<Fetched>| {
+                let (rows, held) = fetched.map(|it| (it.rows, it.memory)).unzip();
+                memory.push(held);
+                rows.unwrap_or_default()
+            };
+            let fetch = |source| {
+                OptionFuture::from(
+                    is_stored.then(|| reading.fetch(source, asker.clone(), &threads)),
+                )
+            };
+            if read.has_versions() {
+                reading.snapshot().await?;
+            }
+            let stored = keep(fetch(all).await.transpose()?);
+            let (own, mut rivals) = (read.own_rows().await?, Vec::new());
+            for lookup in read.rivals([&stored, &own])? {
+                rivals.extend(keep(fetch(Source::View(lookup.into())).await.transpose()?));
+            }
+            Ok((read.merge(stored, own, rivals)?, memory))
+        };
+        let (rows, _memory) = engine.apart(merging).await?;
+        inputs.add(source, rows)?;
+        engine.run(finish, inputs).await
     }
 
     /// Has the workers answer for a source that is not a table.

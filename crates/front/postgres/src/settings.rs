@@ -205,6 +205,13 @@ impl Settings {
         store(&mut self.changed, name, value)
     }
 
+    /// About the memory that a clone takes.
+    pub fn bytes(&self) -> usize {
+        let pending = (self.pending.iter()).flat_map(|it| [&it.if_committed, &it.if_rolled_back]);
+        let entries = pending.chain([&self.at_start, &self.changed]).flatten();
+        (entries.map(|(name, value)| 4 * size_of::<String>() + name.len() + value.len())).sum()
+    }
+
     /// Ends the transaction, and keeps its changes unless they were local.
     pub fn commit(&mut self) {
         if let Some(pending) = self.pending.take() {

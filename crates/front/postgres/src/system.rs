@@ -1,6 +1,6 @@
 //! The tables of the `skewproof` schema: their columns and their rows.
 
-use skewproof_gateway::{ErrorSource, KeptRead, Snapshot, StreamHealth};
+use skewproof_gateway::{Changes, ErrorSource, KeptRead, Snapshot, StreamHealth};
 use skewproof_net::{Activity, Status};
 use skewproof_query::Type::{BigInt, Boolean, Double, Text, Timestamp};
 
@@ -233,6 +233,17 @@ impl SystemTable {
             nullable: true,
         };
         self.columns.iter().map(column).collect()
+    }
+
+    /// Whether its rows would differ once `changes` are committed.
+    pub fn would_show(&self, changes: &Changes) -> bool {
+        match self.source {
+            RowSource::Producers | RowSource::Streams | RowSource::Errors => !changes.is_empty(),
+            RowSource::Views | RowSource::KeptReads | RowSource::Status(_) => {
+                changes.has_definitions()
+            }
+            RowSource::Functions | RowSource::Connections(_) => false,
+        }
     }
 
     pub async fn rows(

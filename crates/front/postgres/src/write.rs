@@ -1,9 +1,9 @@
-//! Runs the statements that write records. Each returns once reads see what it wrote.
+//! Runs the statements that write records. Their transaction holds those until it commits.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skewproof_gateway::{Client, Submission, Writer};
+use skewproof_gateway::{Changes, Writer};
 use skewproof_query::{SqlError, Stream, Type};
 use skewproof_sql::{Write, ast, copy_target, insert_rows};
 
@@ -23,16 +23,11 @@ pub(crate) struct CopyIn {
 }
 
 impl CopyIn {
-    pub async fn begin(
-        client: &Client,
-        copy: CopyFrom,
-        user: &str,
-        submission: &Submission,
-    ) -> Result<Self, SqlError> {
-        let catalog = client.fresh_catalog().await?;
-        let (stream, targets) = copy_target(&catalog, &copy.name, &copy.columns)?;
+    pub async fn begin(changes: &Changes, copy: CopyFrom) -> Result<Self, SqlError> {
+        let draft = changes.draft_for_writing(&copy.name).await?;
+        let (stream, targets) = copy_target(draft.catalog(), &copy.name, &copy.columns)?;
         Ok(Self {
-            writer: client.writer(stream.id, user, submission),
+            writer: changes.writer(&draft, &stream)?,
             stream,
             targets,
             format: copy.format,
@@ -43,20 +38,19 @@ impl CopyIn {
 /// Runs an INSERT, UPDATE, DELETE or TRUNCATE, and returns its tag.
 pub(crate) async fn run(
     statement: &ast::Statement,
+    changes: &Changes,
     reading: Reading,
     settings: &Settings,
     engine: &Engine,
-    user: &str,
-    submission: &Submission,
 ) -> Result<String, SqlError> {
-    let catalog = reading.client.fresh_catalog().await?;
-    let write = Arc::new(Write::new(&catalog, statement)?);
-    let mut writer = reading.client.writer(write.stream.id, user, submission);
-    let tag = match &write.query {
+    let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
+    let write = Arc::new(Write::new(draft.catalog(), statement)?);
+    let writer = changes.writer(&draft, &write.stream)?;
+    Ok(match &write.query {
         None => {
-            let (_, batch) = insert_rows(&catalog, statement)?;
+            let (_, batch) = insert_rows(draft.catalog(), statement)?;
             let tag = format!("INSERT 0 {}", batch.num_rows());
-            writer.add(vec![batch])?;
+            writer.add(&[batch])?;
             tag
         }
         Some(query) => {
@@ -68,7 +62,8 @@ pub(crate) async fn run(
                 Ok((records.batches.take()?, records.tag, records.new_keys))
             };
             let (batches, tag, new_keys) = engine.apart(convert).await?;
-            writer.add(batches)?;
+            writer.add(&batches)?;
+            drop(batches);
             if !new_keys.is_empty() {
                 let query = write.keys_query()?;
                 let keys = tokio::select! {
@@ -84,18 +79,19 @@ pub(crate) async fn run(
             }
             tag
         }
-    };
-    writer.save().await.map(|()| tag)
+    })
 }
 
 /// The parameters whose types follow from their places, by position.
 pub(crate) async fn infer(
     statement: &ast::Statement,
+    changes: &Changes,
     reading: Reading,
     settings: &Settings,
 ) -> Result<Vec<(usize, Type)>, SqlError> {
-    let catalog = reading.client.fresh_catalog().await?;
-    match Write::new(&catalog, statement).map(|write| write.query) {
+    let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
+    let catalog = draft.catalog();
+    match Write::new(catalog, statement).map(|write| write.query) {
         Ok(Some(query)) => reading.infer(&query, settings).await,
         _ => {
             let mut types = match parameter::computed_values(statement) {
@@ -104,7 +100,7 @@ pub(crate) async fn infer(
             };
             // As in PostgreSQL, a column gives its type only to a parameter that has none yet.
             let typed = BTreeSet::from_iter(types.iter().map(|(at, _)| *at));
-            let whole = parameter::inserted_types(&catalog, statement).unwrap_or_default();
+            let whole = parameter::inserted_types(catalog, statement).unwrap_or_default();
             types.extend(whole.into_iter().filter(|(at, _)| !typed.contains(at)));
             Ok(types)
         }

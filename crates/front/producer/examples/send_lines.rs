@@ -27,6 +27,13 @@ async fn main() -> Result<()> {
         let record: &serde_json::value::RawValue = serde_json::from_str(&line)?;
         producer.send(&record).await?;
     }
-    println!("saved {} records", producer.flush().await?);
+    let (sent, duplicates) = (producer.flush().await?, producer.duplicates());
+    println!("saved {} records", sent - duplicates);
+    if duplicates > 0 {
+        println!(
+            "discarded {duplicates} duplicates, whose numbers an earlier run or attempt had taken: \
+             if this is new input, send it under a new producer's name"
+        );
+    }
     Ok(())
 }

@@ -37,7 +37,7 @@ pub struct Batch<'a> {
 
 /// What came of one attempt to save a [`Batch`].
 pub enum Answer {
-    /// Every record is saved, now or earlier.
+    /// Each of its numbers is taken: by its own record, or by an earlier one that had the same number.
     Saved,
     /// Nothing was saved. The cluster asks for a pause of this length.
     Refused(Duration),
@@ -92,13 +92,30 @@ impl Gateways {
 
     /// Makes one attempt. Fails only if no retry could help.
     pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
+        Ok(self.attempt(batch, "").await?.0)
+    }
+
+    /// The same, and with [`Answer::Saved`] also how many of the records were discarded, because their
+    /// numbers were already taken. That takes a little longer, since a router must read them first.
+    pub async fn post_and_count(&self, batch: &Batch<'_>) -> Result<(Answer, u64), Error> {
+        let (answer, body) = self.attempt(batch, "&wait=counted").await?;
+        let said = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
+        Ok(match (answer, said["duplicates"].as_u64()) {
+            (Answer::Saved, None) => (Answer::Unknown("a 200 counted no duplicates".into()), 0),
+            (Answer::Saved, Some(duplicates)) => (Answer::Saved, duplicates),
+            (answer, _) => (answer, 0),
+        })
+    }
+
+    /// The answer, and its body.
+    async fn attempt(&self, batch: &Batch<'_>, options: &str) -> Result<(Answer, Bytes), Error> {
         let (key, affinity) = {
             let affinities = lock(&self.affinities);
             let key = affinities.hasher().hash_one((batch.stream, batch.producer));
             (key, affinities.get(&key).copied())
         };
         let link = self.choose(affinity);
-        let response = link.exchange(self.request(link, batch)?).await;
+        let response = link.exchange(self.request(link, batch, options)?).await;
         let told = (response.as_ref().ok()).and_then(|response| number(response, AFFINITY));
         if told != affinity {
             let mut affinities = lock(&self.affinities);
@@ -111,11 +128,11 @@ impl Gateways {
             };
         }
         match response {
-            Ok(response) => answer(batch, &response),
-            Err(why) => Ok(Answer::Unknown(format!(
-                "{} did not answer: {why}",
-                link.url
-            ))),
+            Ok(response) => Ok((answer(batch, &response)?, response.into_body())),
+            Err(why) => {
+                let why = format!("{} did not answer: {why}", link.url);
+                Ok((Answer::Unknown(why), Bytes::new()))
+            }
         }
     }
 
@@ -135,9 +152,14 @@ impl Gateways {
         trusted[turn % trusted.len()]
     }
 
-    fn request(&self, link: &Link, batch: &Batch) -> Result<Request<Full<Bytes>>, Error> {
+    fn request(
+        &self,
+        link: &Link,
+        batch: &Batch,
+        options: &str,
+    ) -> Result<Request<Full<Bytes>>, Error> {
         let path = format!(
-            "{}/v1/streams/{}/records?producer={}&sequence={}",
+            "{}/v1/streams/{}/records?producer={}&sequence={}{options}",
             link.prefix,
             utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
             utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),

@@ -4,6 +4,7 @@
 //! The next batch gathers meanwhile, so batches grow just when the cluster is slow.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -39,6 +40,7 @@ pub struct Producer {
     next_sequence: u64,
     /// The number below which every record is saved, or why no more will be.
     saved: watch::Receiver<Result<u64, Error>>,
+    duplicates: Option<Arc<AtomicU64>>,
     sending: JoinHandle<()>,
 }
 
@@ -46,32 +48,51 @@ impl Producer {
     /// A producer with a name never used before. It needs a Tokio runtime.
     pub fn new(gateways: impl Into<Arc<Gateways>>, stream: &str) -> Self {
         let name = format!("producer-{:032x}", rand::random::<u128>());
-        Self::resume(gateways, stream, &name, 0)
+        Self::start(gateways.into(), stream, &name, 0, None)
     }
 
     /// A producer for a source that can be read again, such as a file, whose first record is
     /// numbered `sequence`. After a crash, start again from any number known to be saved, or 0.
     ///
     /// A number must mean the same record every time: the cluster discards one that it has seen.
+    /// [`Producer::duplicates`] says how often it has.
     pub fn resume(
         gateways: impl Into<Arc<Gateways>>,
         stream: &str,
         name: &str,
         sequence: u64,
     ) -> Self {
+        Self::start(
+            gateways.into(),
+            stream,
+            name,
+            sequence,
+            Some(Arc::default()),
+        )
+    }
+
+    fn start(
+        gateways: Arc<Gateways>,
+        stream: &str,
+        name: &str,
+        sequence: u64,
+        duplicates: Option<Arc<AtomicU64>>,
+    ) -> Self {
         let (queue, queued) = mpsc::unbounded_channel();
         let (report, saved) = watch::channel(Ok(sequence));
         let sending = BatchSender {
-            gateways: gateways.into(),
+            gateways,
             stream: stream.into(),
             name: name.into(),
             report,
+            duplicates: duplicates.clone(),
         };
         Self {
             queue,
             room: Arc::new(Semaphore::new(QUEUE_BYTES)),
             next_sequence: sequence,
             saved,
+            duplicates,
             sending: tokio::spawn(sending.run(queued, sequence)),
         }
     }
@@ -92,12 +113,23 @@ impl Producer {
         Ok(())
     }
 
-    /// The number below which every record is saved, unless a batch was rejected.
+    /// The number below which every record is saved or is a [duplicate](Self::duplicates), unless a
+    /// batch was rejected.
     pub fn saved(&self) -> Result<u64, Error> {
         self.saved.borrow().clone()
     }
 
-    /// Waits until every record sent so far is saved, and returns the next record's number.
+    /// How many of the records that were sent have been discarded, because their numbers were already
+    /// taken: by an earlier run under the same name, or by an attempt whose answer was lost. If an
+    /// earlier run sent other records under those numbers, these are not in the stream.
+    ///
+    /// It is always 0 for [`Producer::new`], whose numbers nobody else can have taken.
+    pub fn duplicates(&self) -> u64 {
+        (self.duplicates.as_ref()).map_or(0, |count| count.load(Relaxed))
+    }
+
+    /// Waits until every record sent so far is saved or is a [duplicate](Self::duplicates), and returns
+    /// the next record's number.
     pub async fn flush(&mut self) -> Result<u64, Error> {
         let next = self.next_sequence;
         let settled = self
@@ -131,6 +163,8 @@ struct BatchSender {
     stream: String,
     name: String,
     report: watch::Sender<Result<u64, Error>>,
+    /// Present if the name may have been used before.
+    duplicates: Option<Arc<AtomicU64>>,
 }
 
 impl BatchSender {
@@ -178,10 +212,22 @@ impl BatchSender {
         Ok(sequence)
     }
 
+    async fn attempt(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
+        let Some(total) = &self.duplicates else {
+            return self.gateways.post(batch).await;
+        };
+        let (answer, duplicates) = self.gateways.post_and_count(batch).await?;
+        if duplicates > 0 && total.fetch_add(duplicates, Relaxed) == 0 {
+            let Self { stream, name, .. } = self;
+            tracing::warn!("{stream} discards records of {name}, whose numbers it has seen before");
+        }
+        Ok(answer)
+    }
+
     async fn deliver(&self, batch: &Batch<'_>) -> Result<(), Error> {
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let (asked, why) = match self.gateways.post(batch).await? {
+            let (asked, why) = match self.attempt(batch).await? {
                 Answer::Saved => return Ok(()),
                 Answer::Refused(pause) => (pause, "the cluster is overloaded".into()),
                 Answer::Unknown(why) => (Duration::ZERO, why),

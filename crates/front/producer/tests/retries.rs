@@ -30,7 +30,11 @@ async fn gateway(statuses: &[u16]) -> Result<(Gateways, impl Fn() -> Vec<Heard> 
             body,
         });
         let status = StatusCode::from_u16(statuses.pop_front().unwrap_or(200));
-        (status.expect("a status"), [("retry-after", "1")], "because")
+        (
+            status.expect("a status"),
+            [("retry-after", "1")],
+            r#"{"duplicates": 1}"#,
+        )
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}/", listener.local_addr()?);
@@ -48,9 +52,10 @@ async fn a_batch_is_repeated_unchanged_and_no_sooner_than_asked() -> Result<()> 
     assert!(producer.send(&6).await.is_err(), "6 is no object");
     producer.send(&json!({"n": 6})).await?;
     assert_eq!(producer.flush().await?, 7);
+    assert_eq!(producer.duplicates(), 1, "only a 200 counts any");
     assert!(started.elapsed() >= Duration::from_secs(1));
     let expected = Heard {
-        uri: "/v1/streams/s/records?producer=a%26b&sequence=5".into(),
+        uri: "/v1/streams/s/records?producer=a%26b&sequence=5&wait=counted".into(),
         authorization: "Bearer secret".into(),
         body: "{\"n\":5}\n{\"n\":6}\n".into(),
     };

@@ -8,6 +8,7 @@ mod captured;
 mod catalog;
 mod derived;
 pub mod effort;
+mod lookup;
 mod options;
 mod ordered_text;
 pub mod plan;

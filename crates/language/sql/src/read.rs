@@ -8,7 +8,7 @@ use crate::{Catalog, Selection, SqlError, Type, contain};
 
 /// Binds and optimises `query`.
 pub fn plan_read(environment: &dyn Environment, query: &ast::Query) -> Result<Query, SqlError> {
-    contain(|| Ok(bind_query(environment, query)?.optimised()))
+    contain(|| Ok(bind_query(environment, query)?.optimised(environment)))
 }
 
 /// Compiles `query`. It is `0A000` if that is not a plain read of one view.

@@ -56,10 +56,9 @@ fn routers(args: &Args) -> u32 {
 }
 
 /// Each partition costs fsyncs, but the count is fixed for ever, so it leaves room for more routers.
-fn input_partitions(args: &Args) -> u32 {
+fn default_input_partitions(args: &Args) -> u32 {
     let least: u32 = if args.workers < 64 { 4 } else { 8 };
-    args.input_partitions
-        .unwrap_or(least.next_multiple_of(routers(args)))
+    least.next_multiple_of(routers(args))
 }
 
 impl LocalCluster {
@@ -159,7 +158,13 @@ impl LocalCluster {
             }
             None => vec![("--log", self.addresses(Role::Log))],
         };
-        let partitions = ("--input-partitions", input_partitions(args).to_string());
+        let partitions = match args.input_partitions {
+            Some(count) => ("--input-partitions", count.to_string()),
+            None => (
+                "--default-input-partitions",
+                default_input_partitions(args).to_string(),
+            ),
+        };
         let mut gateways = self.gateways.iter();
         for node in &mut self.nodes {
             let mut flags = vec![
@@ -203,6 +208,7 @@ impl LocalCluster {
                 flags
                     .into_iter()
                     .flat_map(|(flag, value)| [flag.to_owned(), value])
+                    .chain(args.kafka_durable.then(|| "--kafka-durable".to_owned()))
                     .chain(args.security.words()),
             );
         }

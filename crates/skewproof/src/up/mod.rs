@@ -59,7 +59,10 @@ pub struct Args {
     /// Starts the names of the Kafka topics [default: made up once for --dir].
     #[arg(long, requires = "kafka")]
     kafka_prefix: Option<String>,
-    /// Partitions of a new log's input [default: a multiple of the routers; at least 4, or 8 from 64 workers].
+    /// Declares that the brokers lose no acknowledged message, although they do not run the guard.
+    #[arg(long, requires = "kafka")]
+    kafka_durable: bool,
+    /// Partitions of the log's input, which never change [default for a new log: a multiple of the routers; at least 4, or 8 from 64 workers].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     input_partitions: Option<u32>,
     // Gains workers that refuse work instead of being killed: a backfill that had caused 86 kills
@@ -97,6 +100,7 @@ impl Args {
             listen: [127, 0, 0, 1].into(),
             kafka: None,
             kafka_prefix: None,
+            kafka_durable: false,
             input_partitions: None,
             memory_limit_mib: None,
             no_restart: false,

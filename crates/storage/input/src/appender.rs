@@ -3,6 +3,7 @@
 //! A request is refused as overload only while it has never been handed to the log. Once it has,
 //! every failure is "unknown", because a failed append may still appear.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,14 +17,15 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, Stamp, pack_stamped, partition_of, pieces,
+    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, RequestId, Stamp, pack_stamped, partition_of,
+    pieces,
 };
 
 /// The records that may be waiting or on their way, over all partitions.
 const MAX_HELD_BYTES: usize = 256 << 20;
 /// What a request costs besides its values, so that tiny ones are bounded too.
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
-/// An entry is full once it holds this many bytes before compression.
+/// An entry is full once it holds this many bytes before compression, or half of what the log accepts.
 const FULL_ENTRY_BYTES: usize = 4 << 20;
 /// Packing this much takes less than a millisecond, and is not worth waking another thread for.
 const INLINE_BYTES: usize = 512 << 10;
@@ -52,12 +54,14 @@ pub enum Refusal {
 }
 
 /// Where saved records are in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// Their input partition.
     pub partition: u32,
     /// The offset of their entry. Kafka may confirm an append that it retried without giving one.
     pub offset: Option<u64>,
+    /// The first of their requests.
+    pub request: RequestId,
 }
 
 type Outcome = Result<Receipt, Refusal>;
@@ -81,6 +85,8 @@ struct Waiting {
 struct Ticket {
     answer: oneshot::Sender<Outcome>,
     room: OwnedSemaphorePermit,
+    /// Filled in once it has a place in an entry.
+    request: RequestId,
 }
 
 impl Ticket {
@@ -161,7 +167,11 @@ impl Appender {
         let waiting = Waiting {
             records,
             since: Instant::now(),
-            ticket: Ticket { answer, room },
+            ticket: Ticket {
+                answer,
+                room,
+                request: RequestId::default(),
+            },
         };
         queue.send(waiting).map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
@@ -178,25 +188,38 @@ async fn write_partition(
     queue: mpsc::UnboundedReceiver<Waiting>,
     stamp: impl Fn() -> Stamp,
 ) {
-    let entries = futures::stream::unfold((queue, Instant::now()), |(mut queue, due)| async move {
-        let (records, tickets) = gather(&mut queue, due).await?;
-        let bytes = tickets.iter().map(|ticket| ticket.room.num_permits());
-        let due = Instant::now() + spacing(bytes.sum());
-        Some(((records, tickets), (queue, due)))
-    });
+    let full_bytes = FULL_ENTRY_BYTES.min(log.max_entry_bytes() / 2);
+    let entries = futures::stream::unfold(
+        (queue, Instant::now()),
+        move |(mut queue, due)| async move {
+            let (records, tickets) = gather(&mut queue, due, full_bytes).await?;
+            let bytes = tickets.iter().map(|ticket| ticket.room.num_permits());
+            let due = Instant::now() + spacing(bytes.sum(), full_bytes);
+            Some(((records, tickets), (queue, due)))
+        },
+    );
     let (log, stamp) = (&log, &stamp);
     let write = |(records, tickets): (Vec<Records>, Vec<Ticket>)| async move {
-        let outcome = append(log.as_ref(), partition, records, stamp()).await;
+        let stamp = stamp();
+        let outcome = append(log.as_ref(), partition, records, stamp).await;
         for ticket in tickets {
-            ticket.answer(outcome.clone());
+            let request = RequestId {
+                entry: stamp.id,
+                ..ticket.request
+            };
+            ticket.answer(outcome.clone().map(|offset| Receipt {
+                partition: partition.index,
+                offset,
+                request,
+            }));
         }
     };
     entries.for_each_concurrent(MAX_APPENDS, write).await;
 }
 
 /// How long to gather after an entry of this many bytes.
-fn spacing(bytes: usize) -> Duration {
-    if bytes >= FULL_ENTRY_BYTES {
+fn spacing(bytes: usize, full_bytes: usize) -> Duration {
+    if bytes >= full_bytes {
         return Duration::ZERO;
     }
     let extra = Duration::from_millis((bytes / BYTES_A_MILLISECOND) as u64);
@@ -207,23 +230,30 @@ fn spacing(bytes: usize) -> Duration {
 async fn gather(
     queue: &mut mpsc::UnboundedReceiver<Waiting>,
     due: Instant,
+    full_bytes: usize,
 ) -> Option<(Vec<Records>, Vec<Ticket>)> {
     let (mut records, mut tickets, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let mut requests_by_stream = BTreeMap::<u64, u32>::new();
     while tickets.is_empty() {
         let mut next = Some(queue.recv().await?);
         if Instant::now() < due {
             sleep_until(due).await;
         }
         let now = Instant::now();
-        while let Some(waiting) = next {
+        while let Some(mut waiting) = next {
             if now - waiting.since > MAX_WAIT {
                 waiting.ticket.answer(Err(behind()));
             } else {
                 bytes += waiting.ticket.room.num_permits();
+                let stream = waiting.records.first().map_or(0, |it| it.stream);
+                let earlier = requests_by_stream.entry(stream).or_default();
+                let request = &mut waiting.ticket.request;
+                (request.stream, request.index) = (stream, *earlier);
+                *earlier += waiting.records.len() as u32;
                 records.extend(waiting.records);
                 tickets.push(waiting.ticket);
             }
-            next = (bytes < FULL_ENTRY_BYTES)
+            next = (bytes < full_bytes)
                 .then(|| queue.try_recv().ok())
                 .flatten();
         }
@@ -231,12 +261,13 @@ async fn gather(
     Some((records, tickets))
 }
 
+/// Returns the offset by which the records have entered, if the log gives it.
 async fn append(
     log: &dyn Log,
     partition: Partition,
     records: Vec<Records>,
     stamp: Stamp,
-) -> Outcome {
+) -> Result<Option<u64>, Refusal> {
     let is_large = records.iter().map(Records::bytes).sum::<usize>() > MAX_ENTRY_BYTES;
     let entry = compress(records, stamp).await.map_err(Refusal::Unknown)?;
     // A large statement goes in pieces even if it would just fit, since a slow log has time for those.
@@ -245,17 +276,11 @@ async fn append(
     } else {
         MAX_ENTRY_BYTES
     };
-    let appended = match entry.len() > most {
+    let appended = match entry.len() > most.min(log.max_entry_bytes()) {
         true => pieces::append(log, partition, &entry, stamp).await,
         false => (log.append(partition, entry).await).map_err(|error| error.to_string()),
     };
-    match appended {
-        Ok(offset) => Ok(Receipt {
-            partition: partition.index,
-            offset,
-        }),
-        Err(why) => Err(Refusal::Unknown(why)),
-    }
+    appended.map_err(Refusal::Unknown)
 }
 
 async fn compress(records: Vec<Records>, stamp: Stamp) -> Result<Bytes, String> {

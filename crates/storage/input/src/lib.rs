@@ -11,6 +11,7 @@
 mod appender;
 mod block;
 mod column;
+mod discards;
 mod entry;
 mod fresh;
 mod meter;
@@ -26,6 +27,7 @@ mod words;
 use arrow::array::RecordBatch;
 
 pub use appender::{Appender, Receipt, Refusal};
+pub use discards::{Discards, RequestId};
 pub use entry::{Stamp, pack, pack_stamped, unpack};
 pub use fresh::Fresh;
 pub use meter::{Meter, Tally};
@@ -62,10 +64,15 @@ pub struct Records {
 impl Records {
     /// The size before compression.
     pub fn bytes(&self) -> usize {
-        let columns = self.batch.columns().iter();
-        let values: usize = columns.map(|array| column::bytes(array.as_ref())).sum();
-        values + self.producer.bytes() + self.batch.num_rows().div_ceil(8)
+        batch_bytes(&self.batch) + self.producer.bytes()
     }
+}
+
+/// The size of some records' values before compression.
+pub fn batch_bytes(batch: &RecordBatch) -> usize {
+    let columns = batch.columns().iter();
+    let values: usize = columns.map(|array| column::bytes(array.as_ref())).sum();
+    values + batch.num_rows().div_ceil(8)
 }
 
 /// An entry that cannot be read, or records that cannot be written as one.

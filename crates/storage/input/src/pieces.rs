@@ -19,6 +19,8 @@ use crate::{Malformed, Stamp};
 /// Stands where an entry has its format version.
 const PIECE_FORMAT: u8 = 4;
 pub const PIECE_BYTES: usize = 4 << 20;
+/// More than a piece adds to its part of the whole.
+const HEADER_BYTES: usize = 64;
 /// A piece is in time if its offset is at most this far beyond that of the piece before it.
 const MAX_GAP: u64 = 4096;
 /// How often a piece is appended before the whole is given up. A repeated piece does no harm.
@@ -49,15 +51,19 @@ impl<'a> Piece<'a> {
 }
 
 /// The pieces of `whole`, as entries of the log.
-fn split(whole: &[u8], stamp: Stamp) -> impl Iterator<Item = Result<Bytes, Malformed>> {
-    let count = whole.len().div_ceil(PIECE_BYTES);
+fn split(
+    whole: &[u8],
+    stamp: Stamp,
+    piece_bytes: usize,
+) -> impl Iterator<Item = Result<Bytes, Malformed>> {
+    let count = whole.len().div_ceil(piece_bytes);
     let pack = move |(index, bytes): (usize, &[u8])| {
         // The length and then the bytes are what `postcard` makes of a slice, but in one copy.
         let header = (PIECE_FORMAT, stamp, index, count, bytes.len());
         let header = postcard::to_stdvec(&header).map_err(Malformed::new)?;
         Ok([&header[..], bytes].concat().into())
     };
-    whole.chunks(PIECE_BYTES).enumerate().map(pack)
+    whole.chunks(piece_bytes).enumerate().map(pack)
 }
 
 /// Appends `whole` in pieces, and returns an offset by which its records have entered.
@@ -68,7 +74,8 @@ pub async fn append(
     stamp: Stamp,
 ) -> Result<Option<u64>, String> {
     let mut latest = None;
-    for piece in split(whole, stamp) {
+    let piece_bytes = PIECE_BYTES.min(log.max_entry_bytes() - HEADER_BYTES);
+    for piece in split(whole, stamp, piece_bytes) {
         let piece = piece.map_err(|error| error.to_string())?;
         let offset = append_piece(log, partition, piece).await?;
         if latest.is_some_and(|latest| offset > latest + MAX_GAP) {

@@ -40,7 +40,11 @@ async fn main() -> Result<()> {
     let location = if let Some(brokers) = options.kafka {
         let prefix = format!("latency{}", partitions.input);
         let brokers = Brokers::new(brokers, None)?;
-        Location::Kafka { brokers, prefix }
+        Location::Kafka {
+            brokers,
+            prefix,
+            durability: skewproof_log::Durability::Declared,
+        }
     } else {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
         let address = listener.local_addr()?.to_string();

@@ -30,14 +30,14 @@ use skewproof_security::NodeTls;
 
 pub use brokers::Brokers;
 pub use damage::Damage;
-pub use embedded::{open_files, serve};
+pub use embedded::{open_files, partitions_in, serve};
 pub use error::LogError;
 #[cfg(feature = "kafka")]
 pub use kafka::offsets_held;
 pub use memory::MemoryLog;
 pub use partition::{Partition, Partitions, Topic};
 
-/// The largest entry that every log accepts.
+/// No log accepts a larger entry. See also [`Log::max_entry_bytes`].
 pub const MAX_ENTRY_BYTES: usize = 32 << 20;
 
 /// How long any one request to a log may take.
@@ -58,6 +58,11 @@ pub trait Log: Send + Sync {
     /// How many partitions a topic had when this process opened the log. An operator can add to
     /// Kafka's, so two processes may differ. None can be removed.
     fn partitions(&self, topic: Topic) -> u32;
+
+    /// The largest entry that it accepts, which is never less than 960 KiB.
+    fn max_entry_bytes(&self) -> usize {
+        MAX_ENTRY_BYTES
+    }
 
     /// How many readers of old entries a process should have open on one partition, if they are costly.
     fn most_readers(&self) -> Option<usize> {
@@ -136,7 +141,28 @@ pub enum Location {
         brokers: Brokers,
         /// The prefix of each topic's name, which lets several clusters share the same brokers.
         prefix: String,
+        /// Why the brokers can be trusted with acknowledged entries.
+        durability: Durability,
     },
+}
+
+/// The grounds for trusting Kafka, which by itself can lose entries that it has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Durability {
+    /// The brokers must run the guard, and fsync every entry.
+    Guarded,
+    /// The operator vouches for the brokers.
+    Declared,
+}
+
+impl Durability {
+    /// The grounds, given whether the operator has vouched for the brokers.
+    pub fn declared_if(is_vouched_for: bool) -> Self {
+        match is_vouched_for {
+            true => Self::Declared,
+            false => Self::Guarded,
+        }
+    }
 }
 
 /// Connects to a log.
@@ -152,19 +178,22 @@ pub async fn open(
         Location::Embedded { address, tls } => Ok(Arc::new(
             embedded::Client::connect(address, tls.clone()).await?,
         )),
-        Location::Kafka { brokers, prefix } => {
-            kafka::open(brokers, prefix, create.then_some(partitions)).await
-        }
+        Location::Kafka {
+            brokers,
+            prefix,
+            durability,
+        } => kafka::open(brokers, prefix, *durability, create.then_some(partitions)).await,
     }
 }
 
 #[cfg(not(feature = "kafka"))]
 mod kafka {
-    use super::{Arc, Brokers, Log, LogError, Partitions};
+    use super::{Arc, Brokers, Durability, Log, LogError, Partitions};
 
     pub async fn open(
         _: &Brokers,
         _: &str,
+        _: Durability,
         _: Option<Partitions>,
     ) -> Result<Arc<dyn Log>, LogError> {
         let reason = "this build lacks the `kafka` feature";
@@ -172,10 +201,10 @@ mod kafka {
     }
 }
 
-fn check_size(entry: &[u8]) -> Result<(), LogError> {
-    if entry.len() > MAX_ENTRY_BYTES {
+fn check_size(entry: &[u8], limit: usize) -> Result<(), LogError> {
+    if entry.len() > limit {
         return Err(LogError::Misconfigured(format!(
-            "an entry of {} bytes is over the limit of {MAX_ENTRY_BYTES}",
+            "an entry of {} bytes is over the limit of {limit}",
             entry.len()
         )));
     }

@@ -75,7 +75,7 @@ impl Log for MemoryLog {
     }
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        check_size(&bytes)?;
+        check_size(&bytes, self.max_entry_bytes())?;
         let shared = self.shared(partition)?;
         let mut held = shared.held();
         let offset = held.bounds().end;

@@ -70,6 +70,19 @@ pub struct Partitions {
 }
 
 impl Partitions {
+    /// Fails if these are an existing log's, and the operator has `asked` for another number.
+    pub fn confirm(self, asked: Option<u32>) -> Result<(), LogError> {
+        let input = self.input;
+        asked
+            .filter(|asked| *asked != input)
+            .map_or(Ok(()), |asked| {
+                Err(LogError::Misconfigured(format!(
+                    "it was made with {input} input partitions, which can never change: leave out \
+                 --input-partitions {asked}, or start a new cluster"
+                )))
+            })
+    }
+
     /// The count for one topic.
     pub fn of(self, topic: Topic) -> u32 {
         match topic {

@@ -60,7 +60,11 @@ impl Relays {
         }
         let brokers = Brokers::new(bootstrap.join(","), None).unwrap();
         let prefix = PREFIX.into();
-        let location = Location::Kafka { brokers, prefix };
+        let location = Location::Kafka {
+            brokers,
+            prefix,
+            durability: skewproof_log::Durability::Guarded,
+        };
         let log = eventually(|| skewproof_log::open(&location, PARTITIONS, false)).await;
         (relays, log)
     }

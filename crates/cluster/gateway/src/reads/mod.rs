@@ -95,7 +95,7 @@ impl Polls {
 /// A marker that has been read back. One serves a whole statement: both for binding it, and for reading.
 pub struct Marker {
     client: Client,
-    state: Arc<ControlState>,
+    pub(crate) state: Arc<ControlState>,
 }
 
 impl Marker {

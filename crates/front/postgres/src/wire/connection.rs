@@ -11,7 +11,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use skewproof_gateway::{Client, Registration};
+use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration};
 use skewproof_query::{Column, Row, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};
@@ -53,8 +53,8 @@ pub(super) struct Connection {
     tree: Option<Claim>,
     /// As the client was last told it. A pool passes it on to the sessions that it lends.
     application_name: Option<String>,
-    /// Whether a statement has written since the client was last told that the session is ready.
-    has_written: bool,
+    /// Whether the running string's changes have been committed before its end, for a read's sake.
+    has_committed_early: bool,
 }
 
 pub(super) async fn run(
@@ -101,14 +101,14 @@ pub(super) async fn run(
     let mut connection = Connection {
         registration: registration.clone(),
         socket,
-        session: Session::new(client, engine, settings, name, rights),
+        session: Session::new(client, engine, settings, name, rights, texts.clone()),
         named: Named::default(),
         texts: texts.clone(),
         trees: trees.clone(),
         selections: selections.clone(),
         tree: None,
         application_name: None,
-        has_written: false,
+        has_committed_early: false,
     };
     let mut reason = tokio::select! {
         biased;
@@ -122,7 +122,7 @@ pub(super) async fn run(
         reason = connection.converse() => reason?,
     };
     if let Some(reason) = &mut reason {
-        connection.warn_of_earlier_writes(reason);
+        connection.mention_early_commit(reason);
     }
     // The session's version and memory are freed now, even if the client never reads the reason.
     let socket = connection.into_socket();
@@ -168,37 +168,37 @@ impl Connection {
                 Err(error) => Err(error.into()),
             };
             self.tree = None;
-            self.end_statement(result.is_ok());
+            self.end_statement();
             match result {
                 Ok(()) => self.socket.flush_if_full().await?,
                 Err(Failure::Connection(error)) => return Err(error),
                 Err(Failure::Statement(mut error)) => {
-                    self.warn_of_earlier_writes(&mut error);
+                    self.mention_early_commit(&mut error);
+                    self.session.fail_transaction();
                     self.socket.report("ERROR", &error);
                     self.socket.flush().await?;
-                    self.session.fail_transaction(&error);
                     skipping = true;
                 }
             }
             if matches!(tag, b'Q' | b'S') {
-                (skipping, self.has_written) = (false, false);
+                (skipping, self.has_committed_early) = (false, false);
                 self.ready().await?;
             }
         }
     }
 
-    fn end_statement(&mut self, has_succeeded: bool) {
-        let submission = std::mem::take(&mut self.session.submission);
-        self.has_written |= has_succeeded && submission.has_begun();
+    fn end_statement(&mut self) {
+        (self.session.submission, self.session.is_last) = Default::default();
     }
 
-    /// In PostgreSQL, an error takes back the earlier statements of its string or pipeline. Within a
-    /// transaction, it is the ROLLBACK that warns. The error says so too, since drivers hide warnings.
-    fn warn_of_earlier_writes(&mut self, error: &mut SqlError) {
-        if self.has_written && self.session.transaction.is_none() {
-            let message = "earlier statements have taken effect, and are not undone by this error";
-            (self.socket).report("WARNING", &SqlError::new("01000", message));
-            error.message += &format!(" ({message})");
+    /// Any other code would tell the client that its string has changed nothing.
+    fn mention_early_commit(&self, error: &mut SqlError) {
+        if self.has_committed_early {
+            let SqlError { code, message, .. } = &*error;
+            let message = format!(
+                "this string's changes are committed, but a later read failed with {code}: {message}"
+            );
+            *error = SqlError::new(OUTCOME_UNKNOWN, message);
         }
     }
 
@@ -223,7 +223,8 @@ impl Connection {
             Message::Execute { portal, row_limit } => self.execute(&portal, row_limit).await?,
             Message::Close(target) => self.close(target),
             Message::Flush => self.socket.flush().await?,
-            Message::Sync | Message::Terminate | Message::StrayCopy => {}
+            Message::Sync => self.session.end_implicit_transaction().await?,
+            Message::Terminate | Message::StrayCopy => {}
         }
         Ok(())
     }
@@ -289,7 +290,8 @@ impl Connection {
         self.named.deallocate(Some(""));
         let mut commands = VecDeque::from(Command::parse(sql)?);
         while let Some(command) = commands.pop_front() {
-            let outcome = self.run(command.with(&[])?).await?;
+            self.session.is_last = commands.is_empty();
+            let outcome = self.run_before(command.with(&[])?, &commands).await?;
             if commands.is_empty() {
                 commands.shrink_to_fit();
                 self.release_tree(Some(&outcome))?;
@@ -300,9 +302,31 @@ impl Connection {
                     .send(values::describe(&table.columns, &Formats::default()));
             }
             self.deliver(outcome).await?;
-            self.end_statement(true);
+            self.end_statement();
         }
         Ok(())
+    }
+
+    /// Runs one command of a string. Outside BEGIN, a read that cannot see the string's changes has them
+    /// committed first, provided that only reads remain. So they are still saved all together.
+    async fn run_before(
+        &mut self,
+        command: Command,
+        rest: &VecDeque<Command>,
+    ) -> Result<Outcome, SqlError> {
+        let may_commit = self.session.transaction.is_none() && !self.session.changes().is_empty();
+        let again = (may_commit && command.is_read()).then(|| command.clone());
+        self.session.own_writes.take_refusal();
+        let outcome = self.run(command).await;
+        let needs_commit = self.session.own_writes.take_refusal();
+        match again {
+            Some(command) if needs_commit && rest.iter().all(Command::is_read) => {
+                self.session.end_implicit_transaction().await?;
+                self.has_committed_early = std::mem::take(&mut self.session.submission).has_begun();
+                self.run(command).await
+            }
+            _ => outcome,
+        }
     }
 
     pub async fn run(&mut self, command: Command) -> Result<Outcome, SqlError> {
@@ -346,10 +370,6 @@ impl Connection {
                 return Ok(());
             }
             Outcome::Done(tag) => tag,
-            Outcome::Warned(tag, warning) => {
-                socket.report("WARNING", &warning);
-                tag.to_owned()
-            }
             Outcome::Rows(table) => {
                 send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
                 format!("SELECT {}", table.rows.len())
@@ -370,19 +390,18 @@ impl Connection {
                 let limit = self.session.settings.statement_timeout();
                 let copying = copy_in::receive(socket, *copy);
                 let rows = tokio::time::timeout(limit.unwrap_or(Duration::MAX), copying).await;
-                let late = |_| {
-                    self.session
-                        .submission
-                        .interrupted(crate::error::timed_out())
-                };
-                format!("COPY {}", rows.map_err(late)??)
+                format!("COPY {}", rows.map_err(|_| timed_out())??)
             }
             Outcome::Changes(columns, subscription) => {
                 report::subscribed(&self.registration);
                 return copy::changes(socket, &columns, subscription).await;
             }
         };
-        socket.send(CommandComplete::new(tag));
+        // As in PostgreSQL, a statement is not reported complete if its commit may yet fail.
+        if self.session.is_last {
+            self.session.end_implicit_transaction().await?;
+        }
+        self.socket.send(CommandComplete::new(tag));
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! COPY FROM STDIN: reads the client's rows, and saves them as records.
+//! COPY FROM STDIN: reads the client's rows, and makes records of them.
 //!
 //! Rows are kept until the client has sent them all, so that a bad one saves nothing, as in
 //! PostgreSQL. A COPY is refused as soon as it proves too large to be saved at once.
@@ -15,18 +15,16 @@ use super::values::{oid_of, read_parameter};
 use crate::error::protocol_violation;
 use crate::write::CopyIn;
 
-/// Returns how many rows were copied, once reads see them.
-pub(super) async fn receive(socket: &mut Socket, mut copy: CopyIn) -> Result<usize, Failure> {
-    let rows = tokio::select! {
+/// Returns how many rows were copied.
+pub(super) async fn receive(socket: &mut Socket, copy: CopyIn) -> Result<usize, Failure> {
+    tokio::select! {
         biased;
-        error = copy.writer.evicted() => return Err(error.into()),
-        rows = read_rows(socket, &mut copy) => rows?,
-    };
-    copy.writer.save().await?;
-    Ok(rows)
+        error = copy.writer.evicted() => Err(error.into()),
+        rows = read_rows(socket, &copy) => rows,
+    }
 }
 
-async fn read_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Failure> {
+async fn read_rows(socket: &mut Socket, copy: &CopyIn) -> Result<usize, Failure> {
     let (stream, is_binary) = (copy.stream.clone(), copy.format.binary);
     let columns = Vec::from_iter(copy.targets.iter().map(|&at| &stream.columns[at]));
     let formats = vec![i16::from(is_binary); columns.len()];
@@ -67,12 +65,12 @@ async fn read_rows(socket: &mut Socket, copy: &mut CopyIn) -> Result<usize, Fail
             rows += 1;
             // One message can hold gigabytes of records, if they leave out most of their columns.
             if batches.full() > 0 {
-                copy.writer.add(batches.take()?)?;
+                copy.writer.add(&batches.take()?)?;
                 tokio::task::yield_now().await;
             }
         }
         if reader.is_closed() {
-            copy.writer.add(batches.take()?)?;
+            copy.writer.add(&batches.take()?)?;
         }
         copy.writer
             .hold(batches.open_bytes() + reader.unread_bytes())?;

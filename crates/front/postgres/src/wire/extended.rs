@@ -459,6 +459,9 @@ impl Connection {
         // Its text and parameters are in the command now, which counts as a running statement.
         portal.statement_memory = None;
         portal.memory.set_if_room(ENTRY_BYTES + name.len())?;
+        // A Sync that comes before the rows of a COPY is ignored.
+        self.session.is_last =
+            self.socket.is_sync_next() && matches!(command, Command::Define(_) | Command::Write(_));
         let (table, verb) = match self.run(command).await? {
             Outcome::Rows(table) => (table, "SELECT"),
             Outcome::Fetched(table) => (table, "FETCH"),

@@ -57,7 +57,12 @@ impl Socket {
         self.tagged(MESSAGE_LIMIT_BYTES).await
     }
 
-    /// The same from a client that has not logged in, and may not take much memory.
+    /// Whether the next message is a Sync that has already arrived.
+    pub fn is_sync_next(&self) -> bool {
+        self.input.starts_with(b"S\0\0\0\x04")
+    }
+
+    /// The next message from a client that has not logged in, and may not take much memory.
     pub async fn short_message(&mut self) -> io::Result<(u8, Bytes)> {
         self.tagged(GREETING_LIMIT_BYTES).await
     }

@@ -112,6 +112,12 @@ pub trait Environment {
         Ok(Vec::new())
     }
 
+    /// Whether the host must add rows of its own to those that the workers hold for `view`. The workers
+    /// then cannot aggregate them.
+    fn has_uncommitted_rows(&self, _view: &View) -> bool {
+        false
+    }
+
     /// Whether the query is bound only to learn its types, with NULL in the place of each parameter.
     fn lacks_parameters(&self) -> bool {
         false
@@ -175,10 +181,19 @@ impl Environment for Catalog {
 
 impl Query {
     /// The same query, given as it was written, in the form that is cheapest to run.
-    pub fn optimised(mut self) -> Self {
+    pub fn optimised(mut self, environment: &dyn Environment) -> Self {
         filters::place_all(&mut self);
         columns::prune(&mut self);
-        aggregates::push_down_all(&mut self);
+        let is_incomplete = |node: &Plan| match node {
+            Plan::Scan {
+                source: Source::View(rows),
+                ..
+            } => environment.has_uncommitted_rows(&rows.view),
+            _ => false,
+        };
+        if !self.nodes().any(is_incomplete) {
+            aggregates::push_down_all(&mut self);
+        }
         self
     }
 

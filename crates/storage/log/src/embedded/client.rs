@@ -172,7 +172,7 @@ impl Log for Client {
     }
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        check_size(&bytes)?;
+        check_size(&bytes, self.max_entry_bytes())?;
         let request = Request::Append {
             partition,
             length: bytes.len() as u32,

@@ -41,7 +41,7 @@ impl Log for LocalLog {
     }
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        check_size(&bytes)?;
+        check_size(&bytes, self.max_entry_bytes())?;
         self.0.append(partition, bytes.into()).map(Some)
     }
 

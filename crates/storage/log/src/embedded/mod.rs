@@ -18,3 +18,4 @@ mod writer;
 pub(crate) use client::Client;
 pub use local::open_files;
 pub use server::serve;
+pub use store::partitions_in;

@@ -61,6 +61,11 @@ impl Label {
     }
 }
 
+/// The partitions of the embedded log in `dir`, if there is one and its label can be read.
+pub fn partitions_in(dir: &Path) -> Option<Partitions> {
+    Some(Label::decode(&fs::read(dir.join("label")).ok()?)?.partitions)
+}
+
 pub struct Store {
     pub label: Label,
     /// See [`crate::Log::place`].

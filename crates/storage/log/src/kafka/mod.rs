@@ -11,6 +11,7 @@ mod fetched;
 mod offsets;
 mod producers;
 mod reader;
+mod requirements;
 mod security_errors;
 mod serials;
 mod settings;
@@ -27,8 +28,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 use crate::{
-    Brokers, Damage, Log, LogError, Partition, Partitions, Reader, Topic, check_size,
-    damage::DamageList,
+    Brokers, Damage, Durability, Log, LogError, MAX_ENTRY_BYTES, Partition, Partitions, Reader,
+    Topic, check_size, damage::DamageList,
 };
 use consumers::Consumers;
 pub use offsets::offsets_held;
@@ -54,9 +55,10 @@ struct KafkaLog {
 pub async fn open(
     brokers: &Brokers,
     prefix: &str,
+    durability: Durability,
     create: Option<Partitions>,
 ) -> Result<Arc<dyn Log>, LogError> {
-    let topics = Topics::connect(brokers, prefix)?;
+    let topics = Topics::connect(brokers, prefix, durability)?;
     let counts = async {
         if let Some(counts) = create {
             topics.create_if_absent(counts).await?;
@@ -74,7 +76,9 @@ pub async fn open(
     let log = Arc::new(KafkaLog {
         counts,
         place: place_of(brokers, prefix),
-        producers: Topic::ALL.map(|topic| Producers::new(brokers, topic, topics.name(topic))),
+        producers: Topic::ALL.map(|topic| {
+            Producers::new(brokers, topic, topics.name(topic), topics.message_bytes())
+        }),
         copies: Arc::new(Copies {
             consumers: Topic::ALL.map(|topic| Consumers::new(brokers, topic, topics.name(topic))),
             topics,
@@ -112,6 +116,10 @@ impl Log for KafkaLog {
         self.counts.of(topic)
     }
 
+    fn max_entry_bytes(&self) -> usize {
+        MAX_ENTRY_BYTES.min(self.copies.topics.message_bytes() - settings::FRAMING_BYTES)
+    }
+
     fn most_readers(&self) -> Option<usize> {
         Some(MOST_READERS)
     }
@@ -130,7 +138,7 @@ impl Log for KafkaLog {
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         self.counts.check(partition)?;
-        check_size(&bytes)?;
+        check_size(&bytes, self.max_entry_bytes())?;
         // Control entries are still taken, so that what the cluster holds can be read meanwhile.
         if partition.topic == Topic::Input {
             self.copies.topics.last_review()?;

@@ -57,13 +57,13 @@ impl PooledProducer {
 }
 
 impl Producers {
-    pub fn new(brokers: &Brokers, topic: Topic, name: String) -> Self {
+    pub fn new(brokers: &Brokers, topic: Topic, name: String, message_bytes: usize) -> Self {
         let pool = match topic {
             Topic::Input => INPUT_PRODUCERS,
             Topic::Control => 1,
         };
         Self {
-            config: settings::producer(brokers, topic),
+            config: settings::producer(brokers, topic, message_bytes),
             name,
             pool: (0..pool).map(|_| Mutex::default()).collect(),
         }

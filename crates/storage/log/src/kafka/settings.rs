@@ -1,66 +1,13 @@
-//! The settings that the promises need, and those that make failover quick. See docs/kafka.md.
+//! The clients' settings: those that the promises need, and those that make failover quick. See docs/kafka.md.
 
 use rdkafka::ClientConfig;
 
-use crate::{Brokers, MAX_ENTRY_BYTES, REQUEST_TIMEOUT, Topic};
+use crate::{Brokers, REQUEST_TIMEOUT, Topic};
 
-pub const REPLICAS: usize = 3;
-const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + (1 << 20);
+/// More than a message and its batch add to an entry.
+pub const FRAMING_BYTES: usize = 4 << 10;
 /// How long a broker may hold a fetch for which it has nothing.
 const FETCH_WAIT_MS: u32 = 100;
-
-/// A topic setting, what goes wrong without it, and which other values are as good.
-pub struct Requirement {
-    pub name: &'static str,
-    pub value: &'static str,
-    pub otherwise: &'static str,
-    or_more: bool,
-}
-
-impl Requirement {
-    const fn exactly(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
-        Self {
-            name,
-            value,
-            otherwise,
-            or_more: false,
-        }
-    }
-
-    const fn at_least(name: &'static str, value: &'static str, otherwise: &'static str) -> Self {
-        Self {
-            or_more: true,
-            ..Self::exactly(name, value, otherwise)
-        }
-    }
-
-    pub fn is_met_by(&self, found: &str) -> bool {
-        match (found.parse::<i64>(), self.value.parse::<i64>()) {
-            (Ok(found), Ok(least)) if self.or_more => found >= least,
-            _ => found == self.value,
-        }
-    }
-}
-
-#[rustfmt::skip]
-pub const REQUIREMENTS: [Requirement; 7] = [
-    Requirement::at_least("min.insync.replicas", "2", "one disk may hold the only copy"),
-    Requirement::exactly("flush.messages", "1", "a power loss erases acknowledged entries"),
-    Requirement::exactly("unclean.leader.election.enable", "false", "a stale copy may take over"),
-    Requirement::exactly("cleanup.policy", "delete", "compaction leaves gaps"),
-    Requirement::exactly("retention.ms", "-1", "entries still needed are deleted by age"),
-    Requirement::exactly("retention.bytes", "-1", "entries still needed are deleted by size"),
-    Requirement::at_least("max.message.bytes", "34603008", "the largest entries are refused"),
-];
-
-/// Given to new topics, but not insisted on.
-pub const PREFERENCES: [(&str, &str); 3] = [
-    // Trimming frees whole segments, and a broker checks each last one after a crash.
-    ("segment.bytes", "67108864"),
-    ("file.delete.delay.ms", "1000"),
-    // Otherwise brokers refuse a producer whose clock is ahead.
-    ("message.timestamp.type", "LogAppendTime"),
-];
 
 pub fn client(brokers: &Brokers) -> ClientConfig {
     let mut config = ClientConfig::new();
@@ -90,7 +37,7 @@ fn timeout_ms(topic: Topic) -> u32 {
     }
 }
 
-pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
+pub fn producer(brokers: &Brokers, topic: Topic, message_bytes: usize) -> ClientConfig {
     let mut config = client(brokers);
     config
         .set("acks", "all")
@@ -100,8 +47,11 @@ pub fn producer(brokers: &Brokers, topic: Topic) -> ClientConfig {
         // the entries that wait share the next one. With more, the client can take a refused entry for
         // saved (see journal/bug-inferred-acknowledgement.md).
         .set("max.in.flight", "1")
-        .set("batch.size", (4 << 20).to_string())
-        .set("message.max.bytes", MAX_MESSAGE_BYTES.to_string())
+        .set(
+            "batch.size",
+            (message_bytes - FRAMING_BYTES).min(4 << 20).to_string(),
+        )
+        .set("message.max.bytes", message_bytes.to_string())
         .set("queue.buffering.max.kbytes", (256 << 10).to_string())
         .set(
             "message.timeout.ms",
@@ -146,12 +96,6 @@ pub fn consumer(brokers: &Brokers, topic: Topic) -> ClientConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn topics_take_whatever_producers_may_send() {
-        let limit = REQUIREMENTS.iter().find(|r| r.name == "max.message.bytes");
-        assert_eq!(limit.unwrap().value, MAX_MESSAGE_BYTES.to_string());
-    }
 
     #[test]
     fn a_held_fetch_leaves_a_second_for_the_next_request() {

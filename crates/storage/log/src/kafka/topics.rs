@@ -6,7 +6,7 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -23,27 +23,42 @@ use super::{
     admin::Admin,
     complaints::Complaints,
     offsets_held,
-    settings::{PREFERENCES, REPLICAS, REQUIREMENTS},
+    requirements::{self, MAX_MESSAGE_BYTES, MESSAGE_LIMIT, REPLICAS},
     unavailable,
 };
-use crate::{Brokers, LogError, Partition, Partitions, REQUEST_TIMEOUT, Topic, lock};
+use crate::{Brokers, Durability, LogError, Partition, Partitions, REQUEST_TIMEOUT, Topic, lock};
 
 const ATTEMPT: Duration = Duration::from_millis(1500);
 
 pub struct Topics {
     admin: Arc<Admin>,
     prefix: String,
+    durability: Durability,
+    /// The largest message that both topics took when they were first checked.
+    message_bytes: OnceLock<usize>,
     /// Why the topics were too weak when they were last reviewed, if they were.
     weakness: Mutex<Option<LogError>>,
     pub complaints: Complaints,
 }
 
+/// What a topic that has passed its check can hold.
+struct Capacity {
+    partitions: u32,
+    message_bytes: usize,
+}
+
 impl Topics {
-    pub fn connect(brokers: &Brokers, prefix: &str) -> Result<Self, LogError> {
+    pub fn connect(
+        brokers: &Brokers,
+        prefix: &str,
+        durability: Durability,
+    ) -> Result<Self, LogError> {
         let admin = Admin::new(brokers);
         Ok(Self {
             admin: Arc::new(admin.map_err(|error| LogError::Misconfigured(error.to_string()))?),
             prefix: prefix.to_owned(),
+            durability,
+            message_bytes: OnceLock::new(),
             weakness: Mutex::default(),
             complaints: Complaints::default(),
         })
@@ -51,6 +66,11 @@ impl Topics {
 
     pub fn name(&self, topic: Topic) -> String {
         format!("{}-{topic}", self.prefix)
+    }
+
+    /// The largest message that this process may send. It is 0 before the topics have been checked.
+    pub fn message_bytes(&self) -> usize {
+        self.message_bytes.get().copied().unwrap_or(0)
     }
 
     pub async fn create_if_absent(&self, counts: Partitions) -> Result<(), LogError> {
@@ -72,13 +92,26 @@ impl Topics {
     }
 
     async fn create(&self, topic: Topic, partitions: u32) -> Result<(), LogError> {
+        let mut outcome = Ok(());
+        for settings in requirements::for_new_topic(self.durability) {
+            outcome = self.create_with(topic, partitions, settings).await;
+            if !matches!(outcome, Err(LogError::Misconfigured(_))) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn create_with(
+        &self,
+        topic: Topic,
+        partitions: u32,
+        settings: Vec<(&str, &str)>,
+    ) -> Result<(), LogError> {
         let name = self.name(topic);
         let replication = TopicReplication::Fixed(REPLICAS as i32);
         let mut request = NewTopic::new(&name, partitions as i32, replication);
-        request.config.extend(PREFERENCES);
-        request
-            .config
-            .extend(REQUIREMENTS.map(|r| (r.name, r.value)));
+        request.config = settings;
         let admin = self.admin.client();
         let results = admin.create_topics([&request], &options()).await;
         match results.map_err(unavailable)?.pop() {
@@ -94,10 +127,14 @@ impl Topics {
     /// Refuses topics whose settings are too weak for the log's guarantees, and returns their
     /// partition counts.
     pub async fn check(&self) -> Result<Partitions, LogError> {
-        retry(|| self.check_topic(Topic::Control)).await?;
+        let control = retry(|| self.check_topic(Topic::Control)).await?;
         retry(|| self.refuse_earlier_format()).await?;
+        let input = retry(|| self.check_topic(Topic::Input)).await?;
+        let least = control.message_bytes.min(input.message_bytes);
+        self.message_bytes
+            .get_or_init(|| least.min(MAX_MESSAGE_BYTES));
         Ok(Partitions {
-            input: retry(|| self.check_topic(Topic::Input)).await?,
+            input: input.partitions,
         })
     }
 
@@ -130,7 +167,7 @@ impl Topics {
         self.complaints.review(&self.admin).await;
     }
 
-    async fn check_topic(&self, topic: Topic) -> Result<u32, LogError> {
+    async fn check_topic(&self, topic: Topic) -> Result<Capacity, LogError> {
         let name = self.name(topic);
         let Some(replicas) = self.replicas(&self.metadata().await?, topic) else {
             return Err(unavailable(format!("there is no topic {name}")));
@@ -147,21 +184,23 @@ impl Topics {
         if replicas.iter().any(|&count| count < REPLICAS) {
             faults.push(format!("it needs {REPLICAS} replicas"));
         }
-        for required in REQUIREMENTS {
-            let found = config.get(required.name).and_then(|e| e.value.as_deref());
-            let found = found.unwrap_or("unset");
-            if !required.is_met_by(found) {
-                faults.push(format!(
-                    "{} is {found} and must be {}, or {}",
-                    required.name, required.value, required.otherwise
-                ));
-            }
+        let setting = |name: &str| config.get(name).and_then(|entry| entry.value.as_deref());
+        faults.extend(requirements::faults(self.durability, setting));
+        let message_bytes = setting(MESSAGE_LIMIT).and_then(|it| it.parse().ok());
+        let (message_bytes, sent_bytes) = (message_bytes.unwrap_or(0), self.message_bytes());
+        if faults.is_empty() && message_bytes < sent_bytes {
+            faults.push(format!(
+                "{MESSAGE_LIMIT} has been lowered from {sent_bytes}: raise it again, or restart the nodes"
+            ));
         }
         if !faults.is_empty() {
             let faults = faults.join("; ");
             return Err(LogError::Misconfigured(format!("topic {name}: {faults}")));
         }
-        Ok(replicas.len() as u32)
+        Ok(Capacity {
+            partitions: replicas.len() as u32,
+            message_bytes,
+        })
     }
 
     pub async fn bounds(&self, partition: Partition) -> Result<Range<u64>, LogError> {

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use skewproof_log::{Brokers, Location, Log, LogError};
+use skewproof_log::{Brokers, Durability, Location, Log, LogError};
 use tempfile::TempDir;
 
 use super::{LIMIT, PARTITIONS, eventually, run, until};
@@ -24,13 +24,18 @@ pub const STEADY: &str = "--set controller.quorum.fetch.timeout.ms=600000 \
 
 pub struct Kafka {
     dir: TempDir,
+    /// Set once a broker has been started without its guard.
+    durability: std::sync::OnceLock<Durability>,
 }
 
 impl Kafka {
     /// Formats the disks, and starts nothing.
     pub fn create() -> Self {
         let dir = TempDir::with_prefix("kafka").unwrap();
-        let kafka = Self { dir };
+        let kafka = Self {
+            dir,
+            durability: Default::default(),
+        };
         kafka.script("create");
         kafka
     }
@@ -87,6 +92,9 @@ impl Kafka {
     }
 
     pub fn command(&self, line: &str) -> Command {
+        if line.contains("--unguarded") {
+            self.durability.get_or_init(|| Durability::Declared);
+        }
         let mut words = line.split_whitespace();
         let mut command = Command::new(concat!(
             env!("CARGO_MANIFEST_DIR"),
@@ -189,7 +197,13 @@ impl Kafka {
 
     pub async fn try_open(&self, prefix: &str, create: bool) -> Result<Arc<dyn Log>, LogError> {
         let (brokers, prefix) = (Brokers::new(self.bootstrap(), None)?, prefix.to_owned());
-        skewproof_log::open(&Location::Kafka { brokers, prefix }, PARTITIONS, create).await
+        let durability = self.durability.get().map_or(Durability::Guarded, |it| *it);
+        let location = Location::Kafka {
+            brokers,
+            prefix,
+            durability,
+        };
+        skewproof_log::open(&location, PARTITIONS, create).await
     }
 
     /// Tries to open a log until it is refused for this reason. It must never open.

@@ -45,6 +45,8 @@ impl Floor {
             Some(brokers) => {
                 let settings = cluster.given_to_nodes("--kafka-settings").map(Path::new);
                 Location::Kafka {
+                    // What it appends is of no value.
+                    durability: skewproof_log::Durability::Declared,
                     brokers: Brokers::new(brokers.to_owned(), settings)?,
                     prefix: KAFKA_PREFIX.to_owned(),
                 }

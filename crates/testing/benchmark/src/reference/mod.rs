@@ -248,6 +248,8 @@ impl Args {
         Ok(Location::Kafka {
             brokers: Brokers::new(brokers, settings.as_deref())?,
             prefix: prefix.context("--kafka-prefix is needed")?,
+            // It only reads.
+            durability: skewproof_log::Durability::Declared,
         })
     }
 }

@@ -1,21 +1,21 @@
 //! One client's state between statements, and what each command does to it.
-//!
-//! A transaction only chooses which version its statements read. By default each reads the newest,
-//! as in PostgreSQL's READ COMMITTED. One that is READ ONLY, REPEATABLE READ or SERIALIZABLE holds
-//! the version of its first read. Writes go to the log at once, and nothing takes them back.
+
+mod transaction;
 
 use std::time::Duration;
 
-use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Owner, Submission};
+use skewproof_gateway::{Changes, Client, Owner, Submission};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;
-use skewproof_serve::Subscription;
-use skewproof_sql::ast::{self, TransactionAccessMode, TransactionMode};
+use skewproof_serve::{Account, Subscription};
+use skewproof_sql::ast;
 
+use self::transaction::Transaction;
 use crate::activity::{Oversight, Signals};
-use crate::command::{Command, CopyFormat, CursorCommand};
+use crate::command::{Command, CopyFormat, CursorCommand, SavepointCommand};
 use crate::engine::Engine;
 use crate::error::timed_out;
+use crate::own_writes::OwnWrites;
 use crate::read::Reading;
 use crate::settings::Settings;
 use crate::write::{self, CopyIn};
@@ -26,8 +26,6 @@ pub(crate) enum Outcome {
     Empty,
     /// Only its tag.
     Done(String),
-    /// Its tag, after a warning.
-    Warned(&'static str, SqlError),
     Rows(ResultSet),
     /// Some of a cursor's rows.
     Fetched(ResultSet),
@@ -38,48 +36,6 @@ pub(crate) enum Outcome {
     Changes(Vec<Column>, Subscription),
 }
 
-pub(crate) struct Transaction {
-    pub failed: bool,
-    read_only: bool,
-    isolation: String,
-    wrote: bool,
-    reading: Reading,
-}
-
-impl Transaction {
-    fn holds_a_version(&self) -> bool {
-        self.read_only || self.is_repeatable()
-    }
-
-    fn is_repeatable(&self) -> bool {
-        matches!(self.isolation.as_str(), "repeatable read" | "serializable")
-    }
-
-    fn adopt(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
-        for mode in modes {
-            match mode {
-                TransactionMode::AccessMode(access) => {
-                    let is_read_only = *access == TransactionAccessMode::ReadOnly;
-                    if self.read_only && !is_read_only && self.reading.version().is_some() {
-                        let message = "transaction read-write mode must be set before any query";
-                        return Err(SqlError::new("25001", message));
-                    }
-                    self.read_only = is_read_only;
-                }
-                TransactionMode::IsolationLevel(level) => {
-                    self.isolation = level.to_string().to_lowercase();
-                }
-            }
-        }
-        if self.reading.version().is_some() && !self.holds_a_version() {
-            let message =
-                "a transaction that holds a version cannot change to a mode that holds none";
-            return Err(SqlError::new("25001", message));
-        }
-        Ok(())
-    }
-}
-
 pub(crate) struct Session {
     client: Client,
     engine: Engine,
@@ -87,7 +43,12 @@ pub(crate) struct Session {
     /// The name that logged in. No SET changes it.
     user: String,
     rights: Rights,
+    /// Is charged for savepoints.
+    texts: Account,
     pub transaction: Option<Transaction>,
+    pub own_writes: OwnWrites,
+    /// Whether the running statement is known to be the last of its string or pipeline.
+    pub is_last: bool,
     /// What the reads of one string or pipeline share outside BEGIN, if the default isolation asks for it.
     pub implicit: Option<Reading>,
     /// Whether the statement that has yet to be answered has handed anything to the log.
@@ -101,14 +62,19 @@ impl Session {
         settings: Settings,
         user: String,
         rights: Rights,
+        texts: Account,
     ) -> Self {
+        let changes = client.changes(&user, author(&settings.oversight, &rights));
         Self {
             client,
             engine,
             settings,
             user,
             rights,
+            texts,
             transaction: None,
+            own_writes: OwnWrites::new(changes),
+            is_last: false,
             implicit: None,
             submission: Submission::default(),
         }
@@ -118,7 +84,10 @@ impl Session {
     pub async fn execute(&mut self, command: Command) -> Result<Outcome, SqlError> {
         if !matches!(
             command,
-            Command::Commit | Command::Rollback | Command::Empty
+            Command::Commit
+                | Command::Rollback
+                | Command::Savepoint(SavepointCommand::RollBackTo, _)
+                | Command::Empty
         ) {
             self.check_not_failed()?;
         }
@@ -140,7 +109,27 @@ impl Session {
         }
     }
 
-    /// After an error, a transaction can only be ended.
+    /// Commits what a string or a pipeline has changed, unless it has left a transaction open.
+    pub async fn end_implicit_transaction(&mut self) -> Result<(), SqlError> {
+        if self.transaction.is_none() && !self.changes().is_empty() {
+            Box::pin(self.execute(Command::Commit)).await?;
+        }
+        Ok(())
+    }
+
+    pub fn changes(&self) -> &Changes {
+        &self.own_writes.changes
+    }
+
+    /// Refuses a statement that knows only what has been committed, if there is more.
+    fn require_no_changes(&self, what: &str) -> Result<(), SqlError> {
+        match self.changes().is_empty() {
+            true => Ok(()),
+            false => Err(self.own_writes.refusal(what, "anything")),
+        }
+    }
+
+    /// After an error, a transaction can only be ended, or taken back to a savepoint.
     pub fn check_not_failed(&self) -> Result<(), SqlError> {
         if self.transaction.as_ref().is_some_and(|it| it.failed) {
             let message =
@@ -157,27 +146,21 @@ impl Session {
             Command::Select(query) => Outcome::Rows(self.select(query).await?),
             Command::Copy(query, format) => Outcome::Copy(self.select(query).await?, format),
             Command::Subscribe(query) => {
+                self.require_no_changes("SUBSCRIBE")?;
                 let (columns, subscription) =
                     subscribe::to_query(&self.client, &query, &self.user).await?;
                 Outcome::Changes(columns, subscription)
             }
-            Command::Explain(subject) => text_rows(
-                explain::COLUMN,
-                explain::lines(&self.client, &subject).await?,
-            ),
-            Command::Define(sql) => {
-                self.allow_write()?;
-                let defined = self
-                    .client
-                    .define_as(self.author(), &sql, &self.submission)
-                    .await?;
-                self.wrote(defined.tag)
+            Command::Explain(subject) => {
+                self.require_no_changes("EXPLAIN")?;
+                let lines = explain::lines(&self.client, &subject).await?;
+                text_rows(explain::COLUMN, lines)
             }
+            Command::Define(sql) => Outcome::Done(self.define(sql).await?),
             Command::Write(statement) => self.write(&statement).await?,
             Command::CopyFrom(copy) => {
                 self.allow_write()?;
-                let copy = CopyIn::begin(&self.client, copy, &self.user, &self.submission).await?;
-                self.note_write();
+                let copy = CopyIn::begin(self.changes(), copy).await?;
                 Outcome::CopyIn(Box::new(copy))
             }
             Command::Drain(worker) => {
@@ -188,16 +171,16 @@ impl Session {
                 text_rows("drain", vec![worker])
             }
             Command::Begin(modes) => {
-                let transaction = self.transaction.take().unwrap_or_else(|| self.defaults());
-                self.transaction.insert(transaction).adopt(&modes)?;
+                self.begin(&modes)?;
                 done("BEGIN")
             }
             Command::SetTransaction(modes) => {
                 self.set_transaction(&modes)?;
                 done("SET")
             }
-            Command::Commit => self.end(true),
-            Command::Rollback => self.end(false),
+            Command::Commit => done(self.commit().await?),
+            Command::Rollback => done(self.roll_back()),
+            Command::Savepoint(command, name) => done(self.run_savepoint(command, name)?),
             Command::NoEffect(tag) => done(tag),
             Command::Cursor(_) => return Err(SqlError::internal("cursors are the connection's")),
             Command::DiscardAll => {
@@ -223,34 +206,29 @@ impl Session {
         })
     }
 
-    fn set_transaction(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
-        if let Some(transaction) = &mut self.transaction {
-            return transaction.adopt(modes);
+    async fn define(&self, sql: String) -> Result<String, SqlError> {
+        self.allow_write()?;
+        match self.is_last && self.transaction.is_none() && self.changes().is_empty() {
+            true => self.changes().define_now(&sql, &self.submission).await,
+            false => Box::pin(self.changes().define(sql)).await,
         }
-        // PostgreSQL would apply them to the other statements of the same message.
-        let (usual, mut asked) = (self.defaults(), self.defaults());
-        asked.adopt(modes)?;
-        if (asked.read_only && !usual.read_only)
-            || (asked.holds_a_version() && !usual.holds_a_version())
-        {
-            return Err(SqlError::new(
-                "25P01",
-                "SET TRANSACTION can only be used after BEGIN",
-            ));
-        }
-        Ok(())
     }
 
-    async fn write(&mut self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
+    async fn write(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
         // An UPDATE that read a held version would undo every change made since.
         let reading = match statement {
             ast::Statement::Insert(_) => self.reading(),
             _ => self.newest_reading(),
         };
-        let (settings, engine, user) = (&self.settings, &self.engine, &self.user);
-        let tag = write::run(statement, reading, settings, engine, user, &self.submission).await?;
-        Ok(self.wrote(tag))
+        let writing = write::run(
+            statement,
+            self.changes(),
+            reading,
+            &self.settings,
+            &self.engine,
+        );
+        writing.await.map(Outcome::Done)
     }
 
     /// The columns of the rows that `command` would return, if it returns any.
@@ -280,7 +258,7 @@ impl Session {
                 self.reading().infer(&query, &self.settings).await
             }
             Command::Write(statement) => {
-                write::infer(statement, self.reading(), &self.settings).await
+                write::infer(statement, self.changes(), self.reading(), &self.settings).await
             }
             _ => Ok(Vec::new()),
         }
@@ -291,16 +269,6 @@ impl Session {
         let mut result = reading.select(&query, &self.settings, &self.engine).await?;
         (signals.send(&mut result, &self.client, &self.settings.oversight)).await?;
         Ok(result)
-    }
-
-    /// Marks any open transaction as failed. It can read nothing more, so it lets go of its version.
-    pub fn fail_transaction(&mut self, error: &SqlError) {
-        self.settings.roll_back();
-        if let Some(transaction) = &mut self.transaction {
-            transaction.wrote |= error.code == OUTCOME_UNKNOWN;
-            transaction.failed = true;
-            transaction.reading = Reading::of_transaction(&self.client);
-        }
     }
 
     /// The version that the open transaction holds, if it holds one yet.
@@ -323,44 +291,23 @@ impl Session {
         Some((limit, SqlError::new(code, why)))
     }
 
-    /// Who is answerable for this session's views, unless it is an administrator.
-    fn author(&self) -> Option<Owner> {
-        let Oversight::User(name) = &self.settings.oversight else {
-            return None;
-        };
-        let quota = self.rights.create_views;
-        Some(Owner {
-            name: name.clone(),
-            max_views: quota.map_or(0, |quota| quota.max_views),
-            max_bytes: quota.map_or(0, |quota| u64::from(quota.max_memory_mib) << 20),
-        })
-    }
-
     fn reading(&self) -> Reading {
-        match &self.transaction {
-            Some(transaction) if transaction.holds_a_version() => transaction.reading.clone(),
-            _ => (self.implicit.clone()).unwrap_or_else(|| self.newest_reading()),
-        }
+        let held = match &self.transaction {
+            Some(transaction) if transaction.holds_a_version() => Some(&transaction.reading),
+            _ => self.implicit.as_ref(),
+        };
+        held.map_or_else(
+            || self.newest_reading(),
+            |it| it.clone().seeing(&self.own_writes),
+        )
     }
 
     /// A version for one statement. Its `now()` is still that of the transaction.
     fn newest_reading(&self) -> Reading {
-        let reading = Reading::of_statement(&self.client);
+        let reading = Reading::of_statement(&self.client).seeing(&self.own_writes);
         match &self.transaction {
             Some(transaction) => reading.started_with(&transaction.reading),
             None => reading,
-        }
-    }
-
-    /// The transaction that a bare BEGIN would start.
-    fn defaults(&self) -> Transaction {
-        let setting = |name| self.settings.get(name).unwrap_or_default();
-        Transaction {
-            failed: false,
-            read_only: setting("default_transaction_read_only") == "on",
-            isolation: setting("default_transaction_isolation").to_owned(),
-            wrote: false,
-            reading: Reading::of_transaction(&self.client),
         }
     }
 
@@ -379,36 +326,6 @@ impl Session {
         Ok(())
     }
 
-    fn wrote(&mut self, tag: String) -> Outcome {
-        self.note_write();
-        Outcome::Done(tag)
-    }
-
-    /// Lets go of the transaction's version, so that it reads what it has written.
-    fn note_write(&mut self) {
-        if let Some(transaction) = &mut self.transaction {
-            transaction.wrote = true;
-            transaction.reading =
-                Reading::of_transaction(&self.client).started_with(&transaction.reading);
-        }
-    }
-
-    fn end(&mut self, commit: bool) -> Outcome {
-        let ended = self.transaction.take().unwrap_or_else(|| self.defaults());
-        match commit {
-            true => self.settings.commit(),
-            false => self.settings.roll_back(),
-        }
-        if commit && !ended.failed {
-            Outcome::Done("COMMIT".into())
-        } else if ended.wrote {
-            let message = "this transaction's writes were saved at once and are not undone";
-            Outcome::Warned("ROLLBACK", SqlError::new("01000", message))
-        } else {
-            Outcome::Done("ROLLBACK".into())
-        }
-    }
-
     fn show(&self, name: &str) -> Result<String, SqlError> {
         let defaults = self.defaults();
         let current = self.transaction.as_ref().unwrap_or(&defaults);
@@ -421,6 +338,19 @@ impl Session {
         }
         .to_owned())
     }
+}
+
+/// Who is answerable for a session's views, unless it is an administrator.
+fn author(oversight: &Oversight, rights: &Rights) -> Option<Owner> {
+    let Oversight::User(name) = oversight else {
+        return None;
+    };
+    let quota = rights.create_views;
+    Some(Owner {
+        name: name.clone(),
+        max_views: quota.map_or(0, |quota| quota.max_views),
+        max_bytes: quota.map_or(0, |quota| u64::from(quota.max_memory_mib) << 20),
+    })
 }
 
 fn text_column(name: &str) -> Vec<Column> {

@@ -1,0 +1,210 @@
+//! Saves what a transaction holds, and waits until reads see it.
+//!
+//! Each definition is one entry of the control log, and all the records for one stream are one entry
+//! of the input log. So each of those *steps* happens wholly or not at all, whatever fails. They are
+//! taken in the transaction's order, after every check that can be made beforehand. Once one has been
+//! taken, the only error is [`OUTCOME_UNKNOWN`].
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skewproof_control::timing;
+use skewproof_input::{MAX_RECORDS_BYTES, Receipt, Records, Refusal};
+use skewproof_net::lock;
+use skewproof_query::SqlError;
+use tokio::time::{Instant, sleep};
+
+use super::draft::Definition;
+use super::written::Written;
+use super::{Changes, Held, unsaved};
+use crate::ingest::Deletions;
+use crate::{Client, OUTCOME_UNKNOWN, Submission};
+
+enum Step {
+    Define(Arc<Definition>),
+    Save(Written),
+}
+
+/// A commit that is under way.
+struct Commit<'a> {
+    changes: &'a Changes,
+    submission: &'a Submission,
+    steps_taken: usize,
+    /// Of the records that are saved, and that reads may not see yet.
+    receipts: Vec<Receipt>,
+}
+
+impl Changes {
+    /// Runs one definition that is a whole transaction, and so need not be held. Returns its tag.
+    pub async fn define_now(&self, sql: &str, submission: &Submission) -> Result<String, SqlError> {
+        let defining = (self.0.client).define_as(self.0.author.clone(), sql, submission);
+        Ok(Box::pin(defining).await?.tag)
+    }
+
+    /// Saves them all, and returns once a read on any gateway would see them. If this fails or is
+    /// interrupted, the caller must [roll back](Self::roll_back) what is left.
+    pub async fn commit(&self, submission: &Submission) -> Result<(), SqlError> {
+        Box::pin(self.check_steps()).await?;
+        let Held {
+            definitions,
+            written,
+            memory,
+            eviction,
+            ..
+        } = std::mem::take(&mut *lock(&self.0.held));
+        eviction.map_or(Ok(()), Err)?;
+        (memory
+            .iter()
+            .try_for_each(|it| it.claim.account().protect()))
+        .map_err(unsaved)?;
+        let mut commit = Commit {
+            changes: self,
+            submission,
+            steps_taken: 0,
+            receipts: Vec::new(),
+        };
+        for step in in_order(definitions, written) {
+            let outcome = Box::pin(commit.take(step)).await;
+            outcome.map_err(|error| commit.explain(error))?;
+        }
+        drop(memory);
+        commit.until_visible().await
+    }
+
+    /// Fails if one of several steps is known to be impossible, so that none is taken.
+    async fn check_steps(&self) -> Result<(), SqlError> {
+        let (client, patience) = (&self.0.client, Patience::new());
+        let count_steps = |held: &Held| held.definitions.len() + held.written.len();
+        while count_steps(&*self.held()?) > 1 {
+            let state = client.fresh_state().await?;
+            let draft = self.draft(&state).await?;
+            let (mut refusal, mut bytes) = (None, 0);
+            for written in self.held()?.written.iter().filter(|it| it.has_records()) {
+                let (stream, batches) = (written.target(draft.catalog())?, written.since(0));
+                let why = || client.refusal(&state, stream, batches.iter(), Deletions::OfRowsRead);
+                refusal = refusal.or_else(why);
+                bytes += written.extent.bytes;
+            }
+            match refusal {
+                Some(_) if bytes > MAX_RECORDS_BYTES && patience.wait().await => {}
+                Some(why) => return Err(refused(Refusal::Overloaded(why))),
+                None => break,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A stream's records take the place of the last statement that wrote any.
+fn in_order(definitions: Vec<Arc<Definition>>, written: Vec<Written>) -> Vec<Step> {
+    let written = written.into_iter().filter(Written::has_records);
+    let saves = written.map(|it| (it.extent.after_definitions, Step::Save(it)));
+    let defines = definitions.into_iter().map(Step::Define).enumerate();
+    let mut steps = Vec::from_iter(saves.chain(defines));
+    steps.sort_by_key(|(place, _)| *place);
+    steps.into_iter().map(|(_, step)| step).collect()
+}
+
+impl Commit<'_> {
+    fn client(&self) -> &Client {
+        &self.changes.0.client
+    }
+
+    async fn take(&mut self, step: Step) -> Result<(), SqlError> {
+        match step {
+            Step::Define(definition) => {
+                self.until_visible().await?;
+                (self.changes.define_now(&definition.sql, self.submission)).await?;
+            }
+            Step::Save(written) => {
+                let catalog = match written.extent.after_definitions {
+                    0 => self.client().catalog(),
+                    _ => self.client().fresh_catalog().await?,
+                };
+                let stream = written.target(&catalog)?.id;
+                let is_large = written.extent.bytes > MAX_RECORDS_BYTES;
+                let batches = written.into_batches()?;
+                if batches.is_empty() {
+                    return Ok(());
+                }
+                let saving = self.save(stream, batches, is_large || self.steps_taken > 0);
+                let receipt = saving.await.map_err(refused)?;
+                self.receipts.push(receipt);
+            }
+        }
+        self.steps_taken += 1;
+        Ok(())
+    }
+
+    /// Overload refuses a few records at once. Many wait a while, since they are costly to send again,
+    /// and the cause is often the statement before. So do those that others have gone ahead of.
+    async fn save(
+        &self,
+        stream: u64,
+        batches: Vec<RecordBatch>,
+        may_wait: bool,
+    ) -> Result<Receipt, Refusal> {
+        let (client, patience) = (self.client(), Patience::new());
+        let records = Vec::from_iter(batches.into_iter().map(|batch| Records {
+            stream,
+            producer: client.unnumbered_producer(),
+            sequence: 0,
+            skipped: 0,
+            batch,
+        }));
+        self.submission.begin();
+        loop {
+            match client.admit(records.clone(), Deletions::OfRowsRead).await {
+                Err(Refusal::Overloaded(_)) if may_wait && patience.wait().await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn until_visible(&mut self) -> Result<(), SqlError> {
+        for receipt in std::mem::take(&mut self.receipts) {
+            (self.client().until_visible(receipt).await).map_err(|error| {
+                let message = format!("the rows are saved, but cannot be read: {}", error.message);
+                SqlError::new(OUTCOME_UNKNOWN, message)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The commit's error, given that of its next step.
+    fn explain(&self, error: SqlError) -> SqlError {
+        if self.steps_taken == 0 {
+            return error;
+        }
+        let (taken, SqlError { code, message, .. }) = (self.steps_taken, error);
+        let message = format!(
+            "the transaction may have taken effect only in part: after {taken} of its definitions \
+             and written relations, the next failed with {code}: {message}"
+        );
+        SqlError::new(OUTCOME_UNKNOWN, message)
+    }
+}
+
+/// Bounds the wait for overload to pass.
+struct Patience(Instant);
+
+impl Patience {
+    fn new() -> Self {
+        Self(Instant::now() + timing::LARGE_STATEMENT_WAIT)
+    }
+
+    /// Pauses, and says whether to try again.
+    async fn wait(&self) -> bool {
+        sleep(timing::MAX_READ_RETRY_PAUSE).await;
+        Instant::now() < self.0
+    }
+}
+
+fn refused(refusal: Refusal) -> SqlError {
+    match refusal {
+        Refusal::Overloaded(why) => unsaved(SqlError::new("53000", why)),
+        Refusal::Unknown(why) => {
+            SqlError::new(OUTCOME_UNKNOWN, format!("the rows may be saved: {why}"))
+        }
+    }
+}

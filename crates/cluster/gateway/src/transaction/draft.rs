@@ -1,0 +1,196 @@
+//! The catalog as a transaction sees it: the cluster's, with the transaction's definitions applied.
+//!
+//! When the cluster's catalog changes, they are applied again to the new one. What they create then
+//! gets other ids, so a transaction knows its own streams by name, and all others by id.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use skewproof_control::{ControlState, Owners};
+use skewproof_query::{Catalog, Defined, SqlError, Stream, View};
+use skewproof_sql::EndReplacement;
+
+use super::{Changes, unsaved};
+use crate::{Marker, Snapshot, try_as};
+
+/// About the memory of a compiled definition: so much, and so much more for each byte of its text.
+const DEFINITION_BYTES: usize = 16 << 10;
+const COMPILED_BYTES_PER_BYTE: usize = 16;
+
+/// A CREATE, ALTER or DROP that has been checked, and not yet logged.
+pub(super) struct Definition {
+    pub sql: String,
+    /// The ids of what it dropped from the cluster's catalog when its client sent it. It may never
+    /// drop anything else, such as a table that has taken the same name since.
+    dropped: BTreeSet<u64>,
+    /// About the memory of this one and all those before it.
+    pub total_bytes: usize,
+}
+
+/// The result of applying a transaction's first `definitions` to `base`.
+#[derive(Clone)]
+pub(super) struct Tried {
+    pub definitions: usize,
+    base: Arc<Catalog>,
+    catalog: Arc<Catalog>,
+    owners: Arc<Owners>,
+    /// The ids of the views that they ask to have resumed.
+    resumed: BTreeSet<u64>,
+}
+
+/// What a statement needs to know about the earlier statements of its transaction.
+pub struct Draft {
+    tried: Tried,
+    /// The names of the streams and tables that have unsaved records.
+    written: BTreeSet<String>,
+}
+
+impl Draft {
+    /// The streams and views, as they would be after a commit.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.tried.catalog
+    }
+
+    /// Whether the transaction has created or replaced `view`, so that no worker holds it.
+    pub fn is_new(&self, view: &View) -> bool {
+        (self.tried.base.view(&view.name)).is_none_or(|old| old.id != view.id)
+    }
+
+    pub(super) fn is_new_stream(&self, stream: &Stream) -> bool {
+        (self.tried.base.stream(&stream.name)).is_none_or(|old| old.id != stream.id)
+    }
+
+    /// The name of something that the transaction has defined or written to, and on which the rows of
+    /// `view` depend. It may be that of `view` itself.
+    pub fn change_under<'a>(&'a self, view: &'a View) -> Option<&'a str> {
+        let Tried { base, catalog, .. } = &self.tried;
+        let (mut pending, mut visited) = (vec![view], BTreeSet::new());
+        while let Some(view) = pending.pop() {
+            let on_error = |catalog: &Catalog| catalog.options(view.id).on_error;
+            let is_resumed = self.tried.resumed.contains(&view.id);
+            if self.is_new(view) || is_resumed || on_error(base) != on_error(catalog) {
+                return Some(&view.name);
+            }
+            for stream in view.streams().filter(|it| visited.insert(it.id)) {
+                if self.written.contains(&stream.name) {
+                    return Some(&stream.name);
+                }
+                let source = stream.view().and(catalog.view(&stream.name));
+                pending.extend(source.map(Arc::as_ref));
+            }
+        }
+        None
+    }
+}
+
+impl Changes {
+    /// Checks one CREATE, ALTER or DROP, and holds it. Returns its tag.
+    pub async fn define(&self, sql: String) -> Result<String, SqlError> {
+        let state = self.0.client.fresh_state().await?;
+        let mut tried = self.draft(&state).await?.tried;
+        let before = tried.catalog.clone();
+        let defined = self.try_next(&state, &mut tried, &sql).await?;
+        let mut held = self.held()?;
+        for written in &mut held.written {
+            let named = before.stream(&written.stream.name);
+            written.extent.is_dropped |= named.is_some_and(|it| defined.dropped.contains(&it.id));
+        }
+        let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
+        held.definitions.push(Arc::new(Definition {
+            dropped: dropped_from(&tried.base, &defined),
+            total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
+            sql,
+        }));
+        held.tried = Some(tried);
+        self.count(&mut held, 0).map(|()| defined.tag)
+    }
+
+    /// The draft for a statement that reads at `marker` or later.
+    pub async fn draft_after(&self, marker: &Marker) -> Result<Draft, SqlError> {
+        self.draft(&marker.state).await
+    }
+
+    /// The draft for a statement that reads `snapshot`.
+    pub async fn draft_at(&self, snapshot: &Snapshot) -> Result<Draft, SqlError> {
+        self.draft(&snapshot.pin.state).await
+    }
+
+    /// The draft for a statement that writes to `name`. Only the first such statement waits for a
+    /// marker. The others must mean the same stream, and the commit confirms that it still exists.
+    pub async fn draft_for_writing(&self, name: &str) -> Result<Draft, SqlError> {
+        let (client, is_known) = (&self.0.client, self.held()?.written_to(name).is_some());
+        let state = match is_known {
+            true => client.0.control.state(),
+            false => client.fresh_state().await?,
+        };
+        self.draft(&state).await
+    }
+
+    /// Fails if the definitions no longer apply to the catalog of `state`.
+    pub(super) async fn draft(&self, state: &ControlState) -> Result<Draft, SqlError> {
+        let kept = self.held()?.tried.clone();
+        let kept = kept.filter(|it| Arc::ptr_eq(&it.base, &state.catalog));
+        let mut tried = kept.unwrap_or_else(|| Tried {
+            definitions: 0,
+            base: state.catalog.clone(),
+            catalog: state.catalog.clone(),
+            owners: state.owners.clone(),
+            resumed: BTreeSet::new(),
+        });
+        while let Some(next) = self.definition(tried.definitions)? {
+            let defined = Box::pin(self.try_next(state, &mut tried, &next.sql)).await?;
+            if !dropped_from(&tried.base, &defined).is_subset(&next.dropped) {
+                let why =
+                    "a DROP would now remove something that another session has created since";
+                return Err(unsaved(SqlError::new("40001", why)));
+            }
+            self.held()?.tried = Some(tried.clone());
+            tokio::task::yield_now().await;
+        }
+        let held = self.held()?;
+        let written = (held.written.iter()).filter(|it| it.has_records());
+        Ok(Draft {
+            written: written.map(|it| it.stream.name.clone()).collect(),
+            tried,
+        })
+    }
+
+    fn definition(&self, index: usize) -> Result<Option<Arc<Definition>>, SqlError> {
+        Ok(self.held()?.definitions.get(index).cloned())
+    }
+
+    /// Makes every check that precedes the logging of a definition, and applies it to `tried`.
+    async fn try_next(
+        &self,
+        state: &ControlState,
+        tried: &mut Tried,
+        sql: &str,
+    ) -> Result<Defined, SqlError> {
+        let (client, author) = (&self.0.client, self.0.author.as_ref());
+        let turn = client.turn_of(author).await?;
+        let (mut catalog, mut defined) = try_as(author, &tried.catalog, &tried.owners, sql)?;
+        drop(turn);
+        // A view that has never been built is the only record of nothing.
+        let built = dropped_from(&tried.base, &defined);
+        defined.unforced.retain(|view| built.contains(&view.id));
+        defined.cascaded.retain(|view| built.contains(&view.id));
+        client.check_droppable(state, &defined).await?;
+        client.check_topic(&defined).await?;
+        tried.owners = Arc::new(tried.owners.after(author, (&tried.catalog, &catalog)));
+        if let Some(replacement) = defined.replacement {
+            catalog.complete_replacement(replacement);
+        }
+        tried.resumed.extend(catalog.resumed_by(&defined));
+        tried.catalog = Arc::new(catalog);
+        tried.definitions += 1;
+        Ok(defined)
+    }
+}
+
+/// The ids of what a definition drops, other than what its own transaction has created.
+fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
+    let ids = (base.streams().map(|it| it.id))
+        .chain(base.views().map(|it| it.id))
+        .chain(base.plain_views().map(|it| it.id));
+    ids.filter(|id| defined.dropped.contains(id)).collect()
+}

@@ -1,0 +1,59 @@
+//! Adds the records of one SQL statement to those that its transaction holds.
+//!
+//! If the statement fails, whoever runs it must roll back, at least to the latest savepoint.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skewproof_query::{SqlError, Stream};
+use skewproof_serve::Account;
+
+use super::written::Written;
+use super::{Changes, Draft, unsaved};
+
+/// The writes of one statement to one stream.
+pub struct Writer {
+    changes: Changes,
+    stream: Arc<Stream>,
+    account: Account,
+}
+
+impl Changes {
+    /// Begins a statement that writes to a stream of `draft`.
+    pub fn writer(&self, draft: &Draft, stream: &Arc<Stream>) -> Result<Writer, SqlError> {
+        let mut held = self.held()?;
+        if let Some(earlier) = held.written_to(&stream.name) {
+            earlier.target(draft.catalog())?;
+        } else {
+            (held.written).push(Written::new(stream.clone(), draft.is_new_stream(stream)));
+        }
+        Ok(Writer {
+            changes: self.clone(),
+            stream: stream.clone(),
+            account: self.claim(&mut held).account().clone(),
+        })
+    }
+}
+
+impl Writer {
+    /// Adds records after those that it has. Nothing is saved yet.
+    pub fn add(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
+        let mut held = self.changes.held()?;
+        let definitions = held.definitions.len();
+        let ended = || SqlError::internal("a statement outlived its transaction");
+        let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
+        written.extent.after_definitions = definitions;
+        batches.iter().try_for_each(|batch| written.add(batch))?;
+        self.changes.count(&mut held, 0)
+    }
+
+    /// Counts `more_bytes`, which will become records, against the gateway's memory.
+    pub fn hold(&self, more_bytes: usize) -> Result<(), SqlError> {
+        self.changes.count(&mut *self.changes.held()?, more_bytes)
+    }
+
+    /// Returns if another user needs the transaction's memory. It can then save nothing.
+    pub async fn evicted(&self) -> SqlError {
+        unsaved(self.account.evicted().await)
+    }
+}

@@ -1,0 +1,203 @@
+//! The records that a transaction has written to one stream or table, in order.
+//!
+//! A row of a table without a key is known by the position of the record that inserted it, which
+//! only the log decides. Until then it has a [provisional one](provisional_id), and the records that
+//! name such a row are folded into one before they are saved.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::datatypes::Int64Type;
+use arrow::error::ArrowError;
+use skewproof_input::{MAX_TOGETHER_BYTES, Producer, batch_bytes};
+use skewproof_query::{Catalog, SqlError, Stream};
+use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
+
+use super::{OwnRows, unsaved};
+
+/// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
+const SLICE_BYTES: usize = 2 << 20;
+/// This many small batches in a row are made one, which is then no larger than a slice.
+const MERGED_BATCHES: usize = 256;
+const SMALL_BYTES: usize = SLICE_BYTES / MERGED_BATCHES;
+/// About the memory of an array, besides its values.
+const ARRAY_BYTES: usize = 256;
+/// What its producer adds to the size of a batch.
+const PRODUCER_BYTES: usize = size_of::<Producer>();
+
+const _: () = assert!(MAX_WRITTEN_BYTES == MAX_TOGETHER_BYTES);
+
+pub(super) struct Written {
+    pub stream: Arc<Stream>,
+    /// Whether the transaction itself has created the stream, so that its id is not settled.
+    is_new: bool,
+    batches: Vec<RecordBatch>,
+    /// How many of the last batches are small, and came after the latest savepoint.
+    unmerged: usize,
+    pub extent: Extent,
+    /// The first few records by their keys, if a statement has read the table.
+    pub own_rows: Option<Arc<OwnRows>>,
+}
+
+/// The part of a [`Written`] that a savepoint restores.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Extent {
+    batches: usize,
+    pub records: usize,
+    pub bytes: usize,
+    /// How many of the transaction's definitions came before its last write to this stream.
+    pub after_definitions: usize,
+    /// Whether the transaction has dropped the stream since.
+    pub is_dropped: bool,
+}
+
+/// The hidden key of the row that a transaction's record number `index` inserts. No real one is negative.
+pub(super) fn provisional_id(index: usize) -> i64 {
+    -1 - index as i64
+}
+
+impl Written {
+    pub fn new(stream: Arc<Stream>, is_new: bool) -> Self {
+        Self {
+            stream,
+            is_new,
+            batches: Vec::new(),
+            unmerged: 0,
+            extent: Extent::default(),
+            own_rows: None,
+        }
+    }
+
+    /// Whether a commit has anything to save for it.
+    pub fn has_records(&self) -> bool {
+        self.extent.records > 0 && !self.extent.is_dropped
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let arrays = self.batches.len() * self.stream.columns.len();
+        self.extent.bytes + arrays * ARRAY_BYTES + self.own_rows.as_ref().map_or(0, |it| it.bytes)
+    }
+
+    /// The stream in `catalog` that these records are meant for.
+    pub fn target<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Stream>, SqlError> {
+        let own = &self.stream;
+        let is_meant = |it: &&Arc<Stream>| match self.is_new {
+            true => it.columns == own.columns && it.lengths == own.lengths && it.table == own.table,
+            false => it.id == own.id,
+        };
+        catalog.stream(&own.name).filter(is_meant).ok_or_else(|| {
+            let (noun, name) = (own.noun(), &own.name);
+            let why = format!("another session has dropped or created {noun} \"{name}\" meanwhile");
+            unsaved(SqlError::new("40001", why))
+        })
+    }
+
+    pub fn add(&mut self, batch: &RecordBatch) -> Result<(), SqlError> {
+        let (rows, bytes) = (batch.num_rows(), batch_bytes(batch));
+        if rows == 0 {
+            return Ok(());
+        }
+        let slice_rows = rows.div_ceil(bytes.div_ceil(SLICE_BYTES));
+        for first in (0..rows).step_by(slice_rows) {
+            self.push(batch.slice(first, slice_rows.min(rows - first)));
+        }
+        self.extent.records += rows;
+        self.unmerged = (self.unmerged + 1) * usize::from(bytes <= SMALL_BYTES);
+        if self.unmerged == MERGED_BATCHES {
+            self.merge().map_err(SqlError::internal)?;
+        }
+        match self.extent.bytes {
+            ..=MAX_WRITTEN_BYTES => Ok(()),
+            _ => Err(too_much_written()),
+        }
+    }
+
+    fn push(&mut self, batch: RecordBatch) {
+        self.extent.bytes += batch_bytes(&batch) + PRODUCER_BYTES;
+        self.batches.push(batch);
+        self.extent.batches = self.batches.len();
+    }
+
+    fn merge(&mut self) -> Result<(), ArrowError> {
+        let first = self.batches.len() - std::mem::take(&mut self.unmerged);
+        let merged = concat_batches(self.batches[first].schema_ref(), &self.batches[first..])?;
+        for batch in self.batches.drain(first..) {
+            self.extent.bytes -= batch_bytes(&batch) + PRODUCER_BYTES;
+        }
+        self.push(merged);
+        Ok(())
+    }
+
+    /// The extent for a savepoint. No batch will have records from both sides of it.
+    pub fn mark(&mut self) -> Extent {
+        self.unmerged = 0;
+        self.extent
+    }
+
+    pub fn truncate(&mut self, extent: Extent) {
+        self.batches.truncate(extent.batches);
+        (self.extent, self.unmerged) = (extent, 0);
+        self.own_rows.take_if(|it| it.records > extent.records);
+    }
+
+    /// The records from number `first` on.
+    pub fn since(&self, first: usize) -> Vec<RecordBatch> {
+        let (mut wanted, mut found) = (self.extent.records - first, Vec::new());
+        let mut batches = self.batches.iter().rev();
+        while let Some(batch) = batches.next().filter(|_| wanted > 0) {
+            let rows = wanted.min(batch.num_rows());
+            found.push(batch.slice(batch.num_rows() - rows, rows));
+            wanted -= rows;
+        }
+        found.reverse();
+        found
+    }
+
+    /// The records to save. None of them has a provisional id, and no batch is empty.
+    pub fn into_batches(self) -> Result<Vec<RecordBatch>, SqlError> {
+        match self.stream.table.as_ref().filter(|it| it.key.is_empty()) {
+            Some(table) => fold(self.batches, table.deleted_column()).map_err(SqlError::internal),
+            None => Ok(self.batches),
+        }
+    }
+}
+
+/// Keeps only the last record of each row that has a provisional id, as an insertion, unless that
+/// record deletes the row. The hidden key follows the column `deleted`.
+fn fold(batches: Vec<RecordBatch>, deleted: usize) -> Result<Vec<RecordBatch>, ArrowError> {
+    let ids_of = |batch: &RecordBatch| {
+        batch
+            .column(deleted + 1)
+            .as_primitive::<Int64Type>()
+            .clone()
+    };
+    let ids = Vec::from_iter(batches.iter().map(ids_of));
+    let mut last = BTreeMap::new();
+    for (index, id) in ids.iter().flatten().enumerate() {
+        last.extend(id.filter(|id| id.is_negative()).map(|id| (id, index)));
+    }
+    if last.is_empty() {
+        return Ok(batches);
+    }
+    let (mut folded, mut first) = (Vec::new(), 0);
+    for (batch, ids) in batches.iter().zip(&ids) {
+        let flags = batch.column(deleted).as_boolean();
+        let is_deletion = |row| flags.is_valid(row) && flags.value(row);
+        let is_kept = ids.iter().enumerate().map(|(row, id)| match id {
+            None => !last.contains_key(&provisional_id(first + row)),
+            Some(id @ ..0) => last[&id] == first + row && !is_deletion(row),
+            Some(_) => true,
+        });
+        let is_kept = BooleanArray::from(Vec::from_iter(is_kept));
+        let mut columns = batch.columns().to_vec();
+        let real = ids.iter().map(|id| id.filter(|id| !id.is_negative()));
+        columns[deleted + 1] = Arc::new(Int64Array::from_iter(real));
+        let settled = RecordBatch::try_new(batch.schema(), columns)?;
+        folded.push(filter_record_batch(&settled, &is_kept)?);
+        first += batch.num_rows();
+    }
+    folded.retain(|batch| batch.num_rows() > 0);
+    Ok(folded)
+}
