@@ -39,6 +39,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
 - [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.
 - [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
+- [Counts and sums that outgrow their types](large-numbers.md): weights of 192 bits, overflows that spoil one value, and counts of 38 digits.
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.
 - [One meaning for an expression](scalar-expressions.md): a table of signatures, decimals of any scale, and a test that draws from the table.
 - [SQL sessions](sql-sessions.md): PostgreSQL's protocol, transactions, and the first paths for a SELECT.
@@ -141,6 +142,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [An insertion lost to a deletion from another partition, or from an earlier build](bug-moved-topic-keys.md)
 - [A table stores the double -0 as 0](bug-negative-zero.md)
 - [Five small differences from PostgreSQL](bug-small-differences.md)
+- [Four small differences from PostgreSQL](bug-small-differences.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
@@ -167,6 +169,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 
 These are fixed:
 
+- [A table stored the double -0 as 0](bug-negative-zero.md)
 - [Partitions added to the log lost records, and counted others twice](bug-added-partitions.md)
 - [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
 - [A view answered under the `on_error` that its source used to have](bug-altered-source.md)

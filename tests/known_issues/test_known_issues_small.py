@@ -1,4 +1,4 @@
-"""Small differences from PostgreSQL. See bug-negative-zero.md, bug-refused-spellings.md and bug-critical-shared-view.md in journal/."""
+"""Small differences from PostgreSQL. See bug-refused-spellings.md and bug-critical-shared-view.md in journal/."""
 
 import psycopg
 import pytest
@@ -11,11 +11,6 @@ from support.stalls import known_issue
 def tables(cluster):
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, f DOUBLE PRECISION); INSERT INTO t VALUES (0, '-0')")
     return cluster
-
-
-@known_issue("the two zeros have one word")
-def test_a_table_keeps_the_sign_of_zero(tables):
-    assert tables.sql("SELECT f::text FROM t") == [("-0",)]
 
 
 @known_issue("the parser or the binder does not know the spelling")

@@ -15,6 +15,7 @@
 //! The old entries are replayed by the code that wrote them (`exporter.rs`), and the state that it
 //! prints is then changed as data (`migration.rs`).
 
+mod counts;
 mod exporter;
 mod migration;
 pub mod tree;

@@ -21,10 +21,13 @@ fn forget_lost_workers(state: &mut Value) -> Result<()> {
 }
 
 /// The state that an export of format 25 stands for.
-pub fn from_format_25(mut export: &[u8]) -> Result<ControlState> {
-    let mut tree = rmpv::decode::read_value_with_max_depth(&mut export, MAX_DEPTH)?;
+pub fn from_format_25(export: &[u8]) -> Result<ControlState> {
+    let mut tree = parse(export)?;
     STEPS.iter().try_for_each(|step| step(&mut tree))?;
-    let state = decode(&tree).context("this build cannot convert the cluster's state")?;
+    // This reads views as today's type, so it comes after every step.
+    crate::counts::widen(&mut tree)?;
+    let state: ControlState =
+        decode(&tree).context("this build cannot convert the cluster's state")?;
     ensure!(
         state.is_sound(&ControlState::default()),
         "the converted state is inconsistent, so no node would start from it"
@@ -32,7 +35,13 @@ pub fn from_format_25(mut export: &[u8]) -> Result<ControlState> {
     Ok(state)
 }
 
-fn decode(tree: &Value) -> Result<ControlState> {
+pub(crate) fn parse(mut bytes: &[u8]) -> Result<Value> {
+    Ok(rmpv::decode::read_value_with_max_depth(
+        &mut bytes, MAX_DEPTH,
+    )?)
+}
+
+pub(crate) fn decode<T: serde::de::DeserializeOwned>(tree: &Value) -> Result<T> {
     let (mut bytes, mut ignored) = (Vec::new(), None);
     rmpv::encode::write_value(&mut bytes, tree)?;
     let mut decoder = rmp_serde::Deserializer::from_read_ref(&bytes);
@@ -57,8 +66,8 @@ mod tests {
     fn a_field_that_would_be_dropped_or_is_missing_is_named() {
         let encoded = STORED.encode(&ControlState::default());
         let mut state = rmpv::decode::read_value(&mut &encoded[1..]).unwrap();
-        assert!(decode(&state).is_ok());
-        let error = |state: &Value| decode(state).err().unwrap().to_string();
+        assert!(decode::<ControlState>(&state).is_ok());
+        let error = |state: &Value| decode::<ControlState>(state).err().unwrap().to_string();
 
         tree::visit(&mut state, "layout", &mut |it| {
             tree::set(it, "old", 1.into())

@@ -53,7 +53,7 @@ impl Relevance {
             (None, None, _) => false,
             (Some(old), Some(new), Some(extremes)) if !old.has_failed() && !new.has_failed() => {
                 let mut own = extremes.iter().filter(|measure| measure.factor == factor);
-                own.any(|measure| old.value(measure) != new.value(measure))
+                own.any(|measure| !old.value(measure).is_identical(&new.value(measure)))
             }
             _ => true,
         }

@@ -113,7 +113,8 @@ impl Pass<'_> {
                     return Some(id);
                 }
                 self.page.compared += 1;
-                if old != new {
+                let both = old.as_ref().zip(new.as_ref());
+                if old != new || both.is_some_and(|(old, new)| !old.1.has_record_of(&new.1)) {
                     self.page.differences.push(Difference {
                         id,
                         slice,

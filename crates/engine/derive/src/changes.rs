@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Field, Schema};
 use skewproof_aggregate::Failure;
-use skewproof_join::{Inputs, Projector};
+use skewproof_join::{Inputs, Projector, Weight};
 use skewproof_query::{Row, SqlError, Value, to_array};
 
 use crate::Derivation;
@@ -16,7 +16,7 @@ pub struct Changes<'a> {
     derivation: &'a Derivation,
     /// One for each of the derivation's columns.
     columns: Vec<Vec<Value>>,
-    weights: Vec<i64>,
+    weights: Vec<Weight>,
     failures: Vec<(Failure, i64)>,
     text_bytes: usize,
 }
@@ -45,16 +45,16 @@ impl<'a> Changes<'a> {
         }
     }
 
-    fn replace_row(&mut self, old: Option<&(Row, i64)>, new: Option<&(Row, i64)>) {
+    fn replace_row(&mut self, old: Option<&(Row, Weight)>, new: Option<&(Row, Weight)>) {
         let columns = &self.derivation.columns;
         match (old, new) {
             (Some((old, before)), Some((new, after)))
                 if columns.iter().all(|&at| is_identical(&old[at], &new[at])) =>
             {
-                self.push(new, after - before);
+                self.push(new, *after - *before);
             }
             (old, new) => {
-                (old.iter()).for_each(|(row, copies)| self.push(row, -copies));
+                (old.iter()).for_each(|(row, copies)| self.push(row, -*copies));
                 (new.iter()).for_each(|(row, copies)| self.push(row, *copies));
             }
         }
@@ -67,8 +67,8 @@ impl<'a> Changes<'a> {
         }
     }
 
-    fn push(&mut self, row: &Row, weight: i64) {
-        if weight == 0 {
+    fn push(&mut self, row: &Row, weight: Weight) {
+        if weight == Weight::ZERO {
             return;
         }
         for (values, &column) in self.columns.iter_mut().zip(&self.derivation.columns) {

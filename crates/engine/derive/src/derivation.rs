@@ -7,15 +7,16 @@
 //!
 //! # Errors
 //!
-//! A group always contributes the row that the source has under `on_error = 'skip'`. If the source
-//! has `on_error = 'fail'`, a group that fails contributes its error as well. The dependent counts
-//! that as a failed record, until the group stops failing.
+//! A group contributes the row of its good combinations, if that can be computed. If the source has
+//! `on_error = 'fail'`, a group that fails contributes its error as well, unless that is an overflow
+//! in a column that is not read. The dependent counts it as a failed record, until the group stops
+//! failing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skewproof_aggregate::{Failure, Group, Partial, State};
-use skewproof_join::Program;
+use skewproof_aggregate::{Failure, Group, GroupRow, Partial, State};
+use skewproof_join::{Program, Weight};
 use skewproof_query::{
     Aggregate, Argument, Expr, Function, Input, OnError, Row, Shape, SqlError, Value, View,
 };
@@ -38,7 +39,7 @@ pub struct Derivation {
 #[derive(Default)]
 pub(crate) struct Contribution {
     /// Each with how many copies of it there are. Only a ranked view's group can have several.
-    pub rows: Vec<(Row, i64)>,
+    pub rows: Vec<(Row, Weight)>,
     pub failure: Option<Failure>,
 }
 
@@ -121,32 +122,26 @@ impl Derivation {
 
     /// The contribution of a complete group, which is made of [reduced](Self::reduce) parts.
     pub(crate) fn finish(&self, key: &[Value], group: &Group, on_error: OnError) -> Contribution {
-        let with_weight = |(row, copies)| match i64::try_from(copies) {
-            Ok(copies) => Ok((row, copies)),
-            Err(_) => Err(SqlError::new("22003", "bigint out of range")),
+        let (source, fails) = (&self.source, on_error == OnError::Fail);
+        // Under 'skip', the source has no row if any output that is evaluated here overflows.
+        let is_needed = |column| !fails || self.columns.contains(&column);
+        let weighed = |row, copies| (row, Weight::of_copies(copies));
+        let checked = |row: GroupRow| {
+            row.check(is_needed).map_err(SqlError::clone)?;
+            Ok(weighed(row.values, row.copies))
         };
-        let rows = match self.source.ranking() {
-            Some(ranking) => group.leaders(&self.source, ranking, key),
-            None => (group.finish(&self.source, key, OnError::Skip))
-                .and_then(|row| row.into_iter().map(with_weight).collect()),
+        let rows: Result<Vec<_>, SqlError> = match source.ranking() {
+            Some(ranking) => (group.leaders(source, ranking, key))
+                .map(|rows| rows.into_iter().map(|it| weighed(it.0, it.1)).collect()),
+            None => (group.row(source, key)).and_then(|row| row.into_iter().map(checked).collect()),
         };
-        let rows = match rows {
-            Ok(rows) => rows,
-            // A group with too many combinations fails under either policy.
-            Err(error) => {
-                let failure = Some(Failure::new(&error, "group", std::iter::empty()));
-                return Contribution {
-                    rows: Vec::new(),
-                    failure,
-                };
-            }
-        };
-        let failures = group.partial.failure.as_ref();
-        let failure = match failures.and_then(|failures| failures.least()) {
-            _ if on_error == OnError::Skip => None,
-            None if rows.is_empty() => group.own_failure(&self.source, key),
-            failure => failure.cloned(),
-        };
-        Contribution { rows, failure }
+        let failures = group.partial.failure.as_ref().filter(|_| fails);
+        let failure = failures.and_then(|failures| failures.least()).cloned();
+        // A ranked group has many rows, and the good ones must not be skipped with a bad one.
+        let own = (rows.as_ref().err()).filter(|_| fails || source.ranking().is_some());
+        Contribution {
+            failure: failure.or_else(|| Some(Failure::of_group(source, key, own?))),
+            rows: rows.unwrap_or_default(),
+        }
     }
 }

@@ -13,8 +13,8 @@ use arrow::datatypes::{Field, Schema};
 use skewproof_aggregate::Failure;
 use skewproof_query::{Branch, Expr, Input, SqlError, Value};
 
-use crate::Program;
 use crate::evaluation::{describe, least_errors};
+use crate::{Program, Weight};
 
 /// One branch as one alias reads it.
 #[derive(Clone)]
@@ -27,7 +27,7 @@ pub(crate) struct BranchReader<'a> {
 /// Some records, with their weights if they are signed.
 pub(crate) struct Weighted {
     pub records: RecordBatch,
-    pub weights: Option<Vec<i64>>,
+    pub weights: Option<Vec<Weight>>,
 }
 
 impl Program {
@@ -59,10 +59,17 @@ impl<'a> BranchReader<'a> {
     }
 
     /// The union's records. `failed` gets each failure, with the weight of its record.
-    pub fn convert(&self, mut given: Weighted, mut failed: impl FnMut(Failure, i64)) -> Weighted {
+    pub fn convert(
+        &self,
+        mut given: Weighted,
+        mut failed: impl FnMut(Failure, Weight),
+    ) -> Weighted {
         let mut fail = |given: &Weighted, record: u32, error: &SqlError| {
             let (stream, read) = (&self.branch.stream, self.columns_read());
-            let weight = given.weights.as_ref().map_or(1, |all| all[record as usize]);
+            let weight = given
+                .weights
+                .as_ref()
+                .map_or(1.into(), |all| all[record as usize]);
             failed(
                 describe(stream, read, &given.records, record, error),
                 weight,
@@ -89,8 +96,8 @@ impl<'a> BranchReader<'a> {
         if let Some((column, weights)) = self.branch.copies.zip(given.weights.as_mut()) {
             for (record, weight) in weights.iter_mut().enumerate() {
                 *weight = match Value::from_array(given.records.column(column), record) {
-                    Value::Int(copies) => weight.saturating_mul(copies.max(0)),
-                    _ => 0,
+                    Value::Int(copies) => *weight * copies.max(0),
+                    _ => Weight::ZERO,
                 };
             }
         }
@@ -106,7 +113,7 @@ impl<'a> BranchReader<'a> {
 impl Weighted {
     /// The records for which `kept` is true.
     fn filter(self, kept: &BooleanArray) -> Self {
-        let select = |weights: Vec<i64>| {
+        let select = |weights: Vec<Weight>| {
             let flagged = weights.into_iter().zip(kept);
             Vec::from_iter(flagged.filter_map(|(weight, is_kept)| is_kept?.then_some(weight)))
         };

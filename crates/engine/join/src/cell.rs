@@ -259,7 +259,7 @@ impl Cell {
                         || value.cmp(&self.dictionary.boxes().value(held, extreme.ty))
                             == extreme.wins;
                     payload[at] = if wins {
-                        self.dictionary.intern(value)
+                        self.dictionary.intern_extreme(value)
                     } else {
                         NULL
                     };
@@ -272,12 +272,8 @@ impl Cell {
     /// Makes everything inserted so far readable as `version`. Versions must not decrease, but may
     /// skip numbers.
     pub fn seal(&mut self, version: u64) {
-        if self.program.view.rows_can_leave() {
-            let removed = self.remove_vacant_rows();
-            self.collect_values(removed);
-        } else if self.program.has_text_extremes() {
-            self.collect_values(0);
-        }
+        let removed = (self.program.view.rows_can_leave()).then(|| self.remove_vacant_rows());
+        self.collect_values(removed);
         self.settle_heavy_keys();
         self.heavy.seal(version);
         self.tables

@@ -11,17 +11,17 @@ use arrow::datatypes::{
 use skewproof_aggregate::{ExactSum, Failure};
 use skewproof_query::{Evaluated, Scope, SqlError, Stream, Value};
 
-use crate::Program;
 use crate::columns::Columns;
 use crate::failed::{FailedRow, FailedRows, Kind};
 use crate::payload::add_to_sum;
 use crate::plan::{Ledger, Relation};
 use crate::word::{self, Dictionary, NULL, Word};
+use crate::{Program, Weight};
 
 /// An alias's expressions, evaluated on one batch.
 pub(crate) struct Evaluation<'a> {
     /// Each record's weight, unless all are one.
-    weights: Option<&'a [i64]>,
+    weights: Option<&'a [Weight]>,
     /// The records that pass the filter and could join.
     kept: Kept,
     keys: Vec<ArrayRef>,
@@ -37,7 +37,7 @@ impl<'a> Evaluation<'a> {
         program: &Program,
         alias: usize,
         batch: &RecordBatch,
-        weights: Option<&'a [i64]>,
+        weights: Option<&'a [Weight]>,
         failed: &mut FailedRows,
     ) -> Self {
         let view = &*program.view;
@@ -98,7 +98,7 @@ impl<'a> Evaluation<'a> {
                     scope: scope(record),
                     steps,
                 };
-                let weight = weights.map_or(1, |weights| weights[record as usize]);
+                let weight = weights.map_or(1.into(), |weights| weights[record as usize]);
                 failed.add(&FailedRow {
                     kind,
                     weight,
@@ -141,8 +141,11 @@ impl<'a> Evaluation<'a> {
             _ => payload.split_at_mut(layout.extremes_at()),
         };
         let (counted, measured) = self.arguments.split_at(layout.counters.len());
+        // Until the weights are applied, only the first word of a count is not zero.
+        let count_words = counts.len() / (1 + counted.len());
         kept.append(&mut counts[0], |_| 1);
-        for (counts, (aggregate, Evaluated { values, .. })) in counts[1..].iter_mut().zip(counted) {
+        let counters = counts.iter_mut().step_by(count_words).skip(1);
+        for (counts, (aggregate, Evaluated { values, .. })) in counters.zip(counted) {
             match values.nulls() {
                 None => kept.append(counts, |_| 1),
                 Some(nulls) => kept.append(counts, |record| nulls.is_valid(record).into()),
@@ -151,8 +154,13 @@ impl<'a> Evaluation<'a> {
                 append_sums(values, kept, &mut columns.sums[position]);
             }
         }
+        let end = counts[0].len();
+        counts.iter_mut().for_each(|words| words.resize(end, 0));
         for (words, (_, argument)) in extremes.iter_mut().zip(measured) {
             append_words(&argument.values, kept, words, dictionary);
+        }
+        for (words, (_, argument)) in extremes.iter_mut().zip(measured).take(layout.latest) {
+            keep_signs_of_zeros(&argument.values, kept, &mut words[first..]);
         }
         if let Some(failures) = extremes.get_mut(measured.len()) {
             kept.append(failures, |_| NULL);
@@ -172,26 +180,30 @@ impl<'a> Evaluation<'a> {
         if let Some(all) = self.weights {
             let mut weights = Vec::new();
             kept.append(&mut weights, |record| all[record]);
+            let counts = counts.chunks_mut(count_words);
             apply_weights(&weights, first, counts, &mut columns.sums);
         }
     }
 }
 
-/// Multiplies the counts and sums of the rows from `first` on, each by its weight.
-fn apply_weights(
-    weights: &[i64],
+/// Multiplies the counts and sums of the rows from `first` on, each by its weight. A count is one or
+/// zero, and has a column for each of its words.
+fn apply_weights<'a>(
+    weights: &[Weight],
     first: usize,
-    counts: &mut [Vec<Word>],
+    counts: impl Iterator<Item = &'a mut [Vec<Word>]>,
     sums: &mut [Vec<ExactSum>],
 ) {
-    for counts in counts {
-        for (count, weight) in counts[first..].iter_mut().zip(weights) {
-            *count = count.wrapping_mul(weight.cast_unsigned());
+    for count in counts {
+        for (row, weight) in (first..).zip(weights) {
+            if count[0][row] != 0 {
+                (count.iter_mut().zip(weight.words())).for_each(|(words, word)| words[row] = word);
+            }
         }
     }
     for sums in sums {
         for (sum, &weight) in sums[first..].iter_mut().zip(weights) {
-            *sum = sum.weighted(weight);
+            *sum = weight.scale(sum);
         }
     }
 }
@@ -269,6 +281,14 @@ impl Kept {
         match self {
             Self::All(_) => record as usize,
             Self::Only(records) => records.partition_point(|kept| *kept < record),
+        }
+    }
+
+    /// The reverse of [`Self::position`].
+    fn record(&self, position: usize) -> usize {
+        match self {
+            Self::All(_) => position,
+            Self::Only(records) => records[position] as usize,
         }
     }
 
@@ -360,6 +380,19 @@ fn append_each(array: &dyn Array, kept: &Kept, words: &mut Vec<Word>, dictionary
     kept.append(words, |record| {
         dictionary.intern(&Value::from_array(array, record))
     });
+}
+
+/// Gives each -0 among the words of these records its own word.
+fn keep_signs_of_zeros(array: &dyn Array, kept: &Kept, words: &mut [Word]) {
+    if !array.data_type().is_floating() {
+        return;
+    }
+    let zeros = words.iter_mut().enumerate();
+    for (position, word) in zeros.filter(|(_, word)| **word == word::of_double(0.0)) {
+        if word::is_negative_zero(&Value::from_array(array, kept.record(position))) {
+            *word = word::NEGATIVE_ZERO;
+        }
+    }
 }
 
 fn append_sums(array: &dyn Array, kept: &Kept, sums: &mut Vec<ExactSum>) {

@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_aggregate::{Count, Failure, FailureCount};
+use skewproof_aggregate::{Failure, FailureCount};
 use skewproof_query::{Alias, Scope, View};
 
+use crate::Weight;
 use crate::storage::UNSEALED;
 
 const PAGE_ROWS: usize = 256;
@@ -45,7 +46,7 @@ impl Kind {
 pub(crate) struct FailedRow {
     pub kind: Kind,
     /// How many. It can be negative if the alias is signed.
-    pub weight: i64,
+    pub weight: Weight,
     pub least: Failure,
 }
 
@@ -88,12 +89,12 @@ impl FailedRows {
         });
         let (before, mut sum) = (self.rows[position].take(), added.clone());
         if let Some(before) = &before {
-            sum.weight = sum.weight.wrapping_add(before.weight);
+            sum.weight = sum.weight + before.weight;
             if before.least < sum.least {
                 sum.least = before.least.clone();
             }
         }
-        if sum.weight == 0 {
+        if sum.weight == Weight::ZERO {
             self.free.push(position);
         } else {
             self.positions.insert(key, position);
@@ -121,7 +122,7 @@ pub struct FailedRecords {
 /// The rows with positive weights that share a SQLSTATE and a [`Kind::fails_view`].
 #[derive(Default)]
 struct Tally {
-    count: Count,
+    count: Weight,
     /// The least failure of each row, with the number of rows that have it.
     failures: BTreeMap<Failure, usize>,
 }
@@ -132,16 +133,16 @@ struct Tallies(BTreeMap<(String, bool), Tally>);
 impl Tallies {
     fn replace(&mut self, before: Option<&FailedRow>, after: Option<&FailedRow>) {
         let key = |row: &FailedRow| (row.kind.code.clone(), row.kind.fails_view);
-        if let Some(row) = after.filter(|row| row.weight > 0) {
+        if let Some(row) = after.filter(|row| row.weight > Weight::ZERO) {
             let tally = self.0.entry(key(row)).or_default();
-            tally.count += Count::from(row.weight.unsigned_abs());
+            tally.count = tally.count + row.weight;
             *tally.failures.entry(row.least.clone()).or_default() += 1;
         }
-        if let Some(row) = before.filter(|row| row.weight > 0)
+        if let Some(row) = before.filter(|row| row.weight > Weight::ZERO)
             && let Some(tally) = self.0.get_mut(&key(row))
             && let Some(rows) = tally.failures.get_mut(&row.least)
         {
-            tally.count -= Count::from(row.weight.unsigned_abs());
+            tally.count = tally.count - row.weight;
             *rows -= 1;
             if *rows == 0 {
                 tally.failures.remove(&row.least);
@@ -158,7 +159,7 @@ impl Tallies {
             if *fails_view && sum.view_failure.as_ref().is_none_or(|held| least < held) {
                 sum.view_failure = Some(least.clone());
             }
-            let (count, least) = (*count, least.clone());
+            let (count, least) = (count.copies(), least.clone());
             let failures = FailureCount { count, least };
             (sum.by_code.entry(code.clone()))
                 .and_modify(|held| held.merge(&failures))
@@ -223,7 +224,7 @@ impl FailedStore {
             let Some(mut row) = self.aliases[alias].0.rows[position].clone() else {
                 unreachable!("a row is listed only while it has a weight");
             };
-            row.weight = row.weight.wrapping_neg();
+            row.weight = -row.weight;
             self.add(alias, &[row]);
         }
     }

@@ -16,7 +16,7 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `word`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
+//! | `word`, `weight`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `graph`, `project`, `evaluation`, `combiner`, `columns`, `inputs`, `wire` | the router's side |
@@ -52,6 +52,7 @@ mod read;
 mod sample;
 mod signed;
 mod storage;
+mod weight;
 mod wire;
 mod word;
 
@@ -67,3 +68,4 @@ pub use plan::Program;
 pub use project::Projector;
 pub use read::{Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
 pub use storage::{STRIDE, prefetch};
+pub use weight::Weight;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::failed::{FailedRow, FailedRows};
 use crate::page::Content;
 use crate::storage::{Block, STRIDE, Table, Width};
+use crate::weight::{add_each, subtract_each};
 use crate::word::Dictionary;
 use crate::{Inputs, Page, Program};
 
@@ -49,9 +50,8 @@ impl Netting {
         let new = || (Table::new(&shape), FailedRows::new(true));
         let (table, failed) = self.aliases.entry(inputs.alias).or_insert_with(new);
         for row in &inputs.failed {
-            let weight = row.weight.wrapping_mul(sign);
             failed.add(&FailedRow {
-                weight,
+                weight: row.weight * sign,
                 ..row.clone()
             });
         }
@@ -69,9 +69,8 @@ impl Netting {
                     table.rows.get_mut(number).after(key),
                     block.row(index).after(key),
                 );
-                for (total, term) in total.words.iter_mut().zip(term.words) {
-                    *total = total.wrapping_add(term.wrapping_mul(sign.cast_unsigned()));
-                }
+                let combine = if sign < 0 { subtract_each } else { add_each };
+                combine(total.words, term.words, relation.layout.count_words());
                 for (total, term) in total.sums.iter_mut().zip(term.sums) {
                     total.add(&term.weighted(sign));
                 }

@@ -27,7 +27,8 @@ use skewproof_aggregate::{Count, ExactSum};
 use skewproof_query::{Argument, Expr, Function, Type, Value, View};
 
 use crate::storage::{Row, RowMut, Width};
-use crate::word::{Boxes, NULL, Word, can_be_boxed, is_boxed};
+use crate::weight::WIDE_WORDS;
+use crate::word::{Boxes, NULL, Word, can_be_boxed, in_order, is_boxed};
 
 /// Among a layout's counters: the combinations of good records that failed across aliases.
 pub(crate) const FAILED: usize = usize::MAX;
@@ -47,9 +48,9 @@ pub(crate) struct Extreme {
 /// Which measures a payload has. The numbers are indexes into the view's aggregates.
 #[derive(Clone, Default)]
 pub(crate) struct PayloadLayout {
-    /// Counts of records take one word; counts of combinations take two.
-    wide: bool,
-    /// Whether its counts are weights, in two's complement.
+    /// Counts of records take one word. Counts of combinations take two, or three as weights.
+    pub wide: bool,
+    /// Whether its counts are [weights](crate::weight).
     pub is_signed: bool,
     pub counters: Vec<usize>,
     pub extremes: Vec<Extreme>,
@@ -61,7 +62,8 @@ pub(crate) struct PayloadLayout {
 /// What a loop over payloads must know of their layout.
 #[derive(Clone, Copy)]
 pub(crate) struct Form {
-    pub wide: bool,
+    /// How many words a count takes.
+    pub count_words: usize,
     pub counters: usize,
     pub extremes: usize,
     pub latest: usize,
@@ -73,12 +75,22 @@ impl Form {
     /// The first word after the counts.
     #[inline(always)]
     pub fn extremes_at(self) -> usize {
-        (1 + self.counters) << usize::from(self.wide)
+        (1 + self.counters) * self.count_words
+    }
+
+    /// The form of the weights behind such a payload.
+    #[inline(always)]
+    pub fn weights(self) -> Self {
+        Self {
+            count_words: if self.count_words > 1 { WIDE_WORDS } else { 1 },
+            extremes: 0,
+            ..self
+        }
     }
 
     #[inline(always)]
     pub fn count(self, words: &[Word], position: usize) -> Count {
-        if self.wide {
+        if self.count_words > 1 {
             wide(words, position)
         } else {
             words[position].into()
@@ -87,7 +99,7 @@ impl Form {
 
     #[inline(always)]
     fn add_count(self, total: &mut [Word], term: &[Word], position: usize) -> Count {
-        if self.wide {
+        if self.count_words > 1 {
             let sum = wide(total, position).saturating_add(wide(term, position));
             set_wide(total, position, sum);
             sum
@@ -102,13 +114,13 @@ impl Form {
 macro_rules! with_form {
     ($known:expr, |$form:ident| $body:expr) => {
         with_form!($known, $form, $body,
-            (false, 0, 0) (false, 0, 1) (false, 0, 2) (false, 1, 0)
-            (true, 0, 0) (true, 0, 1) (true, 0, 2) (true, 1, 0))
+            (1, 0, 0) (1, 0, 1) (1, 0, 2) (1, 1, 0)
+            (2, 0, 0) (2, 0, 1) (2, 0, 2) (2, 1, 0))
     };
-    ($known:expr, $form:ident, $body:expr, $(($wide:tt, $counters:tt, $extremes:tt))*) => {{
+    ($known:expr, $form:ident, $body:expr, $(($words:tt, $counters:tt, $extremes:tt))*) => {{
         match $known {
-            $($crate::payload::Form { wide: $wide, counters: $counters, extremes: $extremes, latest: 0, is_plain: true } => {
-                let $form = $crate::payload::Form { wide: $wide, counters: $counters, extremes: $extremes, latest: 0, is_plain: true };
+            $($crate::payload::Form { count_words: $words, counters: $counters, extremes: $extremes, latest: 0, is_plain: true } => {
+                let $form = $crate::payload::Form { count_words: $words, counters: $counters, extremes: $extremes, latest: 0, is_plain: true };
                 $body
             })*
             $form => $body,
@@ -187,7 +199,7 @@ impl PayloadLayout {
     #[inline(always)]
     pub fn form(&self) -> Form {
         Form {
-            wide: self.wide,
+            count_words: self.count_words(),
             counters: self.counters.len(),
             extremes: self.extremes.len(),
             latest: self.latest,
@@ -205,8 +217,9 @@ impl PayloadLayout {
     }
 
     /// How many words a count takes.
+    #[inline(always)]
     pub fn count_words(&self) -> usize {
-        1 + usize::from(self.wide)
+        1 + usize::from(self.wide) + usize::from(self.wide & self.is_signed)
     }
 
     /// The first word after the counts.
@@ -283,16 +296,25 @@ impl PayloadLayout {
         form.add_count(held, offered, 0)
     }
 
-    /// Whether one record is greater than another. `words` gives a word of both payloads.
+    /// Whether one record is greater than another. `words` gives a word of both payloads. Of equal
+    /// records, the first to have -0 for 0 is, so that their order of arrival never matters.
     #[inline]
     fn is_later(&self, words: impl Fn(usize) -> [Word; 2], boxes: &Boxes) -> bool {
         let columns = (self.extremes_at()..).zip(&self.extremes[..self.latest]);
-        let mut orders = columns.map(|(at, column)| match words(at) {
-            // NULL is the least word.
-            [a, b] if a == NULL || b == NULL || !(is_boxed(a) || is_boxed(b)) => a.cmp(&b),
-            [a, b] => boxes.compare(a, b, column.ty),
+        let mut orders = columns.clone().map(|(at, column)| {
+            match words(at).map(|word| in_order(word, column.ty)) {
+                // NULL is the least word.
+                [a, b] if a == NULL || b == NULL || !(is_boxed(a) || is_boxed(b)) => a.cmp(&b),
+                [a, b] => boxes.compare(a, b, column.ty),
+            }
         });
-        orders.find(|order| order.is_ne()) == Some(Ordering::Greater)
+        let signs = || {
+            columns
+                .map(|(at, _)| words(at))
+                .map(|[a, b]| a.cmp(&b))
+                .find(|order| order.is_ne())
+        };
+        orders.find(|order| order.is_ne()).or_else(signs) == Some(Ordering::Greater)
     }
 
     /// Adds the second row of each pair to the first, among records' payloads that lie in columns.
@@ -304,7 +326,7 @@ impl PayloadLayout {
         pairs: &[(usize, usize)],
         boxes: &Boxes,
     ) {
-        debug_assert!(!self.wide);
+        debug_assert!(self.is_signed || !self.wide);
         let form = self.form_under(boxes);
         for &(total, term) in pairs.iter().filter(|_| self.latest > 0) {
             if self.is_later(|at| [words[at][term], words[at][total]], boxes) {
@@ -313,12 +335,12 @@ impl PayloadLayout {
             }
         }
         let (counts, extremes) = words.split_at_mut(form.extremes_at());
-        for counts in counts {
+        for count in counts.chunks_mut(form.count_words) {
             for &(total, term) in pairs {
-                counts[total] = match self.is_signed {
-                    true => counts[total].wrapping_add(counts[term]),
-                    false => counts[total].saturating_add(counts[term]),
-                };
+                let mut carry = false;
+                for words in &mut *count {
+                    (words[total], carry) = words[total].carrying_add(words[term], carry);
+                }
             }
         }
         for (extreme, words) in self.extremes.iter().zip(extremes).skip(self.latest) {

@@ -15,7 +15,7 @@ use crate::evaluation::Evaluation;
 use crate::failed::{FailedRow, FailedRows, Kind};
 use crate::payload::argument;
 use crate::word::Dictionary;
-use crate::{Inputs, Program};
+use crate::{Inputs, Program, Weight};
 
 /// Memory is reserved in advance for at most this many rows, since most records may be combined.
 const RESERVED_ROWS: usize = 1 << 16;
@@ -39,9 +39,15 @@ impl Program {
     }
 
     /// The same for records of a signed stream, with their weights: see [`Projector::push_signed`].
-    pub fn project_signed(&self, alias: usize, records: &RecordBatch, weights: &[i64]) -> Inputs {
+    pub fn project_signed(
+        &self,
+        alias: usize,
+        records: &RecordBatch,
+        weights: &[impl Into<Weight> + Copy],
+    ) -> Inputs {
+        let weights = Vec::from_iter(weights.iter().map(|&weight| weight.into()));
         let mut projector = Projector::new(self, alias, records.num_rows(), usize::MAX);
-        projector.push_signed(records, weights, drop);
+        projector.push_signed(records, &weights, drop);
         projector.finish()
     }
 
@@ -54,7 +60,7 @@ impl Program {
     ) -> Inputs {
         let mut rows = FailedRows::new(true);
         for (failure, weight) in failures {
-            rows.add(&self.failed_row(alias, failure, weight));
+            rows.add(&self.failed_row(alias, failure, weight.into()));
         }
         Inputs {
             failed: rows.into_rows(),
@@ -63,7 +69,7 @@ impl Program {
     }
 
     /// A record that failed before it reached `alias`.
-    fn failed_row(&self, alias: usize, least: Failure, weight: i64) -> FailedRow {
+    fn failed_row(&self, alias: usize, least: Failure, weight: Weight) -> FailedRow {
         let kind = Kind {
             code: least.error.code.clone(),
             fails_view: true,
@@ -166,7 +172,7 @@ impl<'a> Projector<'a> {
     }
 
     /// The union's records, if `records` are a branch's.
-    fn convert(&mut self, records: &RecordBatch, weights: Option<&[i64]>) -> Option<Weighted> {
+    fn convert(&mut self, records: &RecordBatch, weights: Option<&[Weight]>) -> Option<Weighted> {
         let (branch, alias) = (self.branch.as_ref()?, self.batch.alias);
         let given = Weighted {
             records: records.clone(),
@@ -207,7 +213,7 @@ impl<'a> Projector<'a> {
     pub fn push_signed(
         &mut self,
         records: &RecordBatch,
-        weights: &[i64],
+        weights: &[Weight],
         full: impl FnMut(Inputs),
     ) {
         assert!(
@@ -224,7 +230,7 @@ impl<'a> Projector<'a> {
     fn take(
         &mut self,
         records: &RecordBatch,
-        weights: Option<&[i64]>,
+        weights: Option<&[Weight]>,
         mut full: impl FnMut(Inputs),
     ) {
         let (program, alias) = (self.program, self.batch.alias);

@@ -10,7 +10,7 @@
 //! ```
 //!
 //! The view and the alias say which columns there are. In a signed alias's rows the extremes come
-//! before the counts, which are weights and are written in zigzag.
+//! before the counts, which are weights. Each word of those is written in zigzag.
 
 use std::borrow::Cow;
 

@@ -3,7 +3,8 @@
 //! A number's word is its bits, arranged so that words order as the numbers do. The lowest 2^32
 //! words are set aside: zero is NULL, and the others name *boxed* values, kept in a [`Dictionary`].
 //! Text is boxed, and so is a number that is too wide or whose word would fall in that range.
-//! Under one dictionary, values of one type are equal exactly when their words are.
+//! Under one dictionary, values of one type are equal exactly when their words are, with one
+//! exception: [`NEGATIVE_ZERO`].
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
@@ -22,6 +23,8 @@ pub(crate) type Word = u64;
 pub(crate) const NULL: Word = 0;
 pub(crate) const SIGN: u64 = 1 << 63;
 const INFINITY: i64 = f64::INFINITY.to_bits().cast_signed();
+/// The double -0 in a table's column, after the word of NaN. Everywhere else it has the word of 0.
+pub(crate) const NEGATIVE_ZERO: Word = (INFINITY + 2).cast_unsigned() ^ SIGN;
 const CHUNK: usize = 1024;
 
 /// Whether the word is a value by itself: neither NULL nor boxed.
@@ -69,6 +72,20 @@ pub(crate) fn of_double(double: f64) -> Word {
         INFINITY + 1,
         (size ^ sign) - sign,
     ))
+}
+
+/// Whether a table's column holds the value as [`NEGATIVE_ZERO`].
+pub(crate) fn is_negative_zero(value: &Value) -> bool {
+    value.is_identical(&Value::Double(-0.0))
+}
+
+/// The word that orders as the value of this one does.
+#[inline]
+pub(crate) fn in_order(word: Word, ty: Type) -> Word {
+    match word {
+        NEGATIVE_ZERO if ty.is_float() => of_double(0.0),
+        _ => word,
+    }
 }
 
 /// The plain words that stand for values of a type.
@@ -167,6 +184,7 @@ impl Boxes {
         let int = (word ^ SIGN).cast_signed();
         match ty {
             Type::SmallInt | Type::Int | Type::BigInt => Value::Int(int),
+            Type::Double | Type::Real if word == NEGATIVE_ZERO => Value::Double(-0.0),
             Type::Double | Type::Real => Value::Double(if int > INFINITY {
                 f64::NAN
             } else {
@@ -204,6 +222,7 @@ pub(crate) struct Dictionary {
     text_bytes: usize,
     /// The words whose values have been dropped.
     free: Vec<u32>,
+    new_extremes: usize,
 }
 
 impl Dictionary {
@@ -227,6 +246,7 @@ impl Dictionary {
 
     /// Drops the values whose words are not in `used`. Later values take those words.
     pub fn retain(&mut self, used: &RowSet) {
+        self.new_extremes = 0;
         for (_, word) in self.words.extract_if(|(_, word)| !used.contains(*word)) {
             self.text_bytes -= text_bytes(&self.boxes.replace(word.into(), Value::Null));
             self.free.push(word);
@@ -250,6 +270,20 @@ impl Dictionary {
 
     pub fn intern(&mut self, value: &Value) -> Word {
         self.find(value).unwrap_or_else(|| self.add(value.clone()))
+    }
+
+    /// The same for a value that competes to be a minimum, a maximum or the least failure. Of it and
+    /// the value that it meets, one may be left unused.
+    pub fn intern_extreme(&mut self, value: &Value) -> Word {
+        self.find(value).unwrap_or_else(|| {
+            self.new_extremes += 1;
+            self.add(value.clone())
+        })
+    }
+
+    /// How many values [`Self::intern_extreme`] has added since [`Self::retain`].
+    pub fn new_extremes(&self) -> usize {
+        self.new_extremes
     }
 
     /// Allocates only if the text is new.

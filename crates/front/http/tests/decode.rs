@@ -54,6 +54,7 @@ fn stream() -> Stream {
         topic: None,
         retention_micros: None,
         is_signed: false,
+        has_small_weights: false,
         branches: Vec::new(),
         table: None,
         sql: String::new(),

@@ -1,4 +1,4 @@
-//! From a complete group to its row: aggregate values, then HAVING, then the outputs.
+//! From the complete state of an aggregate to its value.
 //!
 //! This is the only place where a sum is rounded or a count is narrowed. A value that does not
 //! fit its type is an error, never a wrapped number.
@@ -6,74 +6,17 @@
 use std::collections::BTreeMap;
 
 use skewproof_query::{
-    Aggregate, Argument, Arithmetic, Function, OnError, Row, Shape, SqlError, Type, Value, View,
+    Aggregate, Argument, Arithmetic, Function, MAX_PRECISION, SqlError, Type, Value, View,
 };
 
-use crate::{Count, ExactSum, Failure, Group, State};
+use crate::{Count, ExactSum, Group, State};
+
+/// The SQLSTATE of a value that does not fit its type.
+pub(crate) const OUT_OF_RANGE: &str = "22003";
 
 const TOO_LONG: &str = "numeric field overflow: a sum of more than 38 digits is not supported";
 
 impl Group {
-    /// The view's row for this complete group and how often it occurs, or `None` if the group is
-    /// empty, HAVING rejects it, or it fails and is skipped. `key` holds the GROUP BY keys.
-    pub fn finish(
-        &self,
-        view: &View,
-        key: &[Value],
-        on_error: OnError,
-    ) -> Result<Option<(Row, Count)>, SqlError> {
-        let failures = self.partial.failure.as_ref();
-        if let Some(failure) = failures.and_then(|failures| failures.least())
-            && on_error == OnError::Fail
-        {
-            return Err(failure.explain(view));
-        }
-        self.row(view, key).or_else(|error| match on_error {
-            _ if self.is_too_large() => Err(error),
-            OnError::Skip => Ok(None),
-            OnError::Fail => Err(group_failure(view, key, &error).explain(view)),
-        })
-    }
-
-    /// The failure of a sum, HAVING or an output over this complete group's good combinations.
-    pub fn own_failure(&self, view: &View, key: &[Value]) -> Option<Failure> {
-        let error = self.row(view, key).err().filter(|_| !self.is_too_large())?;
-        Some(group_failure(view, key, &error))
-    }
-
-    /// Whether the group has more combinations than a BIGINT can count. No single bad record causes
-    /// that, so `on_error = 'skip'` does not skip such a group.
-    fn is_too_large(&self) -> bool {
-        bigint(self.partial.count).is_err()
-    }
-
-    fn row(&self, view: &View, key: &[Value]) -> Result<Option<(Row, Count)>, SqlError> {
-        if self.partial.count == 0 && !matches!(view.shape, Shape::Total) {
-            return Ok(None);
-        }
-        let mut inputs = Vec::with_capacity(key.len() + view.aggregates.len());
-        inputs.extend_from_slice(key);
-        for index in 0..view.aggregates.len() {
-            inputs.push(self.aggregate(view, index)?);
-        }
-        if let Some(having) = &view.having
-            && having.eval(&inputs)? != Value::Boolean(true)
-        {
-            return Ok(None);
-        }
-        let row = view
-            .outputs
-            .iter()
-            .map(|output| output.eval(&inputs))
-            .collect::<Result<_, _>>()?;
-        let copies = if matches!(view.shape, Shape::Bag) {
-            self.partial.count
-        } else {
-            1
-        };
-        Ok(Some((row, copies)))
-    }
-
     /// The value of one of the view's aggregates over these combinations.
     pub fn aggregate(&self, view: &View, index: usize) -> Result<Value, SqlError> {
         let (aggregate, state) = view
@@ -89,13 +32,14 @@ impl Group {
                 match aggregate.function {
                     Function::Count => {
                         let counted = self.counted.get(key - view.group_keys);
-                        bigint(values.len() as Count + Count::from(*counted.unwrap_or(&0)))
+                        let counted = Count::from(*counted.unwrap_or(&0));
+                        count_as(values.len() as Count + counted, aggregate.ty)
                     }
                     Function::Percentile(bits) => percentile(values, f64::from_bits(bits)),
                     _ => Ok(values.keys().next().cloned().unwrap_or_default()),
                 }
             }
-            (State::Implied, _) => bigint(self.partial.count),
+            (State::Implied, _) => count_as(self.partial.count, aggregate.ty),
             _ => state.value(aggregate),
         }
     }
@@ -120,7 +64,7 @@ impl State {
     /// The result of `aggregate` from its complete state. An implied one has none of its own.
     pub fn value(&self, aggregate: &Aggregate) -> Result<Value, SqlError> {
         match self {
-            Self::Count(count) => bigint(*count),
+            Self::Count(count) => count_as(*count, aggregate.ty),
             Self::Implied | Self::Sum { values: 0, .. } => Ok(Value::Null),
             Self::Sum { total, values } => sum_or_mean(aggregate, total, *values),
             Self::Min(value) | Self::Max(value) | Self::Latest(value) => Ok(value.clone()),
@@ -128,35 +72,31 @@ impl State {
     }
 }
 
-/// Names each key by the column that shows it, or else by its variable.
-fn group_failure(view: &View, key: &[Value], error: &SqlError) -> Failure {
-    let name = |index: usize| {
-        let mut columns = view.outputs.iter().zip(&view.columns);
-        let column = columns.find(|(output, _)| output.as_column() == Some(index));
-        let variable = view.keys[index]
-            .as_column()
-            .map(|at| &view.variables[at].name);
-        let name = column.map(|(_, column)| &column.name).or(variable);
-        name.map_or("key", String::as_str)
-    };
-    let subject = if key.is_empty() { "total" } else { "group" };
-    Failure::new(
-        error,
-        subject,
-        (0..key.len()).map(name).zip(key.iter().cloned()),
-    )
-}
-
-fn bigint(count: Count) -> Result<Value, SqlError> {
-    i64::try_from(count)
-        .map(Value::Int)
-        .map_err(|_| out_of_range("bigint out of range"))
+/// A count as a BIGINT, or as a decimal of 38 digits.
+fn count_as(count: Count, ty: Type) -> Result<Value, SqlError> {
+    const TOO_MANY_DIGITS: i128 = 10_i128.pow(MAX_PRECISION as u32);
+    match (ty, i64::try_from(count), i128::try_from(count)) {
+        (Type::Decimal { .. }, _, Ok(digits @ ..TOO_MANY_DIGITS)) => {
+            Ok(Value::Decimal { digits, scale: 0 })
+        }
+        (Type::Decimal { .. }, ..) => Err(out_of_range(
+            "numeric field overflow: a count of more than 38 digits is not supported",
+        )),
+        (_, Ok(count), _) => Ok(Value::Int(count)),
+        _ => Err(out_of_range(
+            "bigint out of range (a count that is written as count(...)::numeric has 38 digits)",
+        )),
+    }
 }
 
 /// As `percentile_disc` chooses it.
 fn percentile(values: &BTreeMap<Value, Count>, fraction: f64) -> Result<Value, SqlError> {
     let all = (values.values()).fold(0, |all: Count, count| all.saturating_add(*count));
-    bigint(all)?;
+    if i64::try_from(all).is_err() {
+        return Err(out_of_range(
+            "bigint out of range: too many values for a percentile",
+        ));
+    }
     let position = ((fraction * all as f64).ceil() as Count).min(all);
     let mut passed = 0;
     let found = values.iter().find(|(_, count)| {
@@ -227,5 +167,5 @@ fn sum_or_mean(aggregate: &Aggregate, total: &ExactSum, values: Count) -> Result
 }
 
 fn out_of_range(message: &str) -> SqlError {
-    SqlError::new("22003", message)
+    SqlError::new(OUT_OF_RANGE, message)
 }

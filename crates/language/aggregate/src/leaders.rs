@@ -2,7 +2,7 @@
 
 use skewproof_query::{RankFunction, Ranking, Row, SqlError, Value, View};
 
-use crate::Group;
+use crate::{Count, Group};
 
 impl Group {
     /// The rows of this group of a ranked view in order, each with its number of copies. `key` holds
@@ -12,20 +12,22 @@ impl Group {
         view: &View,
         ranking: Ranking,
         key: &[Value],
-    ) -> Result<Vec<(Row, i64)>, SqlError> {
+    ) -> Result<Vec<(Row, Count)>, SqlError> {
         let is_numbered = ranking.function == RankFunction::RowNumber;
         let rank_column = key.len() + 1;
         let shows_rank = (view.outputs.iter()).any(|it| it.columns().contains(&rank_column));
-        let (mut ranker, mut to_skip, mut rows) = (ranking.ranker(), ranking.offset, Vec::new());
+        let (mut ranker, mut rows) = (ranking.ranker(), Vec::new());
+        let mut to_skip = Count::from(ranking.offset);
         let mut inputs = [key, &[Value::Null, Value::Null]].concat();
         for (packed, count) in self.distinct.iter().flatten() {
-            let mut copies = u64::try_from(*count).unwrap_or(u64::MAX);
+            // So many rows put the next beyond any limit, however many more there are.
+            let (mut copies, ranked) = (*count, u64::try_from(*count).unwrap_or(u64::MAX));
             let Value::Text(text) = packed else { continue };
-            let Some(mut rank) = ranker.rank(text, copies) else {
+            let Some(mut rank) = ranker.rank(text, ranked) else {
                 break;
             };
             if is_numbered {
-                copies = copies.min(ranking.limit - rank + 1);
+                copies = copies.min((ranking.limit - rank + 1).into());
             }
             let skipped = copies.min(to_skip);
             (copies, to_skip) = (copies - skipped, to_skip - skipped);
@@ -34,7 +36,7 @@ impl Group {
                 let alike = if is_numbered && shows_rank { 1 } else { copies };
                 inputs[rank_column] = Value::Int(bigint(rank)?);
                 let row = view.outputs.iter().map(|output| output.eval(&inputs));
-                rows.push((row.collect::<Result<_, _>>()?, bigint(alike)?));
+                rows.push((row.collect::<Result<_, _>>()?, alike));
                 (copies, rank) = (copies - alike, rank + 1);
             }
         }

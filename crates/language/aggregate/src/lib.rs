@@ -9,10 +9,12 @@ mod finish;
 mod group;
 mod leaders;
 mod partial;
+mod row;
 mod running;
 
 pub use exact_sum::ExactSum;
 pub use failure::{Failure, FailureCount, GroupFailures};
 pub use group::{Group, Multiset, add_value, remove_value};
 pub use partial::{Count, Partial, State};
+pub use row::GroupRow;
 pub use running::RunningPartial;

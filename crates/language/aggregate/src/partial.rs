@@ -152,6 +152,15 @@ impl Partial {
         }
     }
 
+    /// Whether its greatest record is [identical](Value::is_identical) to another partial's. In equal
+    /// partials, one may have 0 where the other has -0.
+    pub fn has_record_of(&self, other: &Self) -> bool {
+        (self.states.iter().zip(&other.states)).all(|pair| match pair {
+            (State::Latest(a), State::Latest(b)) => a.is_identical(b),
+            _ => true,
+        })
+    }
+
     /// The values of the greatest record, each in a form that sorts NULL first.
     fn latest(&self) -> impl Iterator<Item = Option<&Value>> {
         self.states.iter().map_while(|state| match state {

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Stream, View};
+use crate::{Shape, Stream, View};
 
 impl View {
     /// The view's derived stream.
@@ -22,6 +22,8 @@ impl View {
             topic: None,
             retention_micros: None,
             is_signed: true,
+            has_small_weights: matches!(self.shape, Shape::Grouped | Shape::Total)
+                || self.has_few_combinations(),
             table: None,
             sql: String::new(),
             branches: Vec::new(),
@@ -52,6 +54,11 @@ impl View {
 }
 
 impl Stream {
+    /// Whether a BIGINT is certain to count its records, with all their copies.
+    pub fn has_few_records(&self) -> bool {
+        !self.is_signed || self.has_small_weights
+    }
+
     /// The id of the view whose changes these are, if this is a derived stream. Logged records
     /// never leave, so every signed stream is one, or a union of them.
     pub fn view(&self) -> Option<u64> {

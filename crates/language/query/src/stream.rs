@@ -28,6 +28,10 @@ pub struct Stream {
     /// Whether its rows can leave. Each record then has a signed weight: how many copies of it
     /// arrive, or leave if the weight is negative.
     pub is_signed: bool,
+    /// Whether it is signed, and its weights are known to add up to less than a BIGINT holds. Those of
+    /// a join's rows may not, and take more room.
+    #[serde(default)]
+    pub has_small_weights: bool,
     /// Present if its records are the puts and deletions of a table.
     pub table: Option<crate::Table>,
     /// The statement that created it.

@@ -78,6 +78,21 @@ impl View {
         self.ranking().is_some() || (0..self.aliases.len()).any(|alias| self.can_lose_rows(alias))
     }
 
+    /// Whether a BIGINT is certain to count its combinations.
+    pub fn has_few_combinations(&self) -> bool {
+        matches!(&self.aliases[..], [only] if only.stream.has_few_records())
+    }
+
+    /// Whether one of its aggregates can outgrow its type.
+    pub fn can_overflow(&self, aggregate: &Aggregate) -> bool {
+        match (aggregate.function, &aggregate.argument) {
+            (Function::Sum | Function::Avg, _) => true,
+            (Function::Count, Argument::Distinct(_)) => false,
+            (Function::Count | Function::Percentile(_), _) => !self.has_few_combinations(),
+            (Function::Min | Function::Max | Function::Latest, _) => false,
+        }
+    }
+
     /// How it chooses the rows of a group, if it is [ranked](Shape::Ranked).
     pub fn ranking(&self) -> Option<Ranking> {
         match self.shape {
@@ -120,7 +135,8 @@ pub struct Aggregate {
     pub function: Function,
     /// What it is computed from. NULLs are skipped.
     pub argument: Argument,
-    /// The result's type. A sum of decimals keeps their scale, and their average is a NUMERIC.
+    /// The result's type. A sum of decimals keeps their scale, and their average is a NUMERIC. A count
+    /// that is cast to a decimal has 38 digits itself.
     pub ty: Type,
 }
 

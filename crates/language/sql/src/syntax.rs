@@ -491,3 +491,23 @@ pub(crate) fn is_plain_table(factor: &ast::TableFactor) -> bool {
         && index_hints.is_empty()
         && args.as_ref().is_none_or(|args| args.settings.is_none()))
 }
+
+/// The call and the type, if `expr` casts a `count` to a decimal. That is one aggregate, which is
+/// never a BIGINT and so has 38 digits.
+pub(crate) fn decimal_count(expr: &ast::Expr) -> Option<(&ast::Function, &ast::DataType)> {
+    let ast::Expr::Cast {
+        kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+        expr: operand,
+        data_type: ty,
+        array: false,
+        format: None,
+    } = expr
+    else {
+        return None;
+    };
+    let ast::Expr::Function(call @ ast::Function { over: None, .. }) = unnested(operand) else {
+        return None;
+    };
+    let is_count = name_in("pg_catalog", &call.name).is_ok_and(|name| name == "count");
+    (is_count && data_type(ty).is_ok_and(|ty| ty.bare() == Type::Numeric)).then_some((call, ty))
+}

@@ -1,5 +1,7 @@
 //! Everything that a feed's records depend on.
 
+use std::sync::LazyLock;
+
 use clap::ValueEnum;
 use serde::Serialize;
 
@@ -75,16 +77,34 @@ pub struct Settings {
     /// Send machines, jobs and tasks as rows of keyed tables, which are replaced and deleted.
     #[arg(long)]
     pub tables: bool,
+    // Gains views whose counts last for years, at the same speed. Off because the feeds' views are
+    // specified with a BIGINT. Turn it on for a run of many hours. See journal/large-numbers.md.
+    /// Have the views count `matches` as a NUMERIC, and not as a BIGINT.
+    #[arg(long)]
+    pub numeric_counts: bool,
 }
 
 impl Settings {
     /// The SQL that creates this feed's streams, tables and views.
     pub fn schema(&self) -> &'static str {
+        const SCHEMAS: [&str; 4] = [
+            include_str!("../sql/market.sql"),
+            include_str!("../sql/graph.sql"),
+            include_str!("../sql/corvane_tables.sql"),
+            include_str!("../sql/corvane.sql"),
+        ];
+        static NUMERIC: LazyLock<[String; 4]> = LazyLock::new(|| {
+            SCHEMAS.map(|sql| sql.replace("COUNT(*) AS matches", "COUNT(*)::numeric AS matches"))
+        });
+        let [market, graph, tables, streams] = match self.numeric_counts {
+            true => NUMERIC.each_ref().map(String::as_str),
+            false => SCHEMAS,
+        };
         match self.variant {
-            Variant::ManyToMany => include_str!("../sql/market.sql"),
-            Variant::Triangles => include_str!("../sql/graph.sql"),
-            _ if self.tables => include_str!("../sql/corvane_tables.sql"),
-            _ => include_str!("../sql/corvane.sql"),
+            Variant::ManyToMany => market,
+            Variant::Triangles => graph,
+            _ if self.tables => tables,
+            _ => streams,
         }
     }
 }
@@ -101,6 +121,7 @@ impl Default for Settings {
             preload: None,
             first_ts: None,
             tables: false,
+            numeric_counts: false,
         }
     }
 }

@@ -17,6 +17,7 @@ fn settings() -> Settings {
     Settings {
         variant: Variant::Narrow,
         tables: true,
+        numeric_counts: true,
         ..Settings::default()
     }
 }

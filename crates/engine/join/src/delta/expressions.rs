@@ -79,7 +79,7 @@ impl DeltaJoin<'_, '_> {
         let least = self.least_failures.entry((self.node.output, key.collect()));
         let least = least.or_default();
         if boxes.get(*least).is_none_or(|held| failure < *held) {
-            *least = self.dictionary.intern(&failure);
+            *least = self.dictionary.intern_extreme(&failure);
         }
         *least
     }
@@ -110,7 +110,7 @@ fn record(
     let extremes = payload.words[own.layout.extremes_at()..].iter_mut();
     for (word, extreme) in extremes.zip(&own.layout.extremes) {
         if let Some(index) = extreme.aggregate {
-            *word = dictionary.intern(&arguments[index]);
+            *word = dictionary.intern_extreme(&arguments[index]);
         }
     }
     for (sum, &index) in payload.sums.iter_mut().zip(&own.layout.sums) {

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use super::panes::{Slots, expiry_of};
 use crate::payload::PayloadLayout;
 use crate::storage::{NO_ROW, Row, RowMut};
+use crate::weight::subtract_each;
 use crate::word::{Boxes, NULL, Word};
 
 /// About what an entry of a map takes.
@@ -78,14 +79,12 @@ impl PaneTree {
 
     /// Drops the panes that have expired by `now`, and takes them out of `total`.
     pub fn expire(&mut self, slots: &mut Slots, now: i64, total: RowMut<'_>) {
-        let counts = slots.layout.extremes_at();
+        let (counts, count_words) = (slots.layout.extremes_at(), slots.layout.count_words());
         while let Some(due) = self.slots.first_entry().filter(|it| *it.key() <= now) {
             skewproof_slice::spend(1);
             let slot = due.remove();
             let leaving = slots.payload(slot);
-            for (count, less) in total.words[..counts].iter_mut().zip(leaving.words) {
-                *count = count.wrapping_sub(*less);
-            }
+            subtract_each(&mut total.words[..counts], leaving.words, count_words);
             for (sum, less) in total.sums.iter_mut().zip(leaving.sums) {
                 sum.subtract(less);
             }

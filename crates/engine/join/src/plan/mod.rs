@@ -91,12 +91,6 @@ impl Program {
         &self.view
     }
 
-    /// Whether it keeps a least or greatest text, which leaves the one before it unused.
-    pub(crate) fn has_text_extremes(&self) -> bool {
-        let mut extremes = self.relations.iter().flat_map(|it| &it.layout.extremes);
-        extremes.any(|extreme| extreme.aggregate.is_some() && extreme.ty == Type::Text)
-    }
-
     /// Whether a relation can shrink, or is an operand of one that can.
     pub(crate) fn feeds_shrinking(&self, relation: usize) -> bool {
         match self.relations[relation].home {

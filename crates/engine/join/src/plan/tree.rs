@@ -117,7 +117,8 @@ impl Builder {
         let (alias, mut ledger) = (&view.aliases[index], Ledger::None);
         let mut keys = Vec::from_iter(alias.bindings.iter().map(|(variable, _)| *variable));
         keys.truncate(keys.len() - view.ranges_of(index).count());
-        let layout = PayloadLayout::of(view, &local, false, false);
+        let mut layout = PayloadLayout::of(view, &local, false, false);
+        layout.wide = !alias.stream.has_few_records();
         if alias.stream.is_signed {
             for extreme in &layout.extremes {
                 keys.push(self.program.types.len());

@@ -69,12 +69,17 @@ impl Used {
 }
 
 impl Cell {
-    /// Collects if that is due, now that `removed` more rows have been removed.
-    pub(crate) fn collect_values(&mut self, removed: usize) {
-        self.collector.removed += removed;
+    /// Collects if that is due, now that `removed` more rows have been removed. That is `None` if
+    /// rows never leave.
+    pub(crate) fn collect_values(&mut self, removed: Option<usize>) {
+        self.collector.removed += removed.unwrap_or(0);
         let values = self.dictionary.len();
-        // A new value may have displaced another, and a removed row may have held one.
-        let suspects = values.min(values - self.collector.values + self.collector.removed);
+        let suspects = match removed {
+            // A new value may have displaced another, and a removed row may have held one.
+            Some(_) => values.min(values - self.collector.values + self.collector.removed),
+            // Keys stay for good.
+            None => self.dictionary.new_extremes(),
+        };
         if suspects == 0
             || suspects * (self.dictionary.bytes() / values) * STATE_FOR_GARBAGE
                 < self.state_bytes()

@@ -7,8 +7,9 @@
 
 use skewproof_aggregate::ExactSum;
 
-use crate::payload::{Form, PayloadLayout};
+use crate::payload::{Form, PayloadLayout, set_wide};
 use crate::storage::{Row, RowMut, Width};
+use crate::weight::{Weight, add_each};
 use crate::word::{NULL, Word};
 
 /// Adds a row of input to the weights that follow a stored payload, and rewrites that payload.
@@ -21,20 +22,24 @@ pub(super) fn add(
     key: Width,
 ) {
     let payload = Width {
-        words: 1 + form.counters + form.extremes,
+        words: form.extremes_at() + form.extremes,
         sums: layout.sums.len(),
     };
-    accumulate(form, stored.reborrow().after(payload), input.after(key));
+    let weights = stored.reborrow().after(payload);
+    accumulate(form.weights(), weights, input.after(key));
     let values = &input.words[key.words - form.extremes..key.words];
     derive(layout, form, stored, values);
 }
 
-/// Adds weights to others.
+/// Adds weights of this form to others.
 #[inline(always)]
 pub(crate) fn accumulate(form: Form, weights: RowMut<'_>, added: Row<'_>) {
-    for at in 0..1 + form.counters {
-        weights.words[at] = weights.words[at].wrapping_add(added.words[at]);
-    }
+    let end = form.extremes_at();
+    add_each(
+        &mut weights.words[..end],
+        &added.words[..end],
+        form.count_words,
+    );
     if form.counters > 0 {
         (weights.sums.iter_mut().zip(added.sums)).for_each(|(sum, added)| sum.add(added));
     }
@@ -43,14 +48,21 @@ pub(crate) fn accumulate(form: Form, weights: RowMut<'_>, added: Row<'_>) {
 /// Rewrites a stored payload from the weights that follow it, and the `values` that end its key.
 #[inline(always)]
 pub(crate) fn derive(layout: &PayloadLayout, form: Form, stored: RowMut<'_>, values: &[Word]) {
-    let counts = 1 + form.counters;
+    let counts = form.extremes_at();
     let (payload, weights) = stored.words.split_at_mut(counts + form.extremes);
-    let is_present = weights[0].cast_signed() > 0;
+    let copies = |at: usize| match form.count_words {
+        1 => weights[at].cast_signed().max(0).cast_unsigned().into(),
+        _ => Weight::from_words(weights.as_chunks().0[at]).copies(),
+    };
+    let is_present = copies(0) > 0;
     let has_failed = values.last().is_some_and(|&last| last != NULL) && layout.can_fail();
     let is_counted = is_present && !has_failed;
-    for at in 0..counts {
-        let count = weights[at].cast_signed().max(0).cast_unsigned();
-        payload[at] = if is_counted { count } else { 0 };
+    for at in 0..1 + form.counters {
+        let count = if is_counted { copies(at) } else { 0 };
+        match form.count_words {
+            1 => payload[at] = count as Word,
+            _ => set_wide(payload, at, count),
+        }
     }
     for (extreme, &value) in payload[counts..].iter_mut().zip(values) {
         *extreme = if is_present { value } else { NULL };

@@ -5,6 +5,7 @@ mod edges;
 mod heavy;
 mod inequalities;
 mod naive;
+mod numbers;
 mod plans;
 mod ranges;
 mod ranked;

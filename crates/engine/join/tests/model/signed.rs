@@ -21,7 +21,13 @@ pub fn signed(select: &str, mut is_signed: impl FnMut(usize) -> bool) -> Arc<Vie
 /// At least one alias is signed, and often not all.
 pub fn mixed(rng: &mut StdRng, select: &str) -> Arc<View> {
     let sure = rng.random_range(0..draw::view(select).aliases.len());
-    signed(select, |alias| alias == sure || rng.random_bool(0.6))
+    let mut view = signed(select, |alias| alias == sure || rng.random_bool(0.6));
+    // Weights have two widths.
+    let aliases = Arc::make_mut(&mut view).aliases.iter_mut();
+    for alias in aliases.skip(select.len() % 2).step_by(2) {
+        Arc::make_mut(&mut alias.stream).has_small_weights = alias.stream.is_signed;
+    }
+    view
 }
 
 pub fn project(program: &Program, alias: usize, changes: &[(Row, i64)]) -> Inputs {

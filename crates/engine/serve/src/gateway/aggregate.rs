@@ -12,6 +12,7 @@ use skewproof_query::{
 };
 
 use crate::gateway::compile::{compile, fixed_keys, needs_only_keys, unfold};
+use crate::gateway::errors::expressions_can_fail;
 use crate::gateway::links::{any_cell_can_fail, cell_of_failed_records};
 use crate::protocol::aggregate::{AggregatePage, AggregatePass, Bucketing, Buckets, Leaders};
 use crate::protocol::group_table::GroupTable;
@@ -221,8 +222,13 @@ fn bucketing(aggregation: &Aggregation, on_error: OnError) -> Bucketing {
     let read = || (search.filter.iter().chain(&keys)).chain(of_calls.clone());
     let order = aggregation.top.iter().flat_map(|(order, _)| order);
     let is_cheap = search.is_cheap && (read().chain(order.map(|it| &it.expr))).all(Expr::is_cheap);
+    // An overflow takes a group's row away only if it is skipped.
+    let can_lose_row = match on_error {
+        OnError::Fail => expressions_can_fail(view),
+        OnError::Skip => groups_can_fail(view),
+    };
     // Otherwise a part cannot tell whether its group has a row.
-    let all_have_rows = view.having.is_none() && !groups_can_fail(view) && !records_can_fail(view);
+    let all_have_rows = view.having.is_none() && !can_lose_row && !records_can_fail(view);
     let on_keys = |expr: &Expr| needs_only_keys(view, &unfold(view, expr));
     let mut columns = Vec::from_iter(read().flat_map(Expr::columns));
     columns.sort_unstable();

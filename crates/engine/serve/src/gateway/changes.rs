@@ -1,4 +1,7 @@
 //! Changes to a bag of rows: as a list, which is cheap to make, or added up by row.
+//!
+//! No row has more copies at any version than an `i64` holds, which `held::check_copies` ensures. So a
+//! sum of changes is exact, even if it wraps on the way.
 
 use hashbrown::Equivalent;
 use skewproof_query::{ExactRow, Row, Value};
@@ -14,7 +17,7 @@ pub(crate) fn net<R: AsRef<[Value]>>(mut changes: Vec<(R, i64)>) -> Vec<(R, i64)
     changes.dedup_by(|later, kept| {
         let is_same = ExactRow(&later.0) == ExactRow(&kept.0);
         if is_same {
-            kept.1 = kept.1.saturating_add(later.1);
+            kept.1 = kept.1.wrapping_add(later.1);
         }
         is_same
     });
@@ -52,7 +55,7 @@ impl Bag {
                 self.copies.insert(ExactRow(row.clone()), *copies);
                 continue;
             };
-            *held = held.saturating_add(*copies);
+            *held = held.wrapping_add(*copies);
             if *held == 0 {
                 self.copies.remove(&sought);
             }
@@ -68,7 +71,7 @@ impl Bag {
         let mut sums = Map::from_iter(undone);
         for (row, copies) in rows {
             let sum = sums.entry(ExactRow(*row)).or_default();
-            *sum = sum.saturating_add(*copies);
+            *sum = sum.wrapping_add(*copies);
         }
         let changed = sums.into_iter().filter(|(_, sum)| *sum != 0);
         let changes = changed.map(|(row, sum)| (row.0.clone(), sum)).collect();

@@ -25,6 +25,7 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
     let mut search = Search {
         order: is_ordered.then(|| order.collect()),
         outputs: (!is_star).then(|| selection.outputs.clone()),
+        has_limit: selection.limit.is_some(),
         ..Search::default()
     };
     let on_aggregates = split_filter(selection, &mut search);

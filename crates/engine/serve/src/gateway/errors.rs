@@ -8,16 +8,15 @@ use std::collections::BTreeMap;
 
 use skewproof_aggregate::FailureCount;
 use skewproof_join::cell_of_failures;
-use skewproof_query::{Alias, Argument, Expr, Function, OnError, Selection, Shape, View};
+use skewproof_query::{Alias, Argument, Expr, Function, OnError, Selection, Shape, Value, View};
 
 use crate::gateway::compile::{compile, finishes_cheaply, fixed_keys};
 use crate::gateway::links::Links;
 use crate::gateway::select::settle;
 use crate::gateway::tracker::Tracker;
-use crate::protocol::error_rows::{Errors, Unit, decode};
-use crate::protocol::search::{Parts, Search};
+use crate::protocol::error_rows::{Errors, LARGEST_FIRST, Unit, decode};
+use crate::protocol::search::{Lead, Parts, Search};
 use crate::protocol::{Answer, Request, Response};
-use crate::ranking::rank::Place;
 use crate::{Cells, ReadError, Unavailable};
 
 /// The most groups that a gateway holds to list one view's errors.
@@ -35,13 +34,26 @@ pub fn records_can_fail(view: &View) -> bool {
 
 /// Whether [`group_errors`] can ever find any.
 pub fn groups_can_fail(view: &View) -> bool {
+    expressions_can_fail(view) || view.aggregates.iter().any(|it| view.can_overflow(it))
+}
+
+/// Whether an expression can fail on a combination or on a group.
+pub(super) fn expressions_can_fail(view: &View) -> bool {
     let mut across = view.conditions.iter().chain(&view.keys);
     outputs_can_fail(view)
         || across.any(Expr::can_fail)
-        || view.aggregates.iter().any(|aggregate| {
-            matches!(aggregate.function, Function::Sum | Function::Avg)
-                || matches!(&aggregate.argument, Argument::Across(expr) if expr.can_fail())
-        })
+        || (view.aggregates.iter())
+            .any(|it| matches!(&it.argument, Argument::Across(expr) if expr.can_fail()))
+}
+
+/// The view's `COUNT(*)`, if only a group with a huge count can fail. Cells can then pass over the
+/// others as quickly as a top-N does.
+fn deciding_count(view: &View) -> Option<Lead> {
+    let mut aggregates = view.aggregates.iter();
+    let has_sum =
+        (aggregates.clone()).any(|it| matches!(it.function, Function::Sum | Function::Avg));
+    let count = aggregates.position(|it| it.argument == Argument::Star)?;
+    (!has_sum && !expressions_can_fail(view)).then_some(Lead::Aggregate(count, LARGEST_FIRST))
 }
 
 fn outputs_can_fail(view: &View) -> bool {
@@ -77,6 +89,7 @@ pub async fn group_errors(selection: &Selection, cells: &impl Cells) -> Result<E
     let search = Search {
         keys: compile(selection).0.keys,
         lists_errors: true,
+        lead: Vec::from_iter(deciding_count(view)),
         is_cheap: finishes_cheaply(view),
         is_slice: view.shape == Shape::Total,
         parts: match needs_all_parts {
@@ -85,7 +98,9 @@ pub async fn group_errors(selection: &Selection, cells: &impl Cells) -> Result<E
         },
         ..Search::default()
     };
-    let threshold = (!needs_all_parts).then(|| vec![Place::Best]);
+    // A group whose count overflows has a part that is at least this large.
+    let large = Value::Int(i64::MAX / cells.plan().cells() as i64);
+    let threshold = (!needs_all_parts).then(|| vec![LARGEST_FIRST.place(large)]);
     let tracker = Tracker::of_search(0, selection.clone(), search, threshold);
     let links = Links::new(view, cells, OnError::Skip, false);
     let rows = settle(tracker, links, cells, MAX_GROUPS, &()).await?;

@@ -2,7 +2,7 @@
 
 use skewproof_aggregate::{Count, Group, add_value, remove_value};
 use skewproof_hypercube::CellIndex;
-use skewproof_query::{Shape, SqlError, Value, View};
+use skewproof_query::{ExactRow, Row, Shape, SqlError, Value, View};
 
 use crate::gateway::changes::{Changes, net};
 use crate::gateway::warming::BATCH;
@@ -83,6 +83,8 @@ pub(crate) struct Held {
     bytes: usize,
     /// How the rows have changed since they were last published, if a subscription needs to know.
     pub changes: Option<Changes>,
+    /// The sum of the copies in all the changes so far.
+    copies: i128,
 }
 
 impl Held {
@@ -265,7 +267,12 @@ impl Held {
             self.warm(keys.iter().map(|key| &key[..]), None);
             self.finish_groups(view, search, keys);
         }
-        self.failure.clone().map_or(Ok(()), Err)
+        self.failure.clone().map_or(Ok(()), Err)?;
+        if self.copies > i64::MAX.into() {
+            let rows = self.groups.values().filter_map(|group| group.row.as_ref());
+            check_copies(rows.map(|row| (&row.values, row.copies)))?;
+        }
+        Ok(())
     }
 
     fn finish_groups(&mut self, view: &View, search: &Search, keys: &[Key]) {
@@ -321,7 +328,10 @@ impl Held {
     fn count(&mut self, row: Option<Found>, sign: i64) {
         if let (Some(changes), Some(row)) = (&mut self.changes, row) {
             match narrow(row.copies) {
-                Ok(copies) => changes.push((row.values, copies * sign)),
+                Ok(copies) => {
+                    self.copies += i128::from(copies * sign);
+                    changes.push((row.values, copies * sign));
+                }
                 Err(error) => self.fail(error),
             }
         }
@@ -378,6 +388,23 @@ fn apply_changes(
         }
     }
     (added, freed)
+}
+
+/// Fails if equal rows of several groups together have more copies than a subscriber can be told.
+pub(crate) fn check_copies<'a>(
+    rows: impl Iterator<Item = (&'a Row, Count)> + Clone,
+) -> Result<(), SqlError> {
+    let all = rows.clone().map(|(_, copies)| copies);
+    if narrow(all.fold(0, Count::saturating_add)).is_ok() {
+        return Ok(());
+    }
+    let mut sums = Map::<_, Count>::default();
+    for (row, copies) in rows {
+        let sum = sums.entry(ExactRow(row)).or_default();
+        *sum = sum.saturating_add(copies);
+        narrow(*sum)?;
+    }
+    Ok(())
 }
 
 /// A bag's count as a subscriber gets it.

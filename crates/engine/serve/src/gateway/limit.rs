@@ -3,7 +3,7 @@
 use std::borrow::Borrow;
 
 use skewproof_aggregate::Count;
-use skewproof_query::Selection;
+use skewproof_query::{Selection, SqlError};
 
 use crate::protocol::search::Found;
 
@@ -21,22 +21,26 @@ pub(crate) fn wanted(selection: &Selection) -> usize {
 }
 
 /// The rows that OFFSET and LIMIT leave, in order, each with the number of its copies that they
-/// leave. `rows` must include all that rank before the end of the limit.
+/// leave. `rows` must include all that rank before the end of the limit. It fails if one of those
+/// needs a value that has overflowed.
 pub(crate) fn apply_limit<R: Borrow<Found>>(
     selection: &Selection,
     mut rows: Vec<R>,
-) -> Vec<(R, Count)> {
+) -> Result<Vec<(R, Count)>, SqlError> {
     rows.sort_unstable_by(|a, b| a.borrow().rank.cmp(&b.borrow().rank));
     let mut skip = selection.offset as Count;
     let mut room = selection.limit.map_or(Count::MAX, |limit| limit as Count);
     let clip = |row: R| {
+        if let Some(error) = row.borrow().overflow.as_deref().filter(|_| room > 0) {
+            return Some(Err(error.clone()));
+        }
         let all = row.borrow().copies;
         let copies = all.saturating_sub(skip).min(room);
         skip = skip.saturating_sub(all);
         if selection.limit.is_some() {
             room -= copies;
         }
-        (copies > 0).then_some((row, copies))
+        (copies > 0).then_some(Ok((row, copies)))
     };
     rows.into_iter().filter_map(clip).collect()
 }

@@ -24,7 +24,7 @@ pub async fn select(
     let rows = apply_limit(
         selection,
         settle(tracker, links, cells, MAX_ROWS, memory).await?,
-    );
+    )?;
     let total = rows
         .iter()
         .fold(0, |total, (_, copies)| copies.saturating_add(total));

@@ -11,11 +11,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_aggregate::{Count, Group, State};
+use skewproof_aggregate::{Failure, Group, GroupRow, State};
 use skewproof_query::{Expr, GroupedCall, Metered, Row, SortKey, SqlError, Value, View};
 
 use super::group_table::{GroupList, GroupTable};
 use super::parts::PartList;
+use super::row_reader::RowReader;
 use super::search::Search;
 
 /// A text this long costs about as much memory as one more state.
@@ -100,7 +101,7 @@ pub(crate) struct Buckets {
     pub items: usize,
     // These only save allocations.
     key: Row,
-    row: Row,
+    row: GroupRow,
 }
 
 impl Buckets {
@@ -114,7 +115,7 @@ impl Buckets {
             bucketing,
             items: 0,
             key: Row::new(),
-            row: Row::new(),
+            row: GroupRow::default(),
         }
     }
 
@@ -126,51 +127,53 @@ impl Buckets {
         key: &[Value],
         group: impl FnOnce() -> G,
     ) -> Result<Option<&[Value]>, SqlError> {
-        let mut copies = 1;
         if let Some(columns) = &self.bucketing.key_columns {
-            self.row.resize(view.outputs.len(), Value::Null);
+            self.row.copies = 1;
+            self.row.values.resize(view.outputs.len(), Value::Null);
             for &column in columns {
-                self.row[column] = view.outputs[column].eval(key)?;
+                self.row.values[column] = view.outputs[column].eval(key)?;
             }
         } else {
             let on_error = self.bucketing.search.on_error;
-            let Some(found) = group().borrow().finish(view, key, on_error)? else {
+            let Some(row) = group().borrow().finish(view, key, on_error)? else {
                 return Ok(None);
             };
-            (self.row, copies) = found;
+            self.row = row;
         }
-        Ok(self.add_row(copies)?.then_some(&self.key))
+        Ok(self.add_row(view, key)?.then_some(&self.key))
     }
 
-    fn add_row(&mut self, copies: Count) -> Result<bool, SqlError> {
-        let (bucketing, row) = (&*self.bucketing, Metered::new(&self.row));
-        if !bucketing.search.passes(&row)? {
+    /// After an error, the buckets are of no use.
+    fn add_row(&mut self, view: &View, group_key: &[Value]) -> Result<bool, SqlError> {
+        let (bucketing, row) = (&*self.bucketing, RowReader::new(&self.row));
+        if !row.passes(&bucketing.search.filter)? {
             return Ok(false);
         }
         self.key.clear();
         for key in &bucketing.keys {
-            self.key.push(row.eval_kept(key)?);
+            self.key.push(row.value(key)?.unwrap_or_default());
         }
         let (states, is_new) = self.table.entry(&self.key);
         if is_new {
             self.items += items_in(&self.key) + states.len();
         }
         for (call, state) in bucketing.calls.iter().zip(states) {
-            if let Some(filter) = &call.filter
-                && !row.eval(filter)?.is_true()
-            {
+            if !row.passes(call.filter.as_slice())? {
                 continue;
             }
-            let value = row.eval_kept(&call.argument)?;
+            let value = row.value(&call.argument)?.unwrap_or_default();
             match state {
                 CallState::All(state) => {
                     self.items += usize::from(is_new) * (items_in([&value]) - 1);
-                    state.add(&value, copies);
+                    state.add(&value, self.row.copies);
                 }
                 CallState::Distinct(values) => self.items += insert(values, &value),
             }
         }
-        Ok(is_new)
+        match row.overflow() {
+            Some(error) => Err(Failure::of_group(view, group_key, error).explain(view)),
+            None => Ok(is_new),
+        }
     }
 
     /// Takes in another's buckets. Returns whether they were of the right kind.

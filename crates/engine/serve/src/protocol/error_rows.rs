@@ -3,7 +3,13 @@
 use skewproof_aggregate::{Count, Failure, FailureCount, Group, State};
 use skewproof_query::{Row, Value, View};
 
-use crate::ranking::rank::{Place, Rank};
+use crate::ranking::rank::{Direction, Place, Rank};
+
+/// The order of parts by their counts, in a search for errors.
+pub(crate) const LARGEST_FIRST: Direction = Direction {
+    descending: true,
+    nulls_first: false,
+};
 
 /// More than the number of cells in any plan. A sum can overflow only if one of its parts would
 /// overflow when multiplied by this.
@@ -16,7 +22,7 @@ pub enum Unit {
     Record,
     /// A combination of records, in an expression across streams.
     Combination,
-    /// A group, in a sum, HAVING or an output.
+    /// A group, in an aggregate, HAVING or an output.
     Group,
 }
 
@@ -76,8 +82,9 @@ pub(crate) fn rank_part(view: &View, part: &Group) -> Rank {
         matches!(state, State::Sum { .. }) && state.times(MAX_PARTS).value(aggregate).is_err()
     });
     let failures = part.partial.failure.as_deref();
-    match may_overflow || failures.is_some_and(|failures| failures.combinations > 0) {
-        true => vec![Place::Best],
-        false => vec![Place::Worst],
+    let has_failed = failures.is_some_and(|failures| failures.combinations > 0);
+    match i64::try_from(part.partial.count) {
+        Ok(count) if !may_overflow && !has_failed => vec![LARGEST_FIRST.place(Value::Int(count))],
+        _ => vec![Place::Best],
     }
 }

@@ -27,6 +27,7 @@ pub(crate) mod group_table;
 pub(crate) mod key_hash;
 pub(crate) mod key_set;
 pub(crate) mod parts;
+mod row_reader;
 pub(crate) mod search;
 
 use std::sync::Arc;

@@ -5,12 +5,13 @@
 //! parts the gateway must hear about.
 
 use serde::{Deserialize, Serialize};
-use skewproof_aggregate::{Count, Group};
+use skewproof_aggregate::{Count, Failure, Group};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Function, Metered, OnError, Row, SqlError, Value, View};
 
 use super::error_rows;
 use super::key_set::KeySet;
+use super::row_reader::RowReader;
 use crate::ranking::rank::{self, Direction, Place, Rank};
 use crate::ranking::{Ranked, Ranking};
 
@@ -24,6 +25,10 @@ pub(crate) struct Found {
     pub copies: Count,
     /// Empty if the order of rows does not matter.
     pub rank: Rank,
+    /// The error of a value that has overflowed, and that the filter, the order or an output needs.
+    /// The row then has the earliest rank that it could have, and fails the read only if that is
+    /// before the end of the limit.
+    pub overflow: Option<Box<SqlError>>,
 }
 
 /// What a complete group gives the reader.
@@ -77,7 +82,9 @@ pub(crate) struct Search {
     pub order: Option<Vec<(Expr, Direction)>>,
     /// `None` for all of the view's columns.
     pub outputs: Option<Vec<Expr>>,
-    /// Whether there is a LIMIT. If so, the threshold is the rank of a row, and it tightens as
+    /// Whether there is a LIMIT.
+    pub has_limit: bool,
+    /// Whether cells apply it. If so, the threshold is the rank of a row, and it tightens as
     /// better rows are found. If not, a threshold stands for a condition on an aggregate, is fixed,
     /// and applies only to parts.
     pub is_limited: bool,
@@ -101,16 +108,6 @@ impl Search {
             .all(|condition| key.eval(condition).map_or(true, |v| v.is_true()))
     }
 
-    /// Whether a row of the view passes the filter.
-    pub fn passes(&self, row: &Metered<'_>) -> Result<bool, SqlError> {
-        for condition in &self.filter {
-            if !row.eval(condition)?.is_true() {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
     /// Whether cells send whole groups as if they were parts, in which case they need the plan
     /// only to count distinct values. That suits a slice, all of which is wanted anyway. An aggregate without GROUP BY
     /// requires it, because its row exists even when no cell has any part of it.
@@ -125,34 +122,44 @@ impl Search {
                 values,
                 copies: 1,
                 rank: Rank::new(),
+                overflow: None,
             }));
         }
-        let Some((row, copies)) = group.finish(view, key, self.on_error)? else {
+        let Some(row) = group.finish(view, key, self.on_error)? else {
             return Ok(None);
         };
-        let metered = Metered::new(&row);
-        if !self.passes(&metered)? {
+        let reader = RowReader::new(&row);
+        if !reader.passes(&self.filter)? {
             return Ok(None);
         }
         let mut rank = Rank::new();
         if let Some(order) = &self.order {
             rank.reserve_exact(order.len() + key.len());
             for (term, direction) in order {
-                rank.push(direction.place(metered.eval_kept(term)?));
+                rank.push(match reader.value(term)? {
+                    Some(value) => direction.place(value),
+                    None if !direction.descending && is_count(view, term) => Place::Worst,
+                    None => Place::Best,
+                });
             }
             rank.extend(key.iter().map(|value| Direction::TIES.place(value.clone())));
         }
-        let values = match &self.outputs {
-            Some(outputs) => outputs
-                .iter()
-                .map(|output| metered.eval_kept(output))
-                .collect::<Result<_, _>>()?,
-            None => row,
+        let output = |output| reader.value(output).map(Option::unwrap_or_default);
+        let outputs =
+            (self.outputs.as_ref()).map(|all| Result::<Row, _>::from_iter(all.iter().map(output)));
+        let outputs = outputs.transpose()?;
+        let overflow = reader.overflow().or(row.check(|_| outputs.is_none()).err());
+        let overflow = match overflow.map(|it| Failure::of_group(view, key, it).explain(view)) {
+            Some(error) if !self.has_limit || rank.first() == Some(&Place::Best) => {
+                return Err(error);
+            }
+            overflow => overflow.map(Box::new),
         };
         Ok(Some(Found {
-            values,
-            copies,
+            values: outputs.unwrap_or(row.values),
+            copies: row.copies,
             rank,
+            overflow,
         }))
     }
 
@@ -234,6 +241,13 @@ impl Search {
                 Lead::Unknown => true,
             })
     }
+}
+
+/// Whether a term is a column of the view that shows a count, which can only overflow upwards.
+fn is_count(view: &View, term: &Expr) -> bool {
+    let input = (term.as_column()).and_then(|column| view.outputs[column].as_column());
+    let index = input.and_then(|input| input.checked_sub(view.group_keys));
+    index.is_some_and(|index| view.aggregates[index].function == Function::Count)
 }
 
 fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> Option<Place> {

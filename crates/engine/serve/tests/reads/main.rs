@@ -9,6 +9,7 @@ mod lanes;
 mod lookups;
 mod missed;
 mod model;
+mod overflows;
 mod random;
 mod readers;
 #[path = "../support/mod.rs"]

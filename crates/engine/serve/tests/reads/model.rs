@@ -87,7 +87,10 @@ pub fn errors(view: &View, tables: &Tables) -> BTreeMap<(Unit, String), u128> {
     for (key, group) in groups(view, tables) {
         count(
             Unit::Group,
-            group.finish(view, &key, OnError::Fail).err(),
+            match group.finish(view, &key, OnError::Fail) {
+                Ok(row) => row.and_then(|row| row.check(|_| true).err().cloned()),
+                Err(error) => Some(error),
+            },
             1,
         );
     }
@@ -178,8 +181,8 @@ fn eval(expr: &Expr, row: &[Value]) -> Value {
 pub fn answer(selection: &Selection, groups: &BTreeMap<Row, Group>) -> Result<Vec<Row>, SqlError> {
     let mut rows = Vec::new();
     for (key, group) in groups {
-        if let Some((row, copies)) = group.finish(&selection.view, key, OnError::Skip)? {
-            rows.extend((0..copies).map(|_| row.clone()));
+        if let Some(row) = group.finish(&selection.view, key, OnError::Skip)? {
+            rows.extend((0..row.copies).map(|_| row.values.clone()));
         }
     }
     rows.retain(|row| {

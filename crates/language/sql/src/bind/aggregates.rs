@@ -8,6 +8,12 @@ use crate::{Expr, Function, SqlError, Type};
 /// The binder writes a query's `i`th aggregate as column `FIRST_AGGREGATE + i`, beyond any real one.
 pub(crate) const FIRST_AGGREGATE: usize = usize::MAX / 2;
 
+/// The type of a [count that is cast to a decimal](crate::syntax::decimal_count).
+pub(super) const DECIMAL_COUNT: Type = Type::Decimal {
+    precision: crate::MAX_PRECISION,
+    scale: 0,
+};
+
 /// PostgreSQL has other names for the least and greatest of booleans.
 pub(super) const AGGREGATES: [(&str, Function); 8] = [
     ("count", Function::Count),

@@ -19,7 +19,7 @@ impl Binder<'_> {
     /// An ordinary call, or one of those to which SQL gives a syntax of its own.
     pub(super) fn call_form(&mut self, written: &Written) -> Result<Term, SqlError> {
         match written {
-            Written::Function(function) => self.function(function),
+            Written::Function(function) => self.function(function, None),
             Written::Ceil { expr, field: WHOLE } => self.call("ceil", [&**expr]),
             Written::Floor { expr, field: WHOLE } => self.call("floor", [&**expr]),
             Written::Position { expr, r#in } => self.call("strpos", [&**r#in, expr]),
@@ -79,7 +79,12 @@ impl Binder<'_> {
         functions::call(name, self.terms(args)?)
     }
 
-    fn function(&mut self, call: &ast::Function) -> Result<Term, SqlError> {
+    /// An aggregate has the type `ty`, if that is given.
+    pub(super) fn function(
+        &mut self,
+        call: &ast::Function,
+        ty: Option<Type>,
+    ) -> Result<Term, SqlError> {
         let name = syntax::name_in("pg_catalog", &call.name)?;
         if name == "current_timestamp"
             && self.allows_now
@@ -143,7 +148,9 @@ impl Binder<'_> {
             .transpose()?;
         let result = match function {
             Some(function) => {
-                self.aggregate(AggregateCall::new(function, &name, args, distinct, filter)?)
+                let mut call = AggregateCall::new(function, &name, args, distinct, filter)?;
+                call.ty = ty.unwrap_or(call.ty);
+                self.aggregate(call)
             }
             None if distinct => Err(SqlError::unsupported(format_args!("{name}(DISTINCT ...)"))),
             None => self.composed(&name, args, filter.as_ref()),

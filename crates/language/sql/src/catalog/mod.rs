@@ -222,11 +222,9 @@ impl Steps for Catalog {
 
     fn define(&mut self, source: Source) -> Result<Defined, SqlError> {
         let (id, sql) = (self.last_id + 1, source.text.to_owned());
-        let definition = source.parse(|parser| {
-            Definition::parse(parser)?.ok_or_else(|| {
-                SqlError::syntax("expected CREATE or DROP of a stream, a table or a view").into()
-            })
-        })?;
+        let other = || SqlError::syntax("expected CREATE or DROP of a stream, a table or a view");
+        let definition =
+            source.parse(|parser| Definition::parse(parser)?.ok_or_else(|| other().into()))?;
         let mut defined = Defined::default();
         match definition {
             Definition::Stream {
@@ -246,6 +244,7 @@ impl Steps for Catalog {
                     lengths,
                     retention_micros,
                     is_signed: false,
+                    has_small_weights: false,
                     table,
                     sql,
                     branches: Vec::new(),

@@ -21,8 +21,9 @@ use crate::{
 /// A sum with no more places than this has one part, and at least 14 digits before its point.
 const PART_SCALE: u8 = 24;
 
-/// Any other sum has a part with this many places, and a part for the next [`PART_SCALE`] places.
-const HIGH_PART_SCALE: u8 = 12;
+/// Any other sum has three parts: the whole numbers, this many places, and as many again. The sums
+/// of the last two then stay within 128 bits, where they are fast.
+const PLACES_IN_PART: u8 = MAX_PRECISION / 2;
 
 /// What a view's state keeps. As in the binder, a formula reads aggregate `i` as `FIRST_AGGREGATE + i`.
 #[derive(Default)]
@@ -112,7 +113,10 @@ impl Storable {
                 argument: Some(sort_key(argument)),
                 ..call.clone()
             }),
-            Function::Count => self.keep(Function::Count, text()),
+            Function::Count => self.push(AggregateCall {
+                argument: Some(text()),
+                ..call.clone()
+            }),
             Function::Min | Function::Max | Function::Latest | Function::Percentile(_) => {
                 from_ordered_text(self.keep(call.function, ordered_text(argument)), call.ty)
             }
@@ -145,39 +149,7 @@ impl Storable {
                 }
                 (sum, part)
             }
-            None => {
-                let part = |function, scale| {
-                    math(
-                        function,
-                        vec![argument.clone()],
-                        Type::decimal(MAX_PRECISION, scale),
-                    )
-                };
-                let high = part(MathFunction::HighPart(HIGH_PART_SCALE), HIGH_PART_SCALE);
-                let low = part(MathFunction::LowPart(HIGH_PART_SCALE), PART_SCALE);
-                let unit = Expr::Literal(
-                    Value::Decimal {
-                        digits: 1,
-                        scale: HIGH_PART_SCALE,
-                    },
-                    Type::Numeric,
-                );
-                let low = arithmetic(
-                    Arithmetic::Multiply,
-                    self.keep(Function::Sum, low),
-                    unit,
-                    Type::Numeric,
-                );
-                (
-                    arithmetic(
-                        Arithmetic::Add,
-                        self.keep(Function::Sum, high.clone()),
-                        low,
-                        Type::Numeric,
-                    ),
-                    high,
-                )
-            }
+            None => self.sum_in_parts(argument),
         };
         (
             math(
@@ -187,6 +159,30 @@ impl Storable {
             ),
             part,
         )
+    }
+
+    fn sum_in_parts(&mut self, argument: &Expr) -> (Expr, Expr) {
+        use MathFunction::{HighPart, LowPart};
+        let part = |function, of: &Expr, scale| {
+            math(
+                function,
+                vec![of.clone()],
+                Type::decimal(MAX_PRECISION, scale),
+            )
+        };
+        let whole = part(HighPart(0), argument, 0);
+        let fraction = part(LowPart(0), argument, MAX_PRECISION);
+        let parts = [
+            whole.clone(),
+            part(HighPart(PLACES_IN_PART), &fraction, PLACES_IN_PART),
+            part(LowPart(PLACES_IN_PART), argument, PLACES_IN_PART),
+        ];
+        let [wholes, first, last] = parts.map(|part| self.keep(Function::Sum, part));
+        let (digits, scale) = (1, PLACES_IN_PART);
+        let unit = Expr::Literal(Value::Decimal { digits, scale }, Type::Numeric);
+        let last = arithmetic(Arithmetic::Multiply, last, unit, Type::Numeric);
+        let add = |left, right| arithmetic(Arithmetic::Add, left, right, Type::Numeric);
+        (add(add(wholes, first), last), whole)
     }
 
     fn sum_of_intervals(&mut self, argument: &Expr) -> (Expr, Expr) {

@@ -162,6 +162,8 @@ fn union_of(columns: Vec<Column>, branches: Vec<Branch>) -> Result<Stream, SqlEr
         topic: None,
         retention_micros: None,
         is_signed,
+        has_small_weights: (branches.iter())
+            .all(|it| it.stream.has_small_weights && it.copies.is_none()),
         table: None,
         sql: String::new(),
         branches,

@@ -60,9 +60,13 @@ impl Grouping {
                 (false, true) => "*".to_owned(),
                 (false, false) => text(&call.argument)?,
             };
-            Some(match &call.filter {
+            let written = match &call.filter {
                 Some(filter) => format!("{name}({argument}) FILTER (WHERE {})", text(filter)?),
                 None => format!("{name}({argument})"),
+            };
+            Some(match (call.aggregate.function, call.aggregate.ty) {
+                (Function::Count, Type::Decimal { .. }) => format!("CAST({written} AS numeric)"),
+                _ => written,
             })
         };
         let items = (self.keys.iter().map(text)).chain(self.calls.iter().map(call));
@@ -170,8 +174,8 @@ impl<'a> KeptAggregate<'a> {
         !self.may_count_skipped_groups(catalog) && bound().is_some_and(|it| it == self.grouping)
     }
 
-    /// A view on a view does not look at a sum that it does not read. So it would count a group that
-    /// a plain read skips because that sum has outgrown its type.
+    /// A view on a view does not look at an aggregate that it does not read. So it would count a group
+    /// that a plain read skips because that aggregate has outgrown its type.
     fn may_count_skipped_groups(&self, catalog: &Catalog) -> bool {
         let (
             view,
@@ -184,11 +188,9 @@ impl<'a> KeptAggregate<'a> {
         let of_calls = (calls.iter()).flat_map(|it| it.filter.iter().chain([&it.argument]));
         let read = (conditions.iter().chain(keys).chain(of_calls)).flat_map(Expr::columns);
         let used = Vec::from_iter(read.flat_map(|at| view.outputs[at].columns()));
-        let mut sums = (view.aggregates.iter().zip(view.group_keys..)).filter(|(it, _)| {
-            matches!(it.function, Function::Sum | Function::Avg) && !it.ty.is_integer()
-        });
+        let mut aggregates = view.aggregates.iter().zip(view.group_keys..);
         catalog.options(view.id).on_error == OnError::Skip
-            && sums.any(|(_, at)| !used.contains(&at))
+            && aggregates.any(|(it, at)| view.can_overflow(it) && !used.contains(&at))
     }
 
     /// The read of `view`, which was compiled from [`query`](Self::query), that gives the groups

@@ -89,7 +89,8 @@ impl Groups {
     /// Has `expr` read its keys and aggregates from the subquery. A column that is neither goes
     /// there too, where the compiler reports it.
     fn read(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
-        if self.keys.contains(expr) || tree::is_aggregate(expr) || Reference::of(expr).is_some() {
+        let is_aggregate = tree::is_aggregate(expr) || syntax::decimal_count(expr).is_some();
+        if self.keys.contains(expr) || is_aggregate || Reference::of(expr).is_some() {
             *expr = self.column(expr.clone());
             return Ok(());
         }

@@ -115,10 +115,13 @@ impl<'a, 'b> Block<'a, 'b> {
 
         let mut values = Vec::new();
         for ((_, aggregate), column) in total.aggregates.iter().zip(columns) {
-            values.push(match tree::is_call_of(aggregate, "count") {
-                true => expression(&format!("coalesce({column}, 0)"))?,
-                false => column,
-            });
+            let is_decimal_count = crate::syntax::decimal_count(aggregate).is_some();
+            values.push(
+                match tree::is_call_of(aggregate, "count") || is_decimal_count {
+                    true => expression(&format!("coalesce({column}, 0)"))?,
+                    false => column,
+                },
+            );
         }
         let placeholders = Vec::from_iter(total.aggregates.iter().map(|(it, _)| it.clone()));
         // The compiler tests a condition on one relation before the join, so also for keys that no row
@@ -299,7 +302,7 @@ fn take_aggregates(
     relation: &str,
     taken: &mut Vec<(Reference, Expr)>,
 ) -> Result<(), SqlError> {
-    if !tree::is_aggregate(expr) {
+    if !tree::is_aggregate(expr) && crate::syntax::decimal_count(expr).is_none() {
         return tree::operands(expr, |operand| take_aggregates(operand, relation, taken));
     }
     let known = taken.iter().position(|(_, call)| call == expr);

@@ -1,14 +1,14 @@
 //! A sum of row hashes, which stands for a dashboard's rows at a version.
 //!
 //! A subscriber updates it with each change, so it can be noted at every version and compared with
-//! the reference afterwards. The reference's side has only BIGINT and DOUBLE PRECISION columns. A team
+//! the reference afterwards. The reference's side has only whole numbers and doubles. A team
 //! view may have text too, and is compared with the digest of a read.
 
 use std::hash::{BuildHasher, Hasher};
 
 use anyhow::{Context, Result};
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{Float64Type, Int64Type};
+use arrow::datatypes::{Decimal128Type, Float64Type, Int64Type};
 use foldhash::quality::FixedState;
 
 const NULL: u64 = u64::MAX / 3;
@@ -19,8 +19,8 @@ pub struct Digest(u64);
 impl Digest {
     /// Adds `copies` of a row in COPY's text format.
     pub fn add_text(&mut self, row: &str, copies: i64) -> Result<()> {
-        let field = |text: &str| match text.parse::<i64>() {
-            Ok(integer) => Ok(integer as u64),
+        let field = |text: &str| match text.parse() {
+            Ok(integer) => Ok(integer_bits(integer)),
             Err(_) if text == "\\N" => Ok(NULL),
             Err(_) => Ok((text.parse().map(double_bits))
                 .unwrap_or_else(|_| FixedState::default().hash_one(text))),
@@ -41,7 +41,11 @@ impl Digest {
                 let double = column
                     .as_primitive_opt::<Float64Type>()
                     .map(|c| double_bits(c.value(row)));
-                integer.or(double).context("a column is not a number")
+                let decimal = column
+                    .as_primitive_opt::<Decimal128Type>()
+                    .filter(|c| c.scale() == 0)
+                    .map(|c| integer_bits(c.value(row)));
+                (integer.or(decimal).or(double)).context("a column is not a number")
             });
             digest.add(fields, 1)?;
         }
@@ -58,6 +62,11 @@ impl Digest {
             .wrapping_add(hasher.finish().wrapping_mul(copies as u64));
         Ok(())
     }
+}
+
+fn integer_bits(integer: i128) -> u64 {
+    let hashed = |_| FixedState::default().hash_one(integer);
+    i64::try_from(integer).map_or_else(hashed, i64::cast_unsigned)
 }
 
 /// A whole double is written like an integer, so it must hash like one.
@@ -85,6 +94,18 @@ mod tests {
         }
         digest.add_text("-1\t0.25", -1)?;
         assert_eq!(digest, rows);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn every_digit_of_a_long_count_matters() -> Result<()> {
+        let sql = "SELECT '100000000000000000000000000001'::DECIMAL(38, 0)";
+        let rows = Digest::of(&Engine::new().query(sql).await?)?;
+        for last in [0, 1] {
+            let mut digest = Digest::default();
+            digest.add_text(&format!("10000000000000000000000000000{last}"), 1)?;
+            assert_eq!(digest == rows, last == 1);
+        }
         Ok(())
     }
 

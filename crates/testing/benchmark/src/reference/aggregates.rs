@@ -51,6 +51,7 @@ pub fn gather(call: &AggregateCall, arguments: logical::Expr) -> logical::Expr {
 pub fn finish(call: &AggregateCall, gathered: logical::Expr) -> logical::Expr {
     match call.function {
         Function::Percentile(bits) => percentile(f64::from_bits(bits), gathered),
+        Function::Count => logical::cast(gathered, call.ty.arrow()),
         _ if is_by_rank(call) => unranked().call(vec![gathered]),
         _ => gathered,
     }

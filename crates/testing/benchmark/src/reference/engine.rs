@@ -148,16 +148,26 @@ pub fn aggregated_first(definition: &str) -> Option<String> {
     let query = view_query(definition).ok()?;
     let mut forms = AGGREGATED_FIRST
         .into_iter()
+        .flat_map(|it| [(it, false), (it, true)])
         .flat_map(|it| [(it, false), (it, true)]);
-    forms.find_map(|((variant, name, sql), tables)| {
+    forms.find_map(|(((variant, name, sql), tables), numeric_counts)| {
         let settings = Settings {
             variant,
             tables,
+            numeric_counts,
             ..Settings::default()
         };
         let view = schema::definitions(&settings).find(|definition| definition.name == name)?;
         // The table `tasks` stands for the stream `task_events`, and so on.
-        let sql = sql.replace("_events", if tables { "s" } else { "_events" });
+        let mut sql = sql.replace("_events", if tables { "s" } else { "_events" });
+        if numeric_counts {
+            // The last sum is `matches`, and adds up products of counts.
+            let (before, product) = sql.rsplit_once("SUM(")?;
+            sql = format!(
+                "{before}SUM(CAST({}",
+                product.replacen(" *", " AS DECIMAL(38, 0)) *", 1)
+            );
+        }
         (view_query(view.sql).ok()? == query).then_some(sql)
     })
 }

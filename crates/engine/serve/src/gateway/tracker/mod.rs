@@ -41,7 +41,7 @@ use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Row, Selection, Shape, SqlError, Value};
 
 use crate::gateway::compile::{compile, fixed_keys};
-use crate::gateway::held::{Held, narrow};
+use crate::gateway::held::{Held, check_copies, narrow};
 use crate::gateway::limit::{apply_limit, wanted};
 use crate::gateway::links::Links;
 use crate::gateway::warming::BATCH;
@@ -420,8 +420,10 @@ impl Tracker {
     /// The settled result, in order, with the copies of each row.
     pub fn rows(&self) -> Result<Vec<(&Row, i64)>, SqlError> {
         let threshold = self.threshold.as_ref().filter(|_| self.search.is_limited);
-        let rows = apply_limit(&self.selection, self.held.ranked(threshold)).into_iter();
-        rows.map(|(row, copies)| Ok((&row.values, narrow(copies)?)))
+        let rows = apply_limit(&self.selection, self.held.ranked(threshold))?;
+        let rows = rows.iter().map(|&(row, copies)| (&row.values, copies));
+        check_copies(rows.clone())?;
+        rows.map(|(row, copies)| Ok((row, narrow(copies)?)))
             .collect()
     }
 }

@@ -39,14 +39,18 @@ pub(super) fn passed_on(measure: &Measure) -> Option<&Expr> {
 }
 
 impl Planner<'_> {
-    /// The call's result in each group.
+    /// The call's result in each group. It has the type `ty`, if that is given.
     pub(super) fn aggregate_call(
         &mut self,
         name: &str,
         call: &ast::Function,
+        ty: Option<Type>,
     ) -> Result<Expr, SqlError> {
         let clause = Clause::of_rows("an aggregate's argument");
-        let (measure, row) = self.measure(name, call, clause)?;
+        let (mut measure, row) = self.measure(name, call, clause)?;
+        if let (Reducer::Exact(aggregate), Some(ty)) = (&mut measure.reducer, ty) {
+            (aggregate.ty, measure.ty) = (ty, ty);
+        }
         let result = |column| row.map_or(Expr::clone(column), |row| row.result(column));
         let expressions = measure.expressions().into_iter();
         let innermost = expressions.flat_map(|expr| self.reads(expr)).max();

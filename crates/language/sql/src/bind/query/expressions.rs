@@ -6,6 +6,7 @@ use std::sync::Arc;
 use sqlparser::ast::{self, DataType, Expr as Written, FunctionArg, FunctionArgExpr};
 
 use super::{Clause, Planner};
+use crate::bind::aggregates::DECIMAL_COUNT;
 use crate::bind::functions::missing;
 use crate::bind::term::Term;
 use crate::bind::{Binder, Extension, Scope};
@@ -121,6 +122,10 @@ impl Planner<'_> {
             Written::CompoundIdentifier(parts) => Some(self.qualified_name(parts)?.into()),
             Written::Value(_) => self.parameter(written),
             Written::Function(call) => self.call(call)?,
+            _ if let Some((count, ty)) = syntax::decimal_count(written) => {
+                let count = self.aggregate_call("count", plain(count)?, Some(DECIMAL_COUNT))?;
+                Some(Term::from(count).cast(ty)?)
+            }
             Written::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,
@@ -200,20 +205,12 @@ impl Planner<'_> {
     }
 
     fn call(&mut self, call: &ast::Function) -> Result<Option<Term>, SqlError> {
-        let name = syntax::name_in("pg_catalog", &call.name)?;
-        syntax::refuse([
-            (call.uses_odbc_syntax, "an ODBC escape"),
-            (call.null_treatment.is_some(), "IGNORE or RESPECT NULLS"),
-            (
-                call.parameters != ast::FunctionArguments::None,
-                "a function with two lists of arguments",
-            ),
-        ])?;
+        let name = syntax::name_in("pg_catalog", &plain(call)?.name)?;
         if let Some(over) = &call.over {
             return Ok(Some(self.window_call(&name, call, over)?.into()));
         }
         if super::aggregates::is_aggregate(&name) {
-            return Ok(Some(self.aggregate_call(&name, call)?.into()));
+            return Ok(Some(self.aggregate_call(&name, call, None)?.into()));
         }
         if super::windows::is_window_function(&name) {
             let message = format!("window function {name} requires an OVER clause");
@@ -399,4 +396,17 @@ pub(super) fn positional(args: &[FunctionArg]) -> Result<Vec<&Written>, SqlError
         other => Err(SqlError::unsupported(format_args!("the argument {other}"))),
     });
     expressions.collect()
+}
+
+/// Refuses the parts of a call that no function takes.
+fn plain(call: &ast::Function) -> Result<&ast::Function, SqlError> {
+    syntax::refuse([
+        (call.uses_odbc_syntax, "an ODBC escape"),
+        (call.null_treatment.is_some(), "IGNORE or RESPECT NULLS"),
+        (
+            call.parameters != ast::FunctionArguments::None,
+            "a function with two lists of arguments",
+        ),
+    ])?;
+    Ok(call)
 }

@@ -340,6 +340,9 @@ impl Parts<'_> {
                 Measure::Grouping(keys.ok_or_else(|| SqlError::new("42803", message))?)
             }
             Some((name, _)) if is_aggregate(&name) => Measure::Aggregate(Box::new(expr.clone())),
+            _ if syntax::decimal_count(expr).is_some() => {
+                Measure::Aggregate(Box::new(expr.clone()))
+            }
             _ if matches!(expr, Expr::Value(_)) => return Ok(None),
             _ if let Some(key) = self.key(expr) => return Ok(Some(key_name(key))),
             _ if self.column(expr).is_some() => return Err(SqlError::ungrouped(&expr.to_string())),

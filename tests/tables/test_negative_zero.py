@@ -1,0 +1,40 @@
+"""A table keeps the sign of the double -0, which still equals 0."""
+
+from pathlib import Path
+
+from support.harness import Cluster, eventually
+
+
+def test_a_table_keeps_the_sign_of_zero(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, f DOUBLE PRECISION, r REAL)")
+    cluster.sql("CREATE MATERIALIZED VIEW below AS SELECT k FROM t WHERE atan2(f, -1) < 0")
+    cluster.sql("CREATE MATERIALIZED VIEW alike AS SELECT count(*) FROM t WHERE f = 0 GROUP BY f")
+    cluster.sql("INSERT INTO t VALUES (0, '-0', '-0')")
+    assert cluster.sql("SELECT f::text, r::text FROM t") == [("-0", "-0")]
+    cluster.sql("INSERT INTO t VALUES (1, 0, 0), (2, NULL, NULL), (3, '-0', 0)")
+    assert cluster.sql("SELECT f::text FROM t ORDER BY t.f, k LIMIT 3") == [("-0",), ("0",), ("-0",)]
+    assert cluster.sql("SELECT * FROM below ORDER BY k") == [(0,), (3,)]
+    cluster.sql("UPDATE t SET f = -f")
+    assert cluster.sql("SELECT * FROM below") == [(1,)]
+    assert cluster.sql("SELECT * FROM alike") == [(3,)]
+
+
+def test_at_equal_versions_the_sign_of_zero_decides_last_and_in_any_order(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE v (k INT PRIMARY KEY, ts INT, f DOUBLE PRECISION, x INT) WITH (version_column = 'ts')")
+    contests = [(("-0", 1), ("5", 1)), (("-1", 1), ("-0", 1)), (("-0", 1), ("0", 2)), (("0", 1), ("-0", 1))]
+    for k, (loser, winner) in enumerate(contests):
+        for key, records in [(2 * k, [loser, winner]), (2 * k + 1, [winner, loser])]:
+            for f, x in records:
+                cluster.sql(f"INSERT INTO v VALUES ({key}, 1, '{f}', {x})")
+            assert cluster.sql(f"SELECT f::text, x FROM v WHERE k = {key}") == [winner]
+
+
+def test_the_sign_of_zero_is_restored_from_a_checkpoint(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 300, workers=1) as cluster:
+        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, dense DOUBLE PRECISION, sparse DOUBLE PRECISION)")
+        cluster.sql("INSERT INTO t VALUES (0, '-0', '-0'), (1, 'NaN', NULL)")
+        [(written,)] = cluster.sql("SELECT current_version()")
+        eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE version >= {written}"))
+        cluster.crash()
+        cluster.start()
+        cluster.await_rows("SELECT dense::text, sparse::text FROM t ORDER BY k", [("-0", "-0"), ("NaN", None)])
