@@ -6,6 +6,19 @@ The janitor keeps an inventory, lists the store at a pace of 100 objects a secon
 
 An archive has about 2,300 objects for each GB. Every 5 s the leader listed them all, and sorted, copied and parsed the names on the thread that cuts versions.
 
+Two million empty files with the names of shards, in a tmpfs, stood in for an archive. Ten records a second were sent with `wait=visible`, for 45 s. The builds ran alternately, three times
+each, on a busy host. The old one was a release build, and the new one a debug build.
+
+| | p99 until visible | the coordinator's CPU time | its peak memory |
+|---|---|---|---|
+| an empty store, either build, 15 s | 0.03 to 0.04 s | 0.4 to 0.5 s | 55 to 62 MB |
+| before | 3.02, 1.11, 0.95 s | 37, 44, 45 s | 402 to 417 MB |
+| with the inventory | 0.04, 0.03, 0.06 s | 2.2, 2.4, 2.2 s | 256 to 258 MB |
+| the same, with one listing forced | 0.04, 0.03, 0.06 s | 22, 21, 21 s | 256 to 258 MB |
+
+The last row shows that the other thread alone removes the delay. The inventory saves the CPU time, and a bucket's requests. No checkpoint needed these files, so the cost of
+walking and reserving that many *needed* blobs was not measured.
+
 - New blobs are looked up by name. If they are more than a 32nd of all blobs, listing is cheaper, and is done instead. Either way the cost follows what is new.
 - An emptied, unmounted or old store shows in the marker, which every pass reads.
 - A copy's new reservation must be seen before anything is deleted. A folder cannot be listed by a prefix, so a leader rewrites one small object when it has made one, and a change there causes a listing.
@@ -30,6 +43,9 @@ Its pieces were dropped after 4,096 more entries, which a quiet partition may ne
 | **The router appends the 4,096 entries** | The rule and the writer's check stay as they are. It costs 4,096 empty entries, over 20 s, once. |
 
 Padding alone leaves the three or four checkpoints of those 30 s as trim points, for a whole retention. So a trim point also gives way to a later checkpoint whose partition states are 2 MiB smaller.
+
+The first version missed the likeliest interruption, which is a full disk. The log refused the padding, the pieces did not fit in a checkpoint, and nothing had been trimmed after 140 s.
+The embedded log now takes entries without records from its reserve, and the same disk of 256 MiB healed in 60 s.
 
 ## A server without `DeleteObjects`
 

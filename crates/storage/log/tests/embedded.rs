@@ -216,6 +216,23 @@ async fn a_full_disk_refuses_input_first_and_recovers_by_trimming() {
     }
 }
 
+#[tokio::test]
+#[ignore = "needs root, to mount a disk"]
+async fn a_disk_that_refuses_records_still_takes_an_entry_without_any() {
+    let dir = TempDir::new().unwrap();
+    let _disk = Disk::mount(dir.path(), 160);
+    let server = Server::start(dir.path());
+    let log = server.open().await;
+    for bytes in [1 << 20, 4096, 64] {
+        while log.append(INPUT, numbered(0, bytes)).await.is_ok() {}
+    }
+    append_at_once(&*log, INPUT, 0..1000, 8).await;
+    assert!(matches!(
+        log.append(INPUT, numbered(0, 64)).await,
+        Err(LogError::Full(_))
+    ));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root, to mount a disk"]
 async fn power_loss_under_load_loses_nothing_acknowledged() {

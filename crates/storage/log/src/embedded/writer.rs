@@ -26,6 +26,9 @@ const SEGMENT_ENTRIES: u64 = 4096;
 const GROUP_BYTES: usize = 16 << 20;
 /// Input is refused when the disk has less than this much free. See [`Writer::check_room`].
 const RESERVE_BYTES: u64 = 256 << 20;
+/// An entry this small holds no record, and may use that reserve. Routers need such entries to drop a
+/// large statement that the full disk has cut short.
+const TINY_ENTRY_BYTES: usize = 16;
 
 pub struct Append {
     pub entry: Vec<u8>,
@@ -76,7 +79,9 @@ impl Writer {
 
     fn commit(&mut self, group: &[Append], bytes: u64) -> Result<u64, LogError> {
         self.cut_back()?;
-        self.check_room(bytes)?;
+        if group.iter().any(|it| it.entry.len() > TINY_ENTRY_BYTES) {
+            self.check_room(bytes)?;
+        }
         let Summary { first, end, .. } = self.summary;
         if end.position >= SEGMENT_BYTES || end.offset - first.offset >= SEGMENT_ENTRIES {
             self.roll()?;
