@@ -82,6 +82,9 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
 - [Whose sequence numbers](whose-numbers.md): numbers for each user, records without numbers, and freeing a dropped stream's producers.
 - [Waiting for visibility](waiting-for-visibility.md): how `wait=visible` and `INSERT` know that reads will see their records.
+- [Counting a request's duplicates](counting-duplicates.md): asking the router, since a producer's total cannot tell requests apart.
+- [Holding a transaction's changes](transactions.md): a private catalog, merged reads of tables, and what is refused.
+- [Kafka without the guard](managed-kafka.md): how nodes know the guard, and entries in messages of 1 MiB.
 - [Kafka](kafka.md): the client, and the guard that holds back a broker with a bad disk.
 - [A damaged log](damaged-log.md): reading round a bad byte, a broker that mends itself, and halts that end.
 - [Checked fetches](checked-fetches.md): why a reader cannot tell that a batch is shifted, and why the broker checks instead.

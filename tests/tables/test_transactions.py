@@ -218,6 +218,7 @@ def test_rows_without_a_key_can_be_changed_before_they_are_saved(cluster, db):
         ("DELETE FROM t", "SELECT * FROM total", '"total" .* changed "t"'),
         ("INSERT INTO s VALUES (1)", "INSERT INTO t SELECT 9, max(count) FROM counted", '"counted" .* changed "s"'),
         ("INSERT INTO s VALUES (1)", "SELECT * FROM skewproof.producers", "skewproof.producers"),
+        ("DELETE FROM t", "SELECT current_version()", "current version"),
         ("DELETE FROM t", "SUBSCRIBE t", "SUBSCRIBE"),
         (CHANGES[9], "SELECT * FROM total", '"total" .* changed "total"'),
     ],
@@ -254,9 +255,10 @@ def test_a_string_that_ends_in_reads_of_views_is_committed_before_them(cluster, 
 
 
 @pytest.mark.parametrize("statement", ["INSERT INTO s VALUES (1)", "DROP STREAM s CASCADE"])
-def test_a_commit_does_not_touch_a_stream_that_has_taken_the_name_since(cluster, db, statement):
-    db.execute(f"BEGIN; DELETE FROM t; {statement}")
-    cluster.sql("DROP STREAM s CASCADE; CREATE STREAM s (n INT)", gateway=1)
+@pytest.mark.parametrize("first", ["DELETE FROM t", "SELECT 1"])
+def test_a_commit_does_not_touch_a_stream_that_has_taken_the_name_since(cluster, db, first, statement):
+    db.execute(f"BEGIN; {first}; {statement}")
+    cluster.sql("DROP STREAM s CASCADE; CREATE STREAM s (n INT)")
     with pytest.raises(errors.SerializationFailure, match="nothing was saved"):
         db.execute("COMMIT")
     assert db.info.transaction_status == TransactionStatus.IDLE

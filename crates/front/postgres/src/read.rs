@@ -161,6 +161,10 @@ impl Reading {
             let bound = bind(context);
             match context.take_need() {
                 None => return Ok(bound),
+                // Its caller would take it for a version that holds the changes.
+                Some(Need::Version) if let Some(writes) = &self.own_writes => {
+                    return Err(writes.refusal("asking for the current version", "anything"));
+                }
                 Some(Need::Catalog) if !self.is_fixed() => {
                     let marker = self.marker().await?;
                     let draft = OptionFuture::from(changes.map(|it| it.draft_after(marker)));
@@ -170,7 +174,7 @@ impl Reading {
                     let snapshot = self.snapshot().await?;
                     let draft = OptionFuture::from(changes.map(|it| it.draft_at(snapshot)));
                     context.set_catalog(snapshot.catalog(), draft.await.transpose()?);
-                    context.moment = Some(Moment {
+                    context.moment = changes.is_none().then(|| Moment {
                         version: snapshot.version(),
                         time_micros: snapshot.time_micros(),
                     });

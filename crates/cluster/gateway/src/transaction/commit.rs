@@ -71,11 +71,12 @@ impl Changes {
         commit.until_visible().await
     }
 
-    /// Fails if one of several steps is known to be impossible, so that none is taken.
+    /// Fails if a step is known to be impossible, so that none is taken. Records that are the only step
+    /// are checked as they are saved.
     async fn check_steps(&self) -> Result<(), SqlError> {
         let (client, patience) = (&self.0.client, Patience::new());
-        let count_steps = |held: &Held| held.definitions.len() + held.written.len();
-        while count_steps(&*self.held()?) > 1 {
+        let needs_check = |held: &Held| !held.definitions.is_empty() || held.written.len() > 1;
+        while needs_check(&*self.held()?) {
             let state = client.fresh_state().await?;
             let draft = self.draft(&state).await?;
             let (mut refusal, mut bytes) = (None, 0);

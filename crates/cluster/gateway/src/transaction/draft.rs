@@ -66,9 +66,9 @@ impl Draft {
         let Tried { base, catalog, .. } = &self.tried;
         let (mut pending, mut visited) = (vec![view], BTreeSet::new());
         while let Some(view) = pending.pop() {
-            let on_error = |catalog: &Catalog| catalog.options(view.id).on_error;
+            let is_altered = base.options(view.id) != catalog.options(view.id);
             let is_resumed = self.tried.resumed.contains(&view.id);
-            if self.is_new(view) || is_resumed || on_error(base) != on_error(catalog) {
+            if self.is_new(view) || is_resumed || is_altered {
                 return Some(&view.name);
             }
             for stream in view.streams().filter(|it| visited.insert(it.id)) {
