@@ -47,9 +47,19 @@ The rejects keep only 400 bytes of a message, so the changes must come from the 
 
 A gateway that has not heard of the `ALTER` could save an old change after the new copier had passed it. So the new reading's first entry takes all the numbers of the earlier ones, and the duplicate filter discards what comes later.
 
+## Streams
+
+A stream reads prefixes, envelopes and units with the same code. A message with several objects needed more numbers than its one offset. They come from a further producer for each span, with 17 bits for the index, so stored positions keep their meaning.
+
+## Checking
+
+The tests run Debezium against PostgreSQL, enveloped and flattened, with and without schemas. The same four forms were run once by hand against MySQL 8: those with schemas were right at once, and the others after the `ALTER` that their rejects named.
+SQL Server's events are built from Debezium's documentation. No real one was run.
+
 ## The cost
 
 A table of 36e11a6 whose times have no schema rejects its rows until it is given `epoch`. While a table copies again, its rows pass through their earlier states.
-An undeclared null in a `JSONB` column makes its fetch wait for the one before it and read its rows, which the learning had avoided.
+An undeclared null in a `JSONB` column makes its fetch wait for the one before it and read its rows, which the learning had avoided. A backlog of 300,000 such updates in six partitions took 9.7 to 10.6 s,
+against 5.5 to 5.9 s without that column, in three runs of a development build on a busy host. The optimised build of 36e11a6 took 3.7 to 4.2 s for either. Like builds were not compared, so the cost of the merge and of comparing keys is not known.
 
 The path for offsets that were saved without notes is gone too. Only formats before 25 had those, and 36e11a6 refused them.

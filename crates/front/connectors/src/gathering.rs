@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use skewproof_query::Stream;
 
+use crate::changes::Records;
 use crate::feed::Feed;
 use crate::lag::Saved;
 use crate::lookups::{Known, Lookups};
@@ -44,6 +45,7 @@ pub struct Gathering {
     partitions: BTreeMap<i32, Partition>,
     /// Present for a table.
     sequence: Option<Sequence>,
+    records: Records,
 }
 
 impl Gathering {
@@ -51,6 +53,7 @@ impl Gathering {
         Self {
             partitions,
             sequence,
+            records: Records::default(),
         }
     }
 
@@ -71,7 +74,8 @@ impl Gathering {
             }
             let read = |place| {
                 let mut read = match &mut self.sequence {
-                    None => Message::new(place, fetched.millis, fetched.raw().value),
+                    None => Message::new(place, fetched.millis, fetched.raw().value)
+                        .into_records(stream, &self.records),
                     Some(sequence) => sequence.read(place, &fetched)?,
                 };
                 read.turn = count;

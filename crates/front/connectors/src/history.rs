@@ -131,7 +131,10 @@ impl History {
                 }
                 TopicNote::Last(span) => spans.entry(span).or_default().last = Some(value),
                 TopicNote::Latest(span) => spans.entry(span).or_default().latest_millis = value,
-                TopicNote::Position | TopicNote::Notices | TopicNote::HighestVersion => {}
+                TopicNote::Position
+                | TopicNote::Notices
+                | TopicNote::HighestVersion
+                | TopicNote::Several(_) => {}
             }
         }
         history

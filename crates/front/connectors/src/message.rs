@@ -1,18 +1,21 @@
 //! A message on its way to becoming a record, or a row of the rejects. No I/O.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use skewproof_http::decoded_bytes;
 use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Stream, Value};
 
-use crate::changes::Doubts;
+use crate::changes::{Doubts, Records};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
 const MAX_DECODED_BYTES: usize = 16 << 20;
 const MAX_VALUES: usize = 1 << 18;
 const MAX_MESSAGES: usize = 8192;
+/// The records of one message are counted in as many bits as fit in a sequence number beside an offset.
+pub const RECORD_BITS: u32 = 17;
 /// How much of a bad record, and of its error, is kept.
 const QUOTED_BYTES: usize = 400;
 /// The years 1970 to 9999.
@@ -29,6 +32,8 @@ pub struct Message {
     value: Result<Vec<u8>, String>,
     /// The start of the value as the topic has it, if `value` was made from that.
     original: Option<Vec<u8>>,
+    /// Its records, if `value` has more than one.
+    pub records: Vec<Vec<u8>>,
     /// What it must be compared with its row for.
     pub doubts: Doubts,
     /// What [`crate::lsn::LsnOrder`] gave it.
@@ -63,6 +68,7 @@ impl Message {
             millis,
             value: Err(why),
             original: None,
+            records: Vec::new(),
             doubts: Doubts::default(),
             lsn_version: None,
             turn: 0,
@@ -77,9 +83,37 @@ impl Message {
         self
     }
 
+    /// Takes a stream's records out of its value.
+    pub fn into_records(mut self, stream: &Stream, reader: &Records) -> Self {
+        let Ok(value) = &self.value else { return self };
+        let converted = match reader.read(stream, value) {
+            Ok(all) if all.len() > 1 => {
+                self.records = all.into_iter().map(Cow::into_owned).collect();
+                return self;
+            }
+            Ok(all) if matches!(all[..], [Cow::Borrowed(it)] if it.len() == value.len()) => {
+                return self;
+            }
+            one => one.map(|it| it.concat()),
+        };
+        let original = std::mem::replace(&mut self.value, converted);
+        self.made_from(original.as_deref().ok())
+    }
+
     /// The room that its record takes. One that would take too much is rejected.
     pub fn weigh(&mut self, stream: &Stream) -> usize {
-        let bytes = decoded_bytes(stream, self.bytes(), MAX_MESSAGE_BYTES);
+        let weigh = |json: &[u8]| decoded_bytes(stream, json, MAX_MESSAGE_BYTES);
+        let mut bytes = if self.records.is_empty() {
+            weigh(self.bytes())
+        } else {
+            0
+        };
+        let mut records = self.records.iter();
+        while bytes <= MAX_DECODED_BYTES
+            && let Some(record) = records.next()
+        {
+            bytes += weigh(record);
+        }
         if bytes > MAX_DECODED_BYTES {
             let start = self.bytes().iter().take(QUOTED_BYTES).copied().collect();
             self.original.get_or_insert(start);
@@ -92,6 +126,7 @@ impl Message {
 
     pub fn reject(&mut self, why: String) {
         self.value = Err(why);
+        self.records.clear();
     }
 
     pub fn bytes(&self) -> &[u8] {

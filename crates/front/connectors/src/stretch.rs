@@ -23,7 +23,7 @@ use skewproof_query::{Row, Stream, to_array};
 
 use crate::agreement::Fingerprint;
 use crate::history::{History, Source, Verdict, place};
-use crate::message::Message;
+use crate::message::{Message, RECORD_BITS};
 
 /// Each reading of a topic numbers its messages in its own block of this many generations.
 const GENERATIONS_OF_A_READING: u32 = 1 << 16;
@@ -232,7 +232,10 @@ impl Stretch {
         rejects: &Stream,
         sorted: &mut Sorted,
     ) -> Result<()> {
-        piece.messages.retain(|it| !it.is_superseded);
+        (sorted.good).extend(self.number_several(&mut piece, stream)?);
+        piece
+            .messages
+            .retain(|it| !it.is_superseded && it.records.is_empty());
         let values: Vec<_> = piece.messages.iter().map(Message::bytes).collect();
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
@@ -257,6 +260,34 @@ impl Stretch {
         Ok(())
     }
 
+    /// Numbers the records of each message that has several, or rejects it if any is bad.
+    fn number_several(&self, piece: &mut Piece, stream: &Stream) -> Result<Vec<Records>> {
+        // The span's earlier messages were saved before this stretch began, so all below can be skipped.
+        let (mut requests, mut next) = (Vec::new(), 0);
+        for message in piece
+            .messages
+            .iter_mut()
+            .filter(|it| !it.records.is_empty())
+        {
+            let records = Vec::from_iter(message.records.iter().map(Vec::as_slice));
+            let (batch, faults) = decode_objects(stream, &records).map_err(anyhow::Error::msg)?;
+            if let Some((index, fault)) = faults.first_key_value() {
+                message.reject(format!("record {} of the message: {fault}", index + 1));
+                continue;
+            }
+            let sequence = message.place.offset() << RECORD_BITS;
+            requests.push(Records {
+                stream: stream.id,
+                producer: self.producer(TopicNote::Several(piece.span)),
+                sequence,
+                skipped: sequence
+                    - std::mem::replace(&mut next, sequence + batch.num_rows() as u64),
+                batch,
+            });
+        }
+        Ok(requests)
+    }
+
     /// The producer of a note whose generation counts from this reading's first.
     fn producer(&self, mut note: TopicNote) -> Producer {
         if let Some(generation) = generation_of(&mut note) {
@@ -277,9 +308,10 @@ impl Stretch {
 fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
     match note {
         TopicNote::Generation(generation) => Some(generation),
-        TopicNote::First(span, _) | TopicNote::Last(span) | TopicNote::Latest(span) => {
-            Some(&mut span.generation)
-        }
+        TopicNote::First(span, _)
+        | TopicNote::Last(span)
+        | TopicNote::Latest(span)
+        | TopicNote::Several(span) => Some(&mut span.generation),
         TopicNote::Position | TopicNote::Notices | TopicNote::HighestVersion => None,
     }
 }

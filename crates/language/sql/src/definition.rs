@@ -149,12 +149,13 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
     }
     syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
     let mut options = parser.parse_options(Keyword::WITH)?;
-    let topic = TopicOptions::take(&mut options)?;
+    let declared = Result::<Vec<_>, _>::from_iter(columns.iter().map(column))?;
+    let topic = TopicOptions::take_for_stream(&mut options, &declared)?;
     Ok(Definition::Stream {
         name,
         topic,
         if_not_exists,
-        columns: columns.iter().map(column).collect::<Result<_, _>>()?,
+        columns: declared,
         lengths: lengths(&columns),
         retention_micros: retention(&options)?,
         table: None,

@@ -41,15 +41,22 @@ pub(crate) fn take(
     options: &mut Vec<SqlOption>,
     columns: &[Column],
 ) -> Result<(Option<ChangeFormat>, Spelling), SqlError> {
-    let units = take_string(options, "epoch")?.map(|it| epoch(&it, columns));
     let spelling = Spelling {
-        epoch: units.transpose()?.unwrap_or_default(),
+        epoch: take_epoch(options, columns)?,
         decimals: take_choice(options, "decimals", &DECIMALS)?,
         message_key: take_choice(options, "message_key", &KEYS)?,
         has_whole_rows: take_choice(options, "replica_identity", &[("full", ())])?.is_some(),
         has_exact_nulls: take_choice(options, "nulls", &[("exact", ())])?.is_some(),
     };
     Ok((take_choice(options, "format", &FORMATS)?, spelling))
+}
+
+/// The only one of them that a stream takes.
+pub(crate) fn take_epoch(
+    options: &mut Vec<SqlOption>,
+    columns: &[Column],
+) -> Result<Epoch, SqlError> {
+    take_string(options, "epoch")?.map_or(Ok(Epoch::default()), |it| epoch(&it, columns))
 }
 
 fn take_choice<T: Copy>(

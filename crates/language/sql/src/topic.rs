@@ -15,7 +15,7 @@ pub(crate) struct TopicOptions {
 
 impl TopicOptions {
     /// Takes these options out of a WITH list.
-    pub fn take(options: &mut Vec<ast::SqlOption>) -> Result<Self, SqlError> {
+    fn take(options: &mut Vec<ast::SqlOption>) -> Result<Self, SqlError> {
         let taken = Self {
             name: take_text(options, "kafka_topic", "._-")?,
             brokers: take_text(options, "kafka_brokers", "._-:,[] ")?,
@@ -23,6 +23,18 @@ impl TopicOptions {
         };
         if taken.name.is_none() && taken.brokers.is_some() {
             return Err(SqlError::new("22023", "kafka_brokers needs kafka_topic"));
+        }
+        Ok(taken)
+    }
+
+    /// The same for a stream of these columns, which can also give the units of its times.
+    pub fn take_for_stream(
+        options: &mut Vec<ast::SqlOption>,
+        columns: &[Column],
+    ) -> Result<Self, SqlError> {
+        let mut taken = Self::take(options)?;
+        if taken.is_given() {
+            taken.spelling.epoch = spelling::take_epoch(options, columns)?;
         }
         Ok(taken)
     }

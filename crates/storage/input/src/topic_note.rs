@@ -52,6 +52,8 @@ pub enum TopicNote {
     Latest(Span),
     /// The highest version that a table whose version column is an LSN has given to a message.
     HighestVersion,
+    /// Numbers the records of the span's messages that have several, by the offset and then the index.
+    Several(Span),
 }
 
 /// Presents all the notes and generations of a partition as the one producer that users know.

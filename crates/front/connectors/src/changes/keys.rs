@@ -80,7 +80,7 @@ impl Changes {
             (Key::Bare(bare), &[at]) => (at, self.bare_as_json(bare, table.columns[at].ty)?),
             _ => return Err("expected a key that is a JSON object".into()),
         };
-        let json = reader.read(&table.columns[at], &json, fields.get("").copied())?;
+        let json = reader.read(at, &json, fields.get("").copied())?;
         values[at] = Some(json.into_owned().into());
         Ok(())
     }
@@ -141,7 +141,7 @@ impl Changes {
         );
         let source_key = Vec::from_iter(fields.iter().filter_map(|(name, json)| {
             let at = position(&table.columns, name)?;
-            let json = reader.read(&table.columns[at], json.get(), written.get(name).copied());
+            let json = reader.read(at, json.get(), written.get(name).copied());
             Some((at, typed(&table.columns[at], &json.ok()?)?))
         }));
         if event.op == Op::Delete && source_key.len() < fields.len().max(1) {

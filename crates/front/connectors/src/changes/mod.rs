@@ -12,10 +12,13 @@
 //! by its schema, or by an option of the table. One that could still mean two things is rejected, and the
 //! reject names the option that settles it. Debezium writes two things as several messages: a deletion
 //! with its tombstone, and an update of a key. [`Changes::read_after`] knows those by the message before.
+//!
+//! [`Records`] reads a stream's messages with the same parts.
 
 mod doubts;
 mod envelopes;
 mod keys;
+mod records;
 mod schema;
 #[cfg(test)]
 mod tests;
@@ -30,6 +33,7 @@ use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
 pub use self::doubts::Doubts;
 use self::envelopes::{Event, Object, Op, Unwrapped};
+pub use self::records::Records;
 use self::schema::{Fields, Schemas};
 use self::values::{Reader, Writer, Written};
 
@@ -221,7 +225,7 @@ impl Changes {
                 ));
             } else if values[at].is_none() {
                 doubts::check_that_it_was_sent(&column.name, json.get())?;
-                values[at] = Some(reader.read(column, json.get(), fields.get(name).copied())?);
+                values[at] = Some(reader.read(at, json.get(), fields.get(name).copied())?);
             }
         }
         Ok(())
@@ -256,25 +260,17 @@ impl Changes {
     }
 
     fn reader(&self, writer: Writer) -> Reader<'_> {
-        let Topic {
-            format, spelling, ..
-        } = self.topic();
-        Reader {
-            spelling,
-            writer,
-            presumes_digits: writer == Writer::Either && *format == Some(ChangeFormat::Upsert),
-        }
+        Reader::new(&self.stream, writer)
     }
 
     /// A key never has a mark, so what only Debezium would write is read as Debezium's.
     fn key_reader(&self, of_value: Writer) -> Reader<'_> {
-        Reader {
-            writer: match self.topic().format {
-                Some(ChangeFormat::Plain) => Writer::Plain,
-                _ => Writer::Debezium,
-            },
-            ..self.reader(of_value)
-        }
+        let mut reader = self.reader(of_value);
+        reader.writer = match self.topic().format {
+            Some(ChangeFormat::Plain) => Writer::Plain,
+            _ => Writer::Debezium,
+        };
+        reader
     }
 
     fn finish<'a>(

@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use skewproof_query::{Column, Decimals, EpochUnit, Spelling, Type, Value};
+use skewproof_query::{ChangeFormat, Column, Decimals, EpochUnit, Spelling, Stream, Type, Value};
 
 /// No decimal that a column can hold takes more, unless it has thousands of trailing zeros.
 const MAX_DECIMAL_BYTES: usize = 1024;
@@ -30,6 +30,8 @@ const ONLY_NULLS: &str = "may be an array of several dimensions, for which Debez
     the source has none, say nulls = 'exact'";
 const NULL_DOCUMENT: &str =
     "is JSON's null, which a record cannot tell from NULL; make the column a TEXT";
+const FINE_KEY: &str =
+    "is finer than a microsecond, so two keys could become one; make the column a BIGINT";
 const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 
 /// How a field is written.
@@ -67,10 +69,11 @@ pub enum Writer {
 /// Reads the fields of one row.
 #[derive(Clone, Copy)]
 pub struct Reader<'a> {
-    pub spelling: &'a Spelling,
+    stream: &'a Stream,
+    spelling: &'a Spelling,
     pub writer: Writer,
     /// Whether the table's format says that a string which looks like digits is.
-    pub presumes_digits: bool,
+    presumes_digits: bool,
 }
 
 #[derive(Deserialize)]
@@ -79,14 +82,25 @@ struct VariableDecimal {
     value: String,
 }
 
-impl Reader<'_> {
-    /// The JSON that `column` takes for a field, which its schema may say is `written` in some way.
+impl<'s> Reader<'s> {
+    pub fn new(stream: &'s Stream, writer: Writer) -> Self {
+        let topic = stream.topic.as_ref().expect("it reads a topic");
+        Self {
+            stream,
+            spelling: &topic.spelling,
+            writer,
+            presumes_digits: writer == Writer::Either && topic.format == Some(ChangeFormat::Upsert),
+        }
+    }
+
+    /// The JSON that column `at` takes for a field, which its schema may say is `written` in some way.
     pub fn read<'a>(
         self,
-        column: &Column,
+        at: usize,
         json: &'a str,
         written: Option<Written>,
     ) -> Result<Cow<'a, str>, String> {
+        let column = &self.stream.columns[at];
         let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz);
         let written = match written {
             _ if json == "null" => return Ok(json.into()),
@@ -96,7 +110,15 @@ impl Reader<'_> {
             Some(written) => Ok(written),
             None => self.without_schema(column.ty, json),
         };
-        let read = written.and_then(|it| it.to_json(json, column.ty));
+        let is_key = (self.stream.table.iter()).any(|it| it.key.contains(&at));
+        let read = written.and_then(|it| match it {
+            Written::Time(unit)
+                if is_time && is_key && micros(json, unit).is_some_and(|it| !it.1) =>
+            {
+                Err(FINE_KEY)
+            }
+            _ => it.to_json(json, column.ty),
+        });
         read.map_err(|why| format!("column \"{}\": {json:.60} {why}", column.name))
     }
 
@@ -157,7 +179,7 @@ impl Written {
         let converted = match self {
             Self::Days | Self::Time(_) if ty.is_number() => return Ok(json.into()),
             Self::Days => (json.parse().ok()).map(Value::Date).map(quoted),
-            Self::Time(unit) => micros(json, unit).map(Value::Timestamp).map(quoted),
+            Self::Time(unit) => micros(json, unit).map(|it| quoted(Value::Timestamp(it.0))),
             Self::Decimal(scale) if let Some(text) = text(json) => decimal(&text, scale),
             Self::VariableDecimal => (serde_json::from_str(json).ok())
                 .and_then(|it: VariableDecimal| decimal(&it.value, it.scale)),
@@ -198,8 +220,8 @@ fn plainly(json: &str, ty: Type) -> Result<Cow<'_, str>, &'static str> {
     })
 }
 
-/// As when a time is a text, finer parts are rounded.
-fn micros(json: &str, unit: EpochUnit) -> Option<i64> {
+/// A time, and whether that is exact. As when it is a text, finer parts are rounded.
+fn micros(json: &str, unit: EpochUnit) -> Option<(i64, bool)> {
     const BILLION: i128 = 1_000_000_000;
     let (precision, scale) = (38, 9);
     let billionths = match json.parse::<i64>() {
@@ -213,7 +235,7 @@ fn micros(json: &str, unit: EpochUnit) -> Option<i64> {
     let micros = scaled
         .checked_add(500 * BILLION)?
         .div_euclid(1000 * BILLION);
-    micros.try_into().ok()
+    Some((micros.try_into().ok()?, scaled % (1000 * BILLION) == 0))
 }
 
 fn digits(base64: &str) -> Option<BigInt> {

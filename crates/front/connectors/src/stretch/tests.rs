@@ -279,6 +279,41 @@ fn a_new_reading_copies_each_message_once_more_and_shuts_out_the_old() -> Result
     Ok(())
 }
 
+#[test]
+fn the_records_of_a_message_that_has_several_count_once() -> Result<()> {
+    let (mut cluster, partition) = (
+        Cluster::new()?,
+        Partition::default().with(1, 0..10).with(2, 10..30),
+    );
+    let (stream, reader) = (
+        cluster.streams[0].clone(),
+        crate::changes::Records::default(),
+    );
+    let mut copiers = [(cluster.resume(0)?, 7), (cluster.resume(0)?, 10)];
+    for message in &partition.messages {
+        let value = format!(
+            "{{\"n\": {}}}\n{{\"n\": {}}}",
+            2 * message.offset,
+            2 * message.offset + 1
+        );
+        for (stretch, every) in &mut copiers {
+            let read = |place| {
+                Some(
+                    Message::new(place, None, Some(value.as_bytes()))
+                        .into_records(&stream, &reader),
+                )
+            };
+            stretch.push(*message, &mut &partition, read)?;
+            if (message.offset + 1) % *every == 0 {
+                cluster.save(stretch)?;
+            }
+        }
+    }
+    assert_eq!(cluster.records(0), Vec::from_iter(0..60));
+    assert_eq!(cluster.shown(), [30]);
+    Ok(())
+}
+
 /// Draws histories in which leaders change, and either old states come back or messages are removed.
 #[test]
 fn every_message_of_a_drawn_history_counts_once() -> Result<()> {

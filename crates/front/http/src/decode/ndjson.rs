@@ -159,6 +159,10 @@ impl Record<'_, '_> {
             {
                 Some(Cow::Borrowed(json.trim_matches('"')))
             }
+            // A topic's producer cannot be told to leave the quotes off.
+            (Some(b'"'), ty) if ty.is_number() && matches!(self.others, OtherFields::Ignored) => {
+                Some(Cow::Borrowed(json.trim_matches('"')))
+            }
             _ => return Err(mismatch()),
         };
         self.table.set(index, text.as_deref())?;

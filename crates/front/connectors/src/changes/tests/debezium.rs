@@ -101,6 +101,16 @@ fn each_value_is_read_as_its_source_has_it_or_rejected_with_its_option() {
 }
 
 #[test]
+fn a_key_is_not_rounded() {
+    let table = "(at TIMESTAMP PRIMARY KEY) WITH (kafka_topic = 't', epoch = 'ns')";
+    assert_eq!(
+        read(table, None, Some(r#"{"at": 1000}"#)),
+        "1970-01-01 00:00:00.000001|"
+    );
+    assert!(read(table, None, Some(r#"{"at": 1100}"#)).contains("BIGINT"));
+}
+
+#[test]
 fn a_placeholder_is_never_stored() {
     for ty in ["TEXT", "JSONB"] {
         for form in [Form::Event, Form::Marked, Form::Unmarked] {

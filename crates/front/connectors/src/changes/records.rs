@@ -1,0 +1,85 @@
+//! Finds the records in a message of a stream's topic.
+//!
+//! Most messages are one plain object, and are not parsed here.
+
+use std::borrow::Cow;
+
+use serde_json::value::RawValue;
+use skewproof_query::{Epoch, Stream};
+
+use super::envelopes::{Object, object, position, without_prefix, wrapped};
+use super::schema::{Fields, Schemas};
+use super::values::{Reader, Writer};
+use crate::message::RECORD_BITS;
+
+const MAX_RECORDS: usize = 1 << RECORD_BITS;
+
+/// Reads the messages for a stream.
+#[derive(Default)]
+pub struct Records(Schemas);
+
+impl Records {
+    /// The JSON of each of a value's records. What is malformed is left for the decoder to name.
+    pub fn read<'a>(&self, stream: &Stream, value: &'a [u8]) -> Result<Vec<Cow<'a, [u8]>>, String> {
+        let value = without_prefix(value);
+        let objects = several(value).unwrap_or_else(|| vec![value]);
+        if objects.len() > MAX_RECORDS {
+            return Err(format!(
+                "expected at most {MAX_RECORDS} records, found more"
+            ));
+        }
+        objects
+            .into_iter()
+            .map(|it| self.record(stream, it))
+            .collect()
+    }
+
+    fn record<'a>(&self, stream: &Stream, json: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
+        let has_epoch = (stream.topic.iter()).any(|it| it.spelling.epoch != Epoch::default());
+        let first_name = json
+            .trim_ascii_start()
+            .get(1..)
+            .unwrap_or_default()
+            .trim_ascii_start();
+        // A stream that has such a column wants the envelope itself.
+        let may_be_wrapped = (first_name.starts_with(b"\"schema\"")
+            || first_name.starts_with(b"\"payload\""))
+            && ["schema", "payload"].map(|it| position(&stream.columns, it)) == [None; 2];
+        let Some(mut row) = (has_epoch || may_be_wrapped)
+            .then(|| object(json))
+            .flatten()
+        else {
+            return Ok(json.into());
+        };
+        let mut schema = None;
+        if let Some((its_schema, payload)) = wrapped(&row).filter(|_| may_be_wrapped) {
+            row = object(payload.as_bytes()).ok_or("expected an object as the payload")?;
+            schema = its_schema;
+        }
+        Ok(convert(stream, &row, &*self.0.fields(schema)?)?
+            .into_bytes()
+            .into())
+    }
+}
+
+/// The objects of a value that has more than one, on lines of their own.
+fn several(value: &[u8]) -> Option<Vec<&[u8]>> {
+    if !value.trim_ascii().contains(&b'\n') {
+        return None;
+    }
+    let objects = serde_json::Deserializer::from_slice(value).into_iter::<&RawValue>();
+    let objects = objects.take(MAX_RECORDS + 1);
+    Option::<Vec<_>>::from_iter(objects.map(|it| Some(it.ok()?.get().as_bytes())))
+        .filter(|it| it.len() > 1)
+}
+
+fn convert(stream: &Stream, row: &Object, fields: &Fields) -> Result<String, String> {
+    let (reader, mut converted) = (Reader::new(stream, Writer::Plain), Vec::new());
+    for (name, json) in row {
+        if let Some(at) = position(&stream.columns, name) {
+            let json = reader.read(at, json.get(), fields.get(name).copied())?;
+            converted.push(format!("{}:{json}", serde_json::Value::from(&**name)));
+        }
+    }
+    Ok(format!("{{{}}}", converted.join(",")))
+}
