@@ -51,6 +51,10 @@ impl Checkpoints {
         })
     }
 
+    pub fn is_given(&self) -> bool {
+        self.checkpoints.is_some()
+    }
+
     pub fn location(&self) -> Location {
         let temporary = || Location::Folder(std::env::temp_dir().join("skewproof-checkpoints"));
         self.checkpoints.clone().unwrap_or_else(temporary)

@@ -4,6 +4,7 @@
 //! role, and then read `up/mod.rs`, which runs a whole cluster on one host.
 
 mod allocator;
+mod backup;
 mod bench;
 mod checkpoints;
 mod credentials;
@@ -43,6 +44,10 @@ enum Command {
     Deploy(deploy::Args),
     /// Convert what an earlier release stored. It can be killed and run again.
     Upgrade(upgrade::Args),
+    /// Copy a running cluster, at one version, to a folder or a bucket.
+    Backup(backup::BackupArgs),
+    /// Make a new cluster from a backup. It can be killed and run again.
+    Restore(backup::RestoreArgs),
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
@@ -90,6 +95,8 @@ fn run(command: Command) -> Result<()> {
         Command::Credentials(command) => credentials::run(command),
         Command::Deploy(args) => deploy::run(args),
         Command::Upgrade(args) => process::block_on(None, upgrade::run(args)),
+        Command::Backup(args) => process::block_on(Some(2), backup::backup(args)),
+        Command::Restore(args) => process::block_on(Some(2), backup::restore(args)),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(_) | Command::Bench(_) => bench::run(),
     }

@@ -65,7 +65,7 @@ impl Role {
 #[derive(clap::Args)]
 pub struct Args {
     /// What this node does.
-    #[arg(long, env = "SKEWPROOF_ROLE")]
+    #[arg(long, env = "SKEWPROOF_ROLE", requires_if("log", "log_dir"))]
     pub role: Role,
     /// Its name, unique in the cluster [default: its role and advertised address].
     #[arg(long, env = "SKEWPROOF_NAME")]
@@ -143,7 +143,7 @@ pub struct Args {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "The log (workers need none of these)")]
-struct LogArgs {
+pub struct LogArgs {
     /// Kafka's brokers. Without them the embedded log is used.
     #[arg(long, env = "SKEWPROOF_KAFKA", value_name = "HOST:PORT,...")]
     kafka: Option<String>,
@@ -165,7 +165,7 @@ struct LogArgs {
     )]
     log: String,
     /// Where that node keeps it. This is the cluster's only copy of its data.
-    #[arg(long, env = "SKEWPROOF_LOG_DIR", required_if_eq("role", "log"))]
+    #[arg(long, env = "SKEWPROOF_LOG_DIR")]
     log_dir: Option<PathBuf>,
     /// Partitions of the log's input, which never change [default for a new log: 12]. Routers share
     /// them, so choose a multiple of their number.
@@ -227,22 +227,15 @@ impl Args {
     }
 
     async fn open_log(&self, create: bool) -> Result<Arc<dyn Log>> {
-        let log = &self.log;
-        let location = match log.kafka.clone() {
-            Some(addresses) => Location::Kafka {
-                brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
-                prefix: log.kafka_prefix.clone(),
-                durability: Durability::declared_if(log.kafka_durable),
-            },
-            None => Location::Embedded {
-                address: log.log.clone(),
-                tls: self.tls()?,
-            },
-        };
-        retry_while_unavailable(async || {
-            Ok(skewproof_log::open(&location, log.partitions(), create).await?)
-        })
-        .await
+        retry_while_unavailable(async || self.log.open(&self.security, create).await).await
+    }
+
+    /// Its log and its checkpoint store, for a tool, which does not wait for the log to come up.
+    pub async fn open_storage(&self) -> Result<(Arc<dyn Log>, skewproof_checkpoint::Store)> {
+        Ok((
+            self.log.open(&self.security, false).await?,
+            self.checkpoints.open()?,
+        ))
     }
 
     fn config(&self) -> Result<NodeConfig> {
@@ -279,6 +272,21 @@ impl Args {
 }
 
 impl LogArgs {
+    pub async fn open(&self, security: &Security, create: bool) -> Result<Arc<dyn Log>> {
+        let location = match self.kafka.clone() {
+            Some(addresses) => Location::Kafka {
+                brokers: Brokers::new(addresses, security.kafka_settings.as_deref())?,
+                prefix: self.kafka_prefix.clone(),
+                durability: Durability::declared_if(self.kafka_durable),
+            },
+            None => Location::Embedded {
+                address: self.log.clone(),
+                tls: security.folder().map(|it| it.node_tls()).transpose()?,
+            },
+        };
+        Ok(skewproof_log::open(&location, self.partitions(), create).await?)
+    }
+
     fn partitions(&self) -> Partitions {
         Partitions {
             input: self

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use skewproof_checkpoint::Store;
 use skewproof_log::{Brokers, Durability, Location, Log, LogError, Partitions};
 
 use crate::checkpoints::Checkpoints;
 use crate::credentials::Security;
-use crate::process;
 use crate::up::Saved;
+use crate::{private, process};
 
 const STOP_IT: &str = "stop the cluster first";
 
@@ -47,10 +48,31 @@ impl StoppedCluster {
         Ok(Some(process::lock(&dir.join("up.lock")).context(STOP_IT)?))
     }
 
-    /// Opens the log, which must exist.
-    pub async fn open_log(&self) -> Result<Arc<dyn Log>> {
-        // A log that exists keeps the count that it has.
-        let partitions = Partitions { input: 1 };
+    /// Like [`Self::lock`], but first makes the directory of `up` if it is new.
+    pub fn create_dir(&self) -> Result<Option<File>> {
+        if let Some(dir) = self.dir.as_ref().filter(|dir| !Saved::exists(dir)) {
+            private::create_dir(dir)?;
+            Saved::load(dir, self.kafka.is_some(), &self.kafka_prefix)?.store(dir)?;
+        }
+        self.lock()
+    }
+
+    pub fn open_store(&self) -> Result<Store> {
+        let Some(dir) = &self.dir else {
+            ensure!(
+                self.checkpoints.is_given(),
+                "give the cluster's --dir or --checkpoints"
+            );
+            return self.checkpoints.open();
+        };
+        self.checkpoints.or_in(&dir.join("checkpoints"))?.open()
+    }
+
+    /// Opens the log. It must exist, unless this is given the number of input partitions for a new one.
+    pub async fn open_log(&self, create: Option<u32>) -> Result<Arc<dyn Log>> {
+        let partitions = Partitions {
+            input: create.unwrap_or(1),
+        };
         let prefix = match &self.dir {
             Some(dir) => Saved::load(dir, self.kafka.is_some(), &self.kafka_prefix)?.kafka_prefix,
             None => self.kafka_prefix.clone(),
@@ -61,12 +83,16 @@ impl StoppedCluster {
                 prefix: prefix.unwrap_or("skewproof".into()),
                 durability: Durability::declared_if(self.kafka_durable),
             };
-            return Ok(skewproof_log::open(&location, partitions, false).await?);
+            return Ok(skewproof_log::open(&location, partitions, create.is_some()).await?);
         }
         let dir = (self.dir.as_ref().map(|dir| dir.join("log")))
             .or(self.log_dir.clone())
             .context("give the cluster's --dir, --log-dir or --kafka")?;
-        ensure!(dir.join("label").exists(), "{} holds no log", dir.display());
+        ensure!(
+            create.is_some() || dir.join("label").exists(),
+            "{} holds no log",
+            dir.display()
+        );
         match skewproof_log::open_files(&dir, partitions) {
             Err(error @ LogError::Unavailable(_)) => Err(error).context(STOP_IT),
             opened => Ok(opened?),

@@ -23,7 +23,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     crate::private::restrict_new_files();
     let _lock = args.cluster.lock()?;
-    let log = args.cluster.open_log().await?;
+    let log = args.cluster.open_log(None).await?;
     let Some(state) = skewproof_upgrade::upgrade(&*log).await? else {
         output::say("This cluster needs no upgrade.");
         return Ok(());

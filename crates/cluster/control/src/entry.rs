@@ -40,6 +40,13 @@ pub enum Entry {
     Piece(crate::Piece),
     /// The state at an earlier offset, from which a reader can start once the log is trimmed.
     Snapshot(Box<ControlState>),
+    /// The first entry of a log into which a backup is restored. The state is in the snapshot that follows.
+    Restore {
+        /// The prefix of the original log that the backup stands for.
+        of: Mark,
+        /// Random, so that each restored cluster has an id of its own.
+        salt: u64,
+    },
     /// A part of a snapshot that is too large for one entry.
     SnapshotPiece(SnapshotPiece),
     /// A command that is refused unless its premise holds. [`Premise::guard`] makes one.
@@ -75,6 +82,10 @@ pub enum Command {
     Seed(Seed),
     /// A CREATE, ALTER or DROP, with its author unless that is an administrator.
     Define(String, Option<Owner>),
+    /// Keeps all that the state now needs, for the backup that has this command's id. A repeat renews that.
+    KeepForBackup,
+    /// Lets go of what was kept for the backup that has this command's id.
+    EndBackup,
     /// Moves all cells off the worker with this name.
     Drain(String),
     /// Reports that the log has lost data that a node has acted on. Nothing is decided or published

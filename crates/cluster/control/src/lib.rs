@@ -19,6 +19,7 @@
 //!    from a later logged version, by which all its earlier rows have arrived.
 
 mod audit;
+mod backups;
 mod builds;
 mod checkpoint;
 mod checkpoints;
@@ -50,6 +51,7 @@ mod state;
 pub mod timing;
 
 pub use audit::Audit;
+pub use backups::BACKUP_LEASE;
 pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};

@@ -135,7 +135,7 @@ impl ControlState {
     pub fn may_trim_before(&self, partition: u32) -> u64 {
         let filter = self.logged_filters.of(partition);
         let first_needed = filter.map_or(0, |filter| filter.offset().saturating_sub(1));
-        first_needed.min(self.retention.first_kept(partition))
+        first_needed.min(self.first_untrimmed(partition))
     }
 }
 

@@ -11,17 +11,20 @@ use crate::{Blob, Checkpoint, ControlState, TrimPoint};
 impl ControlState {
     /// The checkpoints whose partition states, manifests and pages are needed.
     pub fn needed_checkpoints(&self) -> impl Iterator<Item = &Arc<Checkpoint>> {
-        self.checkpoints.all().iter()
+        let copied = self.backups.values().flat_map(|it| &it.checkpoints);
+        self.checkpoints.all().iter().chain(copied)
     }
 
     /// The trim points whose partition states are needed.
     pub fn needed_trim_points(&self) -> impl Iterator<Item = &Arc<TrimPoint>> {
-        self.retention.all()
+        let copied = self.backups.values().flat_map(|it| &it.trim_points);
+        self.retention.all().chain(copied)
     }
 
     /// The indexes of the archives that are needed, with all their segments.
     pub fn needed_archives(&self) -> impl Iterator<Item = &Blob> {
         let next = (self.retention.archiving.iter()).flat_map(|task| task.written.iter().flatten());
-        self.retention.archives.iter().chain(next)
+        let copied = self.backups.values().flat_map(|it| &it.archives);
+        self.retention.archives.iter().chain(next).chain(copied)
     }
 }

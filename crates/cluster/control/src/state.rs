@@ -112,6 +112,12 @@ pub struct ControlState {
     /// What routers can start from without the checkpoint store.
     #[serde(default)]
     pub logged_filters: Arc<crate::LoggedFilters>,
+    /// What is kept for each running backup.
+    #[serde(default)]
+    pub(crate) backups: Arc<BTreeMap<u64, crate::backups::KeptForBackup>>,
+    /// If the cluster was restored from a backup, the offset at which each partition of its log begins.
+    #[serde(default)]
+    pub input_starts: Arc<[u64]>,
     /// Where in the input the tables have forgotten deletions.
     pub(crate) eras: BTreeMap<ViewId, Eras>,
     /// Recent and running migrations, oldest first.
@@ -225,6 +231,7 @@ impl ControlState {
             | Entry::Decision(_)
             | Entry::Piece(_)
             | Entry::Snapshot(_)
+            | Entry::Restore { .. }
             | Entry::SnapshotPiece(_) => return None,
         }
         self.chain = extend_checksum(self.chain, bytes);
@@ -263,6 +270,14 @@ impl ControlState {
     fn execute(&mut self, id: u64, command: Command) -> Option<Answer> {
         Some(match command {
             Command::Marker => Ok(None),
+            Command::KeepForBackup => {
+                self.keep_for_backup(id);
+                Ok(None)
+            }
+            Command::EndBackup => {
+                Arc::make_mut(&mut self.backups).remove(&id);
+                Ok(None)
+            }
             Command::Seed(seed) => {
                 if let Some(seeded) = self.catalog.seeded(seed) {
                     self.catalog = Arc::new(seeded);
@@ -488,6 +503,7 @@ impl ControlState {
         self.cuts.push_back(cut.clone());
         self.advance_replacements(&cut);
         self.review_kept();
+        self.forget_killed_backups();
     }
 
     pub(crate) fn edit_layout(&mut self) -> &mut Layout {

@@ -138,7 +138,8 @@ pub async fn run(
     store: Store,
     policy: Policy,
 ) -> anyhow::Result<()> {
-    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let (control, follower) = Control::new(log, endpoint.clone());
+    let log = control.log();
     let contradicted = until_contradicted(control.clone(), policy.input_partitions);
     let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
     let writers = Writers::default();

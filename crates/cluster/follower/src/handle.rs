@@ -46,6 +46,12 @@ impl Control {
         (control.clone(), Follower::new(control))
     }
 
+    /// The log, with the input offsets that the state uses. Use its input only once the node has caught up.
+    pub fn log(&self) -> Arc<dyn Log> {
+        let latest = self.latest.clone();
+        crate::renumbered(self.log.clone(), move || latest.get().input_starts.clone())
+    }
+
     /// The latest state. It is the empty state until the node has caught up.
     pub fn state(&self) -> Arc<ControlState> {
         self.latest.get()

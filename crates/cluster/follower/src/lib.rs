@@ -18,11 +18,13 @@ mod latest;
 mod new_views;
 mod other_log;
 mod partition_state;
+mod renumbered;
 mod start;
 
 pub use archive::{Archive, ArchivedEntries, Segment};
 pub use follower::Follower;
 pub use handle::Control;
-pub use input::{ChecksummedEntry, InputReader, shortened_input};
+pub use input::{ChecksummedEntry, InputReader, next_entry, shortened_input};
 pub use partition_state::PartitionState;
+pub use renumbered::renumbered;
 pub use start::{NoStart, Start};

@@ -2,10 +2,10 @@
 //!
 //! That is the empty state, unless the log's first entries have been trimmed or have an earlier
 //! format. Then it is the first snapshot that covers them. An upgrade leaves the old entries in
-//! place, and appends such a snapshot.
+//! place, and appends such a snapshot. A restored log starts from a snapshot too.
 
 use bytes::Bytes;
-use skewproof_control::{ControlState, STORED, SnapshotFinder, Unreadable};
+use skewproof_control::{ControlState, Entry, STORED, SnapshotFinder, Unreadable};
 use skewproof_log::{Log, LogError, Partition, Reader};
 
 use crate::input::next_entry;
@@ -36,6 +36,9 @@ pub enum NoStart {
          Nothing has been changed"
     )]
     EarlierFormat(u8),
+    /// The log was begun by a restore, and has no snapshot yet.
+    #[error("the restore of this cluster is unfinished. Run `skewproof restore` again")]
+    UnfinishedRestore,
     /// The entry at this offset has a later format.
     #[error("control entry {0}: {1}")]
     LaterFormat(u64, Unreadable),
@@ -58,6 +61,7 @@ impl Start {
                 Err(later @ Unreadable::Format(..)) => {
                     return Err(NoStart::LaterFormat(entry.offset, later));
                 }
+                Ok(Entry::Restore { .. }) => None,
                 _ if entry.offset == 0 => Some(ControlState::default()),
                 Ok(decoded) => snapshots.take(decoded).filter(|state| {
                     (start..=entry.offset).contains(&state.mark.offset)
@@ -69,7 +73,11 @@ impl Start {
         }
         let Some(state) = found else {
             let earlier = backlog.first().and_then(|it| STORED.earlier_format(it));
-            return Err(earlier.map_or(NoStart::NoSnapshot, NoStart::EarlierFormat));
+            return Err(match earlier {
+                Some(format) => NoStart::EarlierFormat(format),
+                None if start == 0 => NoStart::UnfinishedRestore,
+                None => NoStart::NoSnapshot,
+            });
         };
         backlog.drain(..(state.mark.offset - start) as usize);
         Ok(Self {

@@ -167,7 +167,8 @@ impl Client {
         inbox: mpsc::Receiver<Bytes>,
         log: Arc<dyn Log>,
     ) -> (Self, Vec<(Thread, Task)>) {
-        let (control, follower) = Control::new(log.clone(), endpoint.clone());
+        let (control, follower) = Control::new(log, endpoint.clone());
+        let log = control.log();
         log.prepare(Topic::Input);
         let backlog = Arc::new(Backlog::new(log));
         let writer = endpoint.clone();

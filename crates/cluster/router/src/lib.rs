@@ -71,7 +71,8 @@ pub async fn run(
     log: Arc<dyn Log>,
     store: Store,
 ) -> anyhow::Result<()> {
-    let (control, follower) = Control::new(log.clone(), endpoint.clone());
+    let (control, follower) = Control::new(log, endpoint.clone());
+    let log = control.log();
     let blobs = Blobs::new(store, endpoint.clone());
     let rechecking = recheck::run(log.clone(), blobs.clone(), control.clone());
     let background = Background::new(

@@ -8,13 +8,15 @@
 //! bucket look the same as a loss. Each cluster therefore keeps a *marker* among its objects, and
 //! only a store whose marker is as recent as a blob can show that the blob is damaged.
 
+mod copying;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::Handle;
 
@@ -145,11 +147,7 @@ impl Store {
         let shard_bytes = self.shard_bytes;
         let encode = move || format::encode((version, id), &value, shard_bytes);
         let (blob, objects) = self.compute(encode).await?;
-        stream::iter(objects)
-            .map(|(name, object)| async move { self.write_verified(&name, object).await })
-            .buffer_unordered(WRITES_AT_ONCE)
-            .try_collect::<()>()
-            .await?;
+        self.put_objects(copying::BlobObjects(objects)).await?;
         Ok(blob)
     }
 

@@ -88,6 +88,14 @@ pub trait Log: Send + Sync {
     /// appear, even twice. Concurrent appends share fsyncs and land in no particular order.
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError>;
 
+    /// Adds entries in order. After an error, some of them may have been added.
+    async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
+        for entry in entries {
+            self.append(partition, entry).await?;
+        }
+        Ok(())
+    }
+
     /// Opens a reader whose first entry is `from`, which must be within [`Log::bounds`] or at
     /// their end. If it is not, this call or the reader's first fails with [`LogError::Missing`].
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError>;

@@ -45,6 +45,14 @@ impl Log for LocalLog {
         self.0.append(partition, bytes.into()).map(Some)
     }
 
+    /// The entries share their fsyncs.
+    async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
+        entries.iter().try_for_each(|entry| check_size(entry))?;
+        let submit = |entry: Bytes| self.0.submit(partition, entry.into());
+        let waits: Result<Vec<_>, _> = entries.into_iter().map(submit).collect();
+        waits?.into_iter().try_for_each(|wait| wait().map(drop))
+    }
+
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {
         let start = (self.0.clone(), self.0.ledger(partition)?.find(from)?);
         let entries = futures::stream::try_unfold(start, move |(store, cursor)| async move {

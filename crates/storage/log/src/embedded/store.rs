@@ -125,10 +125,20 @@ impl Store {
 
     /// Blocks until the entry is durable.
     pub fn append(&self, partition: Partition, entry: Vec<u8>) -> Result<u64, LogError> {
+        self.submit(partition, entry)?()
+    }
+
+    /// Queues an entry behind the earlier ones, and returns a function that waits until it is durable.
+    pub fn submit(
+        &self,
+        partition: Partition,
+        entry: Vec<u8>,
+    ) -> Result<impl FnOnce() -> Result<u64, LogError> + use<>, LogError> {
         let (reply, offset) = sync_channel(1);
         let _ = self.parts(partition)?.1.send(Append { entry, reply });
-        let stopped = |_| LogError::Unavailable(format!("the writer of {partition} has stopped"));
-        offset.recv().map_err(stopped)?
+        let stopped =
+            move |_| LogError::Unavailable(format!("the writer of {partition} has stopped"));
+        Ok(move || offset.recv().map_err(stopped)?)
     }
 
     fn parts(&self, partition: Partition) -> Result<&(Arc<Ledger>, SyncSender<Append>), LogError> {

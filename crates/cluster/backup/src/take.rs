@@ -1,0 +1,115 @@
+//! Takes a backup. It reads the log and the checkpoint store, and asks nothing of any other node.
+//!
+//! A logged lease keeps the cluster from deleting what has yet to be copied. Nothing else relies on
+//! the lease: all that is copied is checked, so a backup that has lost it can only fail.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use skewproof_checkpoint::Store;
+use skewproof_control::{BACKUP_LEASE, Command, ControlState, Entry, STORED, Version};
+use skewproof_follower::{Start, renumbered};
+use skewproof_log::{Log, LogError, Partition};
+
+use crate::input::Input;
+use crate::{Backup, Backups, Progress, blobs};
+
+const RENEWALS_PER_LEASE: u32 = 12;
+const UNREADABLE: &str = "the cluster's checkpoint store cannot be read";
+
+/// Adds a backup of the cluster that has this log and this store, and returns its version.
+pub async fn take(
+    log: Arc<dyn Log>,
+    store: &Store,
+    backups: &Backups,
+    progress: &Progress,
+) -> Result<Version> {
+    // This comes first, since it refuses a log of another format, to which nothing may be appended.
+    let start = Start::find(&*log).await?;
+    let id = rand::random();
+    let copying = async {
+        let state = state_at(id, start).await?;
+        let store = store.of_cluster(state.cluster);
+        copy(state, log.clone(), &store, backups, progress).await
+    };
+    let outcome = tokio::select! {
+        outcome = copying => outcome,
+        never = keep_lease(&*log, id) => match never {},
+    };
+    if let Err(error) = append(&*log, id, Command::EndBackup).await {
+        tracing::warn!("the cluster keeps what was copied for {BACKUP_LEASE:?} more: {error}");
+    }
+    outcome
+}
+
+async fn keep_lease(log: &dyn Log, id: u64) -> Infallible {
+    loop {
+        if let Err(error) = append(log, id, Command::KeepForBackup).await {
+            tracing::warn!("waiting: {error}");
+        }
+        tokio::time::sleep(BACKUP_LEASE / RENEWALS_PER_LEASE).await;
+    }
+}
+
+async fn append(log: &dyn Log, id: u64, command: Command) -> Result<(), LogError> {
+    let entry = STORED.encode(&Entry::Command { id, command });
+    log.append(Partition::CONTROL, entry).await.map(drop)
+}
+
+/// The state just after the first command with this id.
+async fn state_at(id: u64, mut start: Start) -> Result<ControlState> {
+    let (mut state, mut backlog) = (start.state, start.backlog.into_iter());
+    loop {
+        let bytes = match backlog.next() {
+            Some(bytes) => bytes,
+            None => start.reader.next().await?.bytes,
+        };
+        let answer = state.apply(Entry::decode(&bytes)?, &bytes);
+        if answer.is_some_and(|(command, _)| command == id) {
+            break;
+        }
+    }
+    match &state.halted {
+        Some(halt) => bail!("the cluster is halted: {halt}"),
+        None => Ok(state.without_backups()),
+    }
+}
+
+async fn copy(
+    state: ControlState,
+    log: Arc<dyn Log>,
+    store: &Store,
+    backups: &Backups,
+    progress: &Progress,
+) -> Result<Version> {
+    backups.begin(&state).await?;
+    let held = backups.0.list().await?;
+    let earlier = (backups.newest_finished().await).map_or_else(Vec::new, |it| it.input);
+    let blobs = blobs::needed_by(&state, store).await.context(UNREADABLE)?;
+    let starts = state.input_starts.clone();
+    let log = renumbered(log, move || starts.clone());
+    let save = async |index| {
+        let input = Input {
+            index,
+            state: &state,
+            log: &*log,
+            backups: &backups.0,
+            progress,
+        };
+        let earlier = earlier.get(index as usize).map_or(&[][..], Vec::as_slice);
+        input.save(earlier, &held).await
+    };
+    let (input, ()) = tokio::try_join!(
+        try_join_all((0..state.input_partitions().unwrap_or(0)).map(save)),
+        blobs::copy(&blobs, (store, UNREADABLE), (&backups.0, &held), progress),
+    )?;
+    let backup = Backup {
+        state,
+        blobs,
+        input,
+    };
+    backups.finish(&backup).await?;
+    Ok(backup.state.head())
+}

@@ -1,0 +1,70 @@
+//! What backups need of a store: copying blobs as they are, and a few values under names of their own.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::{Error, LIST_TIMEOUT, Store, WRITES_AT_ONCE, within};
+use crate::Unavailable;
+use crate::format::{self, Blob, Shard};
+
+/// The name and the content of each object of a blob.
+pub struct BlobObjects(pub(super) Vec<(String, Bytes)>);
+
+impl Store {
+    /// The part of the storage that is in this folder.
+    #[must_use]
+    pub fn in_folder(&self, name: &str) -> Self {
+        Self {
+            folder: name.into(),
+            ..self.clone()
+        }
+    }
+
+    /// Reads and checks all of a blob's objects. One that is damaged is rebuilt, but not written back.
+    pub async fn objects_of(&self, blob: Blob) -> Result<BlobObjects, Error> {
+        let mut objects = Vec::new();
+        for names in blob.stripes() {
+            let mut found = self.read_shards(&names).await;
+            self.rebuild(blob, &names, &mut found).await?;
+            for (name, shard) in names.into_iter().zip(found.into_iter().flatten()) {
+                let object = format::seal(&name, &shard);
+                objects.push((name, object));
+            }
+        }
+        Ok(BlobObjects(objects))
+    }
+
+    /// Writes a blob's objects, and reads them back.
+    pub async fn put_objects(&self, objects: BlobObjects) -> Result<(), Unavailable> {
+        stream::iter(objects.0)
+            .map(|(name, object)| async move { self.write_verified(&name, object).await })
+            .buffer_unordered(WRITES_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
+    /// Writes or replaces a small value. It is one object, with a checksum and without parity.
+    pub async fn put_named(&self, name: &str, value: &impl Serialize) -> Result<(), Unavailable> {
+        let bytes = postcard::to_stdvec(value).expect("a Vec takes any write");
+        self.write_verified(name, format::seal(name, &bytes)).await
+    }
+
+    /// The value that was put under this name, if any.
+    pub async fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        let damaged = || Error::Damaged(format!("{} is damaged", self.key(name)));
+        let unseal = |object| match format::unseal(name, &object) {
+            Shard::Intact(bytes) => postcard::from_bytes(&bytes).map_err(|_| damaged()),
+            Shard::Damaged | Shard::OtherFormat(_) => Err(damaged()),
+        };
+        self.read(name).await?.map(unseal).transpose()
+    }
+
+    /// The names of all its objects.
+    pub async fn names(&self) -> Result<Vec<String>, Unavailable> {
+        let keys = within(LIST_TIMEOUT, self.objects.list(&self.folder)).await?;
+        let prefix = self.key("");
+        let name = |key: &String| Some(key.strip_prefix(&prefix)?.to_owned());
+        Ok(keys.iter().filter_map(name).collect())
+    }
+}
