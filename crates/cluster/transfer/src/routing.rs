@@ -115,11 +115,20 @@ impl RoutedRows<'_> {
     /// Like [`Self::encode`], but in pieces that each fit in a message, however large the rows'
     /// values are.
     pub fn encode_in_pieces(&self, cell: CellIndex) -> Vec<Bytes> {
+        self.in_pieces(cell, Inputs::encode)
+    }
+
+    /// The same in the encoding of checkpoints.
+    pub fn save_in_pieces(&self, cell: CellIndex) -> Vec<Bytes> {
+        self.in_pieces(cell, Inputs::save)
+    }
+
+    fn in_pieces(&self, cell: CellIndex, encode: fn(&Inputs, &[u32], &mut Vec<u8>)) -> Vec<Bytes> {
         let mut waiting = Vec::from_iter(self.rows.get(cell).map(Vec::as_slice));
         let mut pieces = Vec::new();
         while let Some(rows) = waiting.pop().filter(|rows| !rows.is_empty()) {
             let mut bytes = Vec::new();
-            self.inputs.encode(rows, &mut bytes);
+            encode(self.inputs, rows, &mut bytes);
             if bytes.len() <= MAX_PIECE_BYTES || rows.len() == 1 {
                 pieces.push(bytes.into());
             } else {

@@ -22,7 +22,7 @@ const SMALL_PART_BYTES: usize = 4096;
 /// Bytes that are not inputs of the view and alias that they were decoded for.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed join inputs: {0}")]
-pub struct Malformed(&'static str);
+pub struct Malformed(pub(crate) &'static str);
 
 const TRUNCATED: Malformed = Malformed("they are truncated");
 const WRONG_TYPE: Malformed = Malformed("a value is not of its column's type");

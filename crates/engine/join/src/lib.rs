@@ -21,6 +21,7 @@
 //! | `plan` | from a view to its tree and its delta joins |
 //! | `graph`, `project`, `evaluation`, `combiner`, `columns`, `inputs`, `wire` | the router's side |
 //! | `decode`, `cell`, `delta`, `page`, `sample` | the worker's side |
+//! | `saved` | the bytes of a checkpoint's pages |
 //! | `signed` | the relations that can lose rows, and the freeing of what they no longer need |
 //! | `heavy` | the keys that fan out so far that their changes are applied on reading |
 //! | `expiry` | how records leave a recent range |
@@ -50,6 +51,7 @@ mod product;
 mod project;
 mod read;
 mod sample;
+mod saved;
 mod signed;
 mod storage;
 mod weight;

@@ -1,4 +1,4 @@
-//! The bytes of some [`Inputs`]. Frames and checkpoints both hold them.
+//! The bytes of some [`Inputs`]. Frames hold them, and nothing that is stored does (see `saved.rs`).
 //!
 //! ```text
 //! rows     postcard u32

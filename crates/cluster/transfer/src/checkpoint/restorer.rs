@@ -104,7 +104,7 @@ impl Restorer {
             return Err("a blob lacks pages that its manifest lists".into());
         }
         for ((alias, _), rows) in pages {
-            let inputs = (self.program.decode(alias, &rows)).map_err(|why| why.to_string())?;
+            let inputs = (self.program.read_saved(alias, &rows)).map_err(|why| why.to_string())?;
             let routable = Routable::new(self.program.view(), inputs);
             let split = routable.split(self.state_sender.cells(), &self.routes);
             self.state_sender.carry(split).await;

@@ -140,7 +140,7 @@ impl Saver {
                 self.pace.step().await;
                 due += gap;
                 let all = Routable::new(view, page.inputs());
-                for rows in all.hand_over(1, &own_rows).encode_in_pieces(0) {
+                for rows in all.hand_over(1, &own_rows).save_in_pieces(0) {
                     bytes += rows.len();
                     content.push((name(&page), rows));
                 }

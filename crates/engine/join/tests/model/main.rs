@@ -10,6 +10,7 @@ mod plans;
 mod ranges;
 mod ranked;
 mod sample;
+mod saved;
 mod search;
 mod signed;
 mod signed_edges;

@@ -1,0 +1,199 @@
+//! The bytes of [`Inputs`] in a checkpoint. Frames have an encoding of their own (`wire.rs`), which may
+//! change freely. This one may not: give a new one the next number, and keep reading this.
+//!
+//! ```text
+//! header   0, 0, the encoding's number, and a postcard Vec<Column>
+//! rows     postcard u32
+//! failed   postcard Vec<FailedRow>
+//! columns  if there are rows, each of the header's but the sums, in one of two forms:
+//!            1..=8, then that many little-endian bytes a row: a count, or a value's integer in zigzag
+//!            VALUES, then a postcard Value a row
+//! sums     a postcard ExactSum for each sum of each row
+//! ```
+//!
+//! A value's integer is its digits, days or microseconds. A double's is the bits of its size, with its sign.
+//!
+//! Columns are found by what they hold, so a cell's layout can change. Pages of stored format 25 have no
+//! header, and never begin with two zeros, since no empty page is saved.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use skewproof_query::{Type, Value, Variable};
+
+use crate::plan::Relation;
+use crate::word::{Boxes, SIGN, Word, are_plain, fits, of_int, plain_words};
+use crate::{Inputs, Malformed, Program};
+
+const HAS_HEADER: [u8; 2] = [0, 0];
+const ENCODING: u8 = 1;
+const VALUES: u8 = 9;
+const DAMAGED: Malformed = Malformed("a saved page is cut short, or has a value of another type");
+const OTHER_COLUMNS: Malformed = Malformed("a saved page has other columns than its view");
+
+/// What a saved column holds. A `usize` is an index into the view's aggregates.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Column {
+    Key(Variable, Type),
+    /// How many records the row stands for.
+    Records,
+    /// How many of them have a value for the aggregate.
+    Counter(usize),
+    /// A least or greatest value, or without an aggregate the least failure.
+    Extreme(Option<usize>, Type),
+    Sum(usize),
+}
+
+impl Column {
+    /// The columns of an alias's inputs: its words, and then its sums.
+    fn all_of(relation: &Relation) -> Vec<Self> {
+        let layout = &relation.layout;
+        let keys =
+            (relation.keys.iter().zip(&relation.types)).map(|(key, ty)| Self::Key(*key, *ty));
+        (keys.chain([Self::Records]))
+            .chain(layout.counters.iter().copied().map(Self::Counter))
+            .chain((layout.extremes.iter()).map(|it| Self::Extreme(it.aggregate, it.ty)))
+            .chain(layout.sums.iter().copied().map(Self::Sum))
+            .collect()
+    }
+
+    fn value_type(self) -> Option<Type> {
+        match self {
+            Self::Key(_, ty) | Self::Extreme(_, ty) => Some(ty),
+            Self::Records | Self::Counter(_) | Self::Sum(_) => None,
+        }
+    }
+}
+
+impl Inputs {
+    /// Appends the rows with these numbers to `out`, for [`Program::read_saved`].
+    pub fn save(&self, rows: &[u32], out: &mut Vec<u8>) {
+        let (columns, data) = (Column::all_of(&self.relation), &self.columns);
+        assert!(
+            !self.relation.layout.is_signed,
+            "rows from other views are never saved"
+        );
+        assert_eq!(columns.len(), data.words.len() + data.sums.len());
+        let mut rows = Vec::from_iter(rows.iter().map(|row| *row as usize));
+        let failed = rows.iter().filter_map(|row| row.checked_sub(data.len()));
+        let failed = Vec::from_iter(failed.map(|at| &self.failed[at]));
+        rows.retain(|row| *row < data.len());
+        put(
+            out,
+            &(HAS_HEADER, ENCODING, &columns, rows.len() as u32, failed),
+        );
+        if rows.is_empty() {
+            return;
+        }
+        for (column, words) in columns.iter().zip(&data.words) {
+            let words = Vec::from_iter(rows.iter().map(|row| words[*row])).into_iter();
+            match column.value_type() {
+                None => put_numbers(out, words),
+                Some(_) if are_plain(words.clone()) => {
+                    let integers = words.map(|word| (word ^ SIGN).cast_signed());
+                    put_numbers(out, integers.map(|n| (n << 1 ^ n >> 63).cast_unsigned()));
+                }
+                Some(ty) => {
+                    out.push(VALUES);
+                    words.for_each(|word| put(out, &self.boxes.value(word, ty)));
+                }
+            }
+        }
+        for row in rows {
+            data.sums.iter().for_each(|sums| put(out, &sums[row]));
+        }
+    }
+}
+
+impl Program {
+    /// Reads what one call to [`Inputs::save`] wrote, in this build or in any release.
+    pub fn read_saved(&self, alias: usize, mut bytes: &[u8]) -> Result<Inputs, Malformed> {
+        let relation = (self.inputs.get(alias)).filter(|it| !it.layout.is_signed);
+        let (relation, bytes) = (relation.ok_or(OTHER_COLUMNS)?, &mut bytes);
+        let columns = Column::all_of(relation);
+        let places = take_header(bytes, &columns)?;
+        let mut inputs = Inputs::new(relation, alias, 0);
+        let rows = take::<u32>(bytes)? as usize;
+        inputs.failed = take(bytes)?;
+        let words = inputs.columns.words.len();
+        for &at in places.iter().filter(|at| **at < words && rows > 0) {
+            let column = take_column(bytes, rows, columns[at].value_type(), &mut inputs.boxes)?;
+            if columns[at] == Column::Records && !relation.layout.can_fail() && column.contains(&0)
+            {
+                return Err(DAMAGED);
+            }
+            inputs.columns.words[at] = column;
+        }
+        let sums = Vec::from_iter(places.iter().filter_map(|at| at.checked_sub(words)));
+        for &at in (0..rows).flat_map(|_| &sums) {
+            inputs.columns.sums[at].push(take(bytes)?);
+        }
+        bytes.is_empty().then_some(inputs).ok_or(DAMAGED)
+    }
+}
+
+/// Where each of a page's columns is among those that are `wanted`.
+fn take_header(bytes: &mut &[u8], wanted: &[Column]) -> Result<Vec<usize>, Malformed> {
+    let Some(rest) = bytes.strip_prefix(&HAS_HEADER) else {
+        return Ok((0..wanted.len()).collect());
+    };
+    *bytes = rest;
+    if take::<u8>(bytes)? != ENCODING {
+        return Err(Malformed("a saved page has the encoding of a later build"));
+    }
+    let saved: Vec<Column> = take(bytes)?;
+    let place = |column| wanted.iter().position(|it| it == column);
+    let has_all = saved.len() == wanted.len() && wanted.iter().all(|it| saved.contains(it));
+    let places = Option::from_iter(saved.iter().map(place));
+    places.filter(|_| has_all).ok_or(OTHER_COLUMNS)
+}
+
+/// Writes each number in as many bytes as the greatest needs.
+fn put_numbers(out: &mut Vec<u8>, numbers: impl ExactSizeIterator<Item = u64> + Clone) {
+    let size = numbers.clone().fold(1, |bits, it| bits | it).ilog2() as usize / 8 + 1;
+    out.push(size as u8);
+    let (start, end) = (out.len(), out.len() + numbers.len() * size);
+    // Writing all eight bytes is faster, and the next number overwrites the spare ones.
+    out.resize(end + 8, 0);
+    for (at, number) in (start..).step_by(size).zip(numbers) {
+        out[at..at + 8].copy_from_slice(&number.to_le_bytes());
+    }
+    out.truncate(end);
+}
+
+fn take_column(
+    bytes: &mut &[u8],
+    rows: usize,
+    ty: Option<Type>,
+    boxes: &mut Boxes,
+) -> Result<Vec<Word>, Malformed> {
+    match (take::<u8>(bytes)?, ty) {
+        (VALUES, Some(ty)) => Result::from_iter((0..rows).map(|_| match take::<Value>(bytes)? {
+            value if fits(&value, ty) => Ok(boxes.push(value)),
+            _ => Err(DAMAGED),
+        })),
+        (size @ 1..=8, ty) => {
+            let packed = bytes.split_off(..rows * usize::from(size)).ok_or(DAMAGED)?;
+            let number = |bytes: &[u8]| bytes.iter().rfold(0, |n, byte| n << 8 | u64::from(*byte));
+            let numbers = packed.chunks_exact(size.into()).map(number);
+            let Some(ty) = ty else {
+                return Ok(numbers.collect());
+            };
+            let integer = |n: u64| (n >> 1 ^ (n & 1).wrapping_neg()).cast_signed();
+            let words = Vec::from_iter(numbers.map(integer).map(of_int));
+            let valid = plain_words(ty).ok_or(DAMAGED)?;
+            let are_valid = words.iter().all(|word| valid.contains(word));
+            are_valid.then_some(words).ok_or(DAMAGED)
+        }
+        _ => Err(DAMAGED),
+    }
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("a Vec takes every write");
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, Malformed> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| DAMAGED)?;
+    Ok(value)
+}
