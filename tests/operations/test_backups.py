@@ -1,0 +1,170 @@
+"""A backup taken under load restores one exact version, and one that is damaged or unfinished is refused."""
+
+import itertools
+import re
+import shutil
+import signal
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from support import stored_work
+from support.checkpoints import objects, s3  # noqa: F401
+from support.harness import BINARY, PATIENCE, Cluster, eventually, ndjson, patiently
+
+FLAGS = ["--checkpoint-interval-ms", 300, "--input-partitions", 2]
+BATCH = 100
+
+
+def run(*words, status=0):
+    ended = subprocess.run([BINARY, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE)
+    assert ended.returncode == status, ended
+    return ended.stdout + ended.stderr
+
+
+def back_up(cluster, to, *flags):
+    """The backup's version, and how many entries of input were copied."""
+    said = run("backup", "--cluster", cluster.directory / "cluster.json", "--to", to, *flags)
+    return int(re.search(r"Backed up version (\d+)", said)[1]), int(re.findall(r"of (\d+) entries", said)[-1])
+
+
+def define(cluster, options="WITH (retention = '1 second')"):
+    cluster.sql(f"CREATE STREAM s (n BIGINT) {options}")
+    cluster.sql("CREATE MATERIALIZED VIEW counts AS SELECT count(*), count(DISTINCT n) AS apart, max(n) FROM s")
+
+
+def send(cluster, batch):
+    cluster.produce("s", "p", batch * BATCH, ndjson({"n": batch * BATCH + n} for n in range(BATCH)))
+
+
+def await_batches(cluster, batches):
+    cluster.await_rows("SELECT * FROM counts", [(batches * BATCH, batches * BATCH, batches * BATCH - 1)])
+
+
+@contextmanager
+def under_load(cluster):
+    """Sends batches from the first on, and notes how many records each version had that it saw."""
+    seen, stop = {}, threading.Event()
+
+    def load():
+        for batch in itertools.takewhile(lambda _: not stop.is_set(), itertools.count()):
+            send(cluster, batch)
+            seen.update(patiently(lambda: cluster.sql("SELECT current_version(), count FROM counts")))
+
+    with ThreadPoolExecutor() as pool:
+        loading = pool.submit(load)
+        try:
+            yield seen
+        finally:
+            stop.set()
+            loading.result()
+
+
+def test_everything_comes_back_at_one_version_with_the_original_gone(tmp_path, log, s3):
+    """The restored cluster is on either log, and is itself backed up to a bucket and restored."""
+    with Cluster(tmp_path / "first", *FLAGS, workers=2) as cluster:
+        stored_work.define(cluster)
+        define(cluster)
+        stored_work.send(cluster, range(2))
+        stored_work.check(cluster, 2)
+        stored_work.suspend(cluster)
+        with under_load(cluster) as seen:
+            eventually(lambda: stored_work.is_trimmed(cluster) and seen)
+            visible = max(list(seen))
+            version, _ = back_up(cluster, tmp_path / "backups")
+            eventually(lambda: max(list(seen)) > version)
+    assert version >= visible
+    shutil.rmtree(tmp_path / "first")
+
+    store = ["--checkpoints", tmp_path / "store", "--checkpoints-durable"]
+    brokers = ["--kafka", log.bootstrap] if log else []
+    run("restore", "--from", tmp_path / "backups", "--dir", tmp_path / "second", *store, *brokers)
+    shutil.rmtree(tmp_path / "backups")
+    bucket = ["s3://bucket/backups", "--backup-settings", s3.flags[-1]]
+    with Cluster(tmp_path / "second", *FLAGS, *store, workers=3, kafka=log) as cluster:
+        stored_work.check(cluster, 2)
+        [(now, count, apart, last)] = patiently(lambda: cluster.sql("SELECT current_version(), * FROM counts"))
+        assert now >= version and count == apart == last + 1
+        assert seen[max(at for at in seen if at <= version)] <= count <= seen[min(at for at in seen if at >= version)]
+        assert cluster.sql("SELECT next_sequence FROM skewproof.producers WHERE stream = 's'") == [(count,)]
+        batches = count // BATCH + 3
+        for batch in [0, *range(max(batches - 6, 0), batches)]:
+            send(cluster, batch)
+        stored_work.send(cluster, range(3))
+        stored_work.check(cluster, 3)
+        await_batches(cluster, batches)
+        back_up(cluster, *bucket)
+
+    run("restore", "--from", *bucket, "--dir", tmp_path / "third")
+    with Cluster(tmp_path / "third", *FLAGS, workers=2) as cluster:
+        stored_work.send(cluster, range(4))
+        stored_work.resume(cluster)
+        stored_work.check(cluster, 4, {"suspended": stored_work.SUSPENDED})
+        await_batches(cluster, batches)
+
+
+def test_the_cluster_keeps_what_a_slow_backup_needs_and_then_deletes_it(tmp_path):
+    store, to = tmp_path / "first/checkpoints", tmp_path / "backups"
+    with Cluster(tmp_path / "first", *FLAGS, workers=2) as cluster:
+        define(cluster)
+        with under_load(cluster):
+            stored_work.await_checkpoint(cluster, after=stored_work.version(cluster))
+            with subprocess.Popen([BINARY, "backup", "--cluster", cluster.directory / "cluster.json", "--to", to]) as backup:
+                while not any(to.glob("*/*-begun")):
+                    assert backup.poll() is None
+                backup.send_signal(signal.SIGSTOP)
+                try:
+                    for _ in range(12):
+                        stored_work.await_checkpoint(cluster, after=stored_work.version(cluster))
+                finally:
+                    backup.send_signal(signal.SIGCONT)
+            assert backup.returncode == 0
+            copied = {path.name for path in objects(to)}
+            eventually(lambda: len(copied & {path.name for path in objects(store)}) < len(copied) / 2)
+    run("restore", "--from", to, "--dir", tmp_path / "second")
+    with Cluster(tmp_path / "second", workers=1) as cluster:
+        [(count, apart, last)] = patiently(lambda: cluster.sql("SELECT * FROM counts"))
+        assert count == apart == last + 1
+
+
+def test_a_later_backup_copies_only_what_is_new_and_a_bad_one_is_refused_by_name(tmp_path):
+    to, restored = tmp_path / "backups", tmp_path / "restored"
+    with Cluster(tmp_path / "first", *FLAGS, workers=1) as cluster:
+        define(cluster, options="")
+        taken = []
+        for batches in [range(20), range(20, 21)]:
+            for batch in batches:
+                send(cluster, batch)
+            await_batches(cluster, batches.stop)
+            taken.append((*back_up(cluster, to), set(objects(to))))
+    (early, copied_first, early_objects), (late, copied_then, _) = taken
+    assert copied_first >= 20 > 5 > copied_then
+
+    def restore(directory, *flags, status=0):
+        return run("restore", "--from", to, "--dir", directory, *flags, status=status)
+
+    assert "already holds a cluster" in restore(tmp_path / "first", status=1)
+
+    # The largest of the first backup's blobs is its input, which the second needs too. Its parity is a second copy.
+    largest = max(early_objects, key=lambda path: path.stat().st_size)
+    data, parity = largest.with_suffix(".0"), largest.with_suffix(".1")
+    intact = parity.read_bytes()
+    data.write_bytes(data.read_bytes()[::-1])
+    parity.unlink()
+    refusal = restore(restored, status=1)
+    assert f"backup of version {late} is damaged" in refusal and data.name in refusal
+    assert "restore of this cluster is unfinished" in run("up", "--dir", restored, status=1)
+    assert "another backup" in restore(restored, "--version", early, status=1)
+
+    parity.write_bytes(intact)
+    restore(restored)
+    with Cluster(restored, workers=1) as cluster:
+        await_batches(cluster, 21)
+        assert "another cluster" in run("backup", "--cluster", restored / "cluster.json", "--to", to, status=1)
+
+    (to / f"backups/backup-{late}").unlink()
+    assert f"backup of version {late} is unfinished" in restore(tmp_path / "earlier", status=1)
+    restore(tmp_path / "earlier", "--version", early)
+    with Cluster(tmp_path / "earlier", workers=1) as cluster:
+        await_batches(cluster, 20)
