@@ -146,18 +146,17 @@ def test_a_later_backup_copies_only_what_is_new_and_a_bad_one_is_refused_by_name
 
     assert "already holds a cluster" in restore(tmp_path / "first", status=1)
 
-    # The largest of the first backup's blobs is its input, which the second needs too. Its parity is a second copy.
-    largest = max(early_objects, key=lambda path: path.stat().st_size)
-    data, parity = largest.with_suffix(".0"), largest.with_suffix(".1")
-    intact = parity.read_bytes()
-    data.write_bytes(data.read_bytes()[::-1])
-    parity.unlink()
+    # The second backup needs the first one's input. The parity of a small blob is a second copy.
+    parity = {path: path.read_bytes() for path in early_objects if path.suffix == ".1"}
+    for path in early_objects:
+        path.write_bytes(path.read_bytes()[::-1])
     refusal = restore(restored, status=1)
-    assert f"backup of version {late} is damaged" in refusal and data.name in refusal
+    assert f"backup of version {late} is damaged" in refusal and any(path.name in refusal for path in parity)
     assert "restore of this cluster is unfinished" in run("up", "--dir", restored, status=1)
-    assert "another backup" in restore(restored, "--version", early, status=1)
 
-    parity.write_bytes(intact)
+    for path, intact in parity.items():
+        path.write_bytes(intact)
+    assert "another backup" in restore(restored, "--version", early, status=1)
     restore(restored)
     with Cluster(restored, workers=1) as cluster:
         await_batches(cluster, 21)
