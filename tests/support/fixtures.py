@@ -62,6 +62,7 @@ def unpacked(name: str, directory: Path) -> Iterator[Stored]:
     s3 = S3(directory)
     with tarfile.open(FIXTURES / f"{name}.tar.xz") as packed:
         packed.extractall(directory)
+    _forget_ports(directory / "cluster/up.json")
     with ExitStack() as running:
         flags, kafka = list(FLAGS), None
         if s3.folder.exists():
@@ -74,6 +75,11 @@ def unpacked(name: str, directory: Path) -> Iterator[Stored]:
             flags += ["--checkpoints", directory / "cluster/checkpoints", "--checkpoints-durable"]
         facts = Facts(**json.loads((directory / "facts.json").read_text()))
         yield Stored(Cluster(directory / "cluster", *flags, workers=2, kafka=kafka), kafka, facts)
+
+
+def _forget_ports(saved: Path) -> None:
+    """All copies of a fixture have one id, and would reach each other at the addresses in their logs."""
+    saved.write_text(json.dumps({**json.loads(saved.read_text()), "first_port": None}))
 
 
 def _give_new_ports(description: Path) -> None:
