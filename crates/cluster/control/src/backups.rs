@@ -95,6 +95,7 @@ mod tests {
     #[test]
     fn a_backup_keeps_its_origin_for_as_long_as_it_renews_its_lease() {
         let mut state = ControlState::default();
+        state.edit_layout().assignment = vec![None];
         move_origin(&mut state, 5);
         for _ in 0..3 {
             state.keep_for_backup(1);
