@@ -37,7 +37,7 @@ def test_a_folder_without_a_cluster_is_refused_and_stays_empty(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
-def test_it_can_be_killed_at_ever_later_moments_and_as_soon_as_it_writes(tmp_path):
+def test_it_can_be_killed_at_ever_later_moments_and_after_each_write(tmp_path):
     subprocess.run([BINARY, "upgrade", "--prepare"], check=True)
     with unpacked("25-long", tmp_path) as stored:
         log = stored.cluster.directory / "log"
@@ -45,15 +45,16 @@ def test_it_can_be_killed_at_ever_later_moments_and_as_soon_as_it_writes(tmp_pat
         def length():
             return sum(path.stat().st_size for path in log.glob("control-0/*.segment"))
 
-        patience, status = 0.001, None
+        patience, allowed_bytes, status = 0.001, 0, None
         while status != 0:
             before, deadline = length(), time.monotonic() + patience
             upgrading = subprocess.Popen([BINARY, "upgrade", "--log-dir", log])
-            while upgrading.poll() is None and time.monotonic() < deadline and length() == before:
+            while upgrading.poll() is None and time.monotonic() < deadline and length() <= before + allowed_bytes:
                 time.sleep(0.0002)
             upgrading.kill()
-            patience, status = 2 * patience, upgrading.wait()
+            status = upgrading.wait()
             assert status <= 0
+            patience, allowed_bytes = 2 * patience, max(allowed_bytes, length() - before)
         with stored.cluster as cluster:
             stored_work.check(cluster, stored.facts.rounds)
 
