@@ -63,7 +63,7 @@ pub struct ControlState {
     pub binding: Mark,
     /// The first pieces of large entries.
     #[serde(default)]
-    unfinished: crate::pieces::Unfinished,
+    pub(crate) unfinished: crate::pieces::Unfinished,
     /// The cluster's id, which is derived from the log's first entry.
     pub cluster: ClusterId,
     /// The running checksum of the claims and decisions that have taken effect.

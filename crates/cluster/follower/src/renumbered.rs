@@ -42,6 +42,10 @@ impl Log for Renumbered {
         self.log.partitions(topic)
     }
 
+    fn max_entry_bytes(&self) -> usize {
+        self.log.max_entry_bytes()
+    }
+
     fn most_readers(&self) -> Option<usize> {
         self.log.most_readers()
     }

@@ -47,7 +47,9 @@ impl Log for LocalLog {
 
     /// The entries share their fsyncs.
     async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
-        entries.iter().try_for_each(|entry| check_size(entry))?;
+        entries
+            .iter()
+            .try_for_each(|entry| check_size(entry, self.max_entry_bytes()))?;
         let submit = |entry: Bytes| self.0.submit(partition, entry.into());
         let waits: Result<Vec<_>, _> = entries.into_iter().map(submit).collect();
         waits?.into_iter().try_for_each(|wait| wait().map(drop))
