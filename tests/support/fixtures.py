@@ -15,7 +15,7 @@ from support.checkpoints import S3
 from support.harness import BINARY, ROOT, Cluster, Kafka, reserve_port
 
 FIXTURES = ROOT / "tests/upgrades/fixtures"
-FLAGS = ["--checkpoint-interval-ms", 500, "--input-partitions", 2]
+FLAGS = ["--checkpoint-interval-ms", 500]
 PACKED = ["facts.json", "cluster/up.json", "cluster/log", "cluster/checkpoints", "cluster/*-[0-9]", "s3/bucket"]
 PACKED_OF_KAFKA = ["kafka/kafka.json", "kafka/broker-*/data"]
 

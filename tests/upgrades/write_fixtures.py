@@ -61,7 +61,7 @@ def fill(cluster: Cluster, kafka: Kafka | None, is_long: bool) -> Facts:
 
 def write(kind: str, directory: Path) -> Facts:
     with ExitStack() as running:
-        flags, kafka = list(FLAGS), None
+        flags, kafka = [*FLAGS, "--input-partitions", 2], None
         if kind == "short":
             flags = ["--checkpoint-interval-ms", 3_600_000]
         elif kind == "long":
