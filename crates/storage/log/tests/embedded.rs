@@ -4,7 +4,11 @@
 
 mod support;
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 
 use futures::future::join_all;
 use skewproof_log::{LogError, Partition};
@@ -250,7 +254,9 @@ async fn power_loss_under_load_loses_nothing_acknowledged() {
                 let mut saved = Vec::new();
                 for number in first..first + 1000 {
                     match log.append(partition, numbered(number, size)).await {
-                        Ok(offset) => saved.push((partition, offset.unwrap(), number)),
+                        Ok(offset) => {
+                            saved.push((SystemTime::now(), (partition, offset.unwrap(), number)))
+                        }
                         Err(_) => break,
                     }
                 }
@@ -259,8 +265,9 @@ async fn power_loss_under_load_loses_nothing_acknowledged() {
         });
         let writers = join_all(writers.collect::<Vec<_>>());
         tokio::time::sleep(Duration::from_millis(50 + 30 * round)).await;
-        disk.cut_power();
-        acknowledged.extend(writers.await.into_iter().flat_map(Result::unwrap));
+        let cut = disk.cut_power();
+        let replies = writers.await.into_iter().flat_map(Result::unwrap);
+        acknowledged.extend(replies.filter_map(|(at, saved)| (at <= cut).then_some(saved)));
         server.stop().await;
         disk.reboot();
         server.resume();

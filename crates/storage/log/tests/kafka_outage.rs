@@ -339,7 +339,9 @@ async fn power_loss_erases_a_topic_that_is_not_flushed_and_spares_ours() {
         producer.send(record, LIMIT).await.unwrap();
     }
     append_everywhere(&*log, LATE.end..LATE.end + 1).await;
-    disks.iter().for_each(Disk::cut_power);
+    for disk in &disks {
+        disk.cut_power();
+    }
     kafka.script("kill");
     disks.iter().for_each(Disk::reboot);
     kafka.script("start");

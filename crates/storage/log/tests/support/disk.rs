@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, SystemTime},
 };
 
 use tempfile::NamedTempFile;
@@ -10,8 +11,10 @@ use tempfile::NamedTempFile;
 use super::run;
 
 /// `EXT4_IOC_SHUTDOWN` with `NOLOGFLUSH`: nothing more reaches the device, not even the journal.
-const CUT_POWER: &str = "import fcntl, os, struct, sys
-fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack('I', 2))";
+const CUT_POWER: &str = "import fcntl, os, struct, sys, time
+disk, flags, now = os.open(sys.argv[1], os.O_RDONLY), struct.pack('I', 2), time.time_ns()
+fcntl.ioctl(disk, 0x8004587D, flags)
+print(now, end='')";
 
 pub struct Disk {
     image: NamedTempFile,
@@ -35,10 +38,19 @@ impl Disk {
     }
 
     /// From now on every write fails, and whatever was not fsynced is gone.
-    pub fn cut_power(&self) {
-        run(Command::new("python3")
+    ///
+    /// Returns the instant of the cut, after which a real machine would say no more. Here the process
+    /// lives on, and Linux can report success for an fsync that the cut has interrupted.
+    pub fn cut_power(&self) -> SystemTime {
+        let mut command = Command::new("python3");
+        let output = command
             .args(["-c", CUT_POWER])
-            .arg(&self.at));
+            .arg(&self.at)
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let nanos = String::from_utf8(output.stdout).unwrap().parse().unwrap();
+        SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos)
     }
 
     pub fn reboot(&self) {
