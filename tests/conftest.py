@@ -2,6 +2,7 @@
 
 import os
 import signal
+import zlib
 
 import pytest
 
@@ -13,7 +14,7 @@ from support.pacing import await_spare_cores
 
 IS_PARALLEL = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
 SHARES_OF_SEEDS = 3
-SLOWEST = "test_missing_workers test_deep_sql test_benchmark_commands upgrades/ storage/ kafka_log/ sql/ topics/ recovery/".split()
+SLOWEST = "test_missing_workers test_deep_sql test_benchmark_commands test_random_queries test_checkpoints test_damage".split()
 
 # A shell's background job ignores Ctrl-C, and so would every program that a test starts and then interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -21,12 +22,17 @@ signal.signal(signal.SIGINT, signal.default_int_handler)
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """In a parallel run, a module's tests stay together, as they share a cluster. The slowest start first."""
+    """In a parallel run, a module's tests stay together, as they share a cluster."""
     for item in items:
         share = item.callspec.params["seed"] % SHARES_OF_SEEDS if "trial" in item.fixturenames else ""
         item.add_marker(pytest.mark.xdist_group(f"{item.module.__name__}{share}"))
     if IS_PARALLEL:
-        items.sort(key=lambda item: next((n for n, part in enumerate(SLOWEST) if part in item.nodeid), len(SLOWEST)))
+        items.sort(key=place_in_a_parallel_run)
+
+
+def place_in_a_parallel_run(item):
+    """After the slowest, the subjects are mixed, so that the modules that start brokers do not all run at once."""
+    return item.path.stem not in SLOWEST, zlib.crc32(item.path.name.encode())
 
 
 @pytest.fixture(scope="module", autouse=True)
