@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(20);
+pub(crate) const MESSAGES: Format = Format(21);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
