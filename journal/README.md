@@ -138,7 +138,6 @@ Each page says how a bug showed, its cause, its fix, its test and what the fix c
 
 These are open, at least in part, in the order of the [known issues](../README.md#known-issues):
 
-- [Open: data expires early if most clocks stay ahead](bug-most-clocks-ahead.md)
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
 - [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
@@ -166,6 +165,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
 - [A subscriber to millions of rows kept starting again](bug-large-subscriber.md)
+- [Data expired for good if most clocks were ahead](bug-most-clocks-ahead.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)

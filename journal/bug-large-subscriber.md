@@ -29,6 +29,8 @@ That ends in a longer poll still. Whether it happens depends on which thread tak
 
 **The tests.** Each fails without its fix: two in `node/src/lib.rs`, and one each in `worker/src/hosted.rs`, `net/src/tcp.rs` and `serve/tests/reads/lanes.rs`.
 
+**The result.** Three runs of three delivered everything, in 41 to 46 s, with rounds of 17 s and no restart. That was a development build on a busy host. The four runs of 36e11a6 that did not restart took 35 to 56 s.
+
 **The cost.** Nine more threads in a gateway, of which eight sleep unless a subscription is costly.
 
 **What remains.** A delivered row still costs about 12 µs, so a subscriber to a faster feed gets ever larger updates, ever later.

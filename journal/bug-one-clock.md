@@ -16,5 +16,5 @@ The unit tests of `clock.rs` cover two and three hosts.
 at most half of the hosts return, they take up to 30 s. Two hosts that disagree catch up only as far as the slower clock.
 Records that are cut while the time is behind count as that much older, for retention and for `remember_deletions`.
 
-**What cannot be fixed.** [Most clocks being ahead](bug-most-clocks-ahead.md) for longer, or when the whole cluster starts. Nor can two hosts that disagree after an outage
-tell which is right. They follow the slower, which deletes nothing early. A unit test of `clock.rs` shows that, and is expected to fail.
+**What it does not fix.** [Most clocks being ahead](bug-most-clocks-ahead.md) for longer, or when the whole cluster starts, has a fix of its own. Two hosts that disagree after an outage
+cannot tell which is right. They follow the slower, which deletes nothing early. A unit test of `clock.rs` shows that, and is expected to fail.

@@ -119,3 +119,18 @@ def test_a_gateway_that_was_suspended_acknowledges_nothing_into_a_dropped_stream
             cluster.produce("s", "after", 1, record)
             cluster.await_rows("SELECT count(*) FROM skewproof.producers WHERE producer = 'after' AND (next_sequence = 2 OR beyond <> '')", [(1,)])
             assert cluster.sql("SELECT * FROM v") == [(2,)]
+
+
+def test_recent_records_survive_a_start_with_every_clock_ahead(tmp_path, clocks):
+    with Cluster(tmp_path, workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (at TIMESTAMPTZ)")
+        cluster.sql("CREATE MATERIALIZED VIEW recent AS SELECT count(*) FROM s WHERE at >= now() - INTERVAL '1 hour'")
+        cluster.produce("s", "p", 0, ndjson([{"at": datetime.now(timezone.utc).isoformat()}]))
+        cluster.await_rows("SELECT * FROM recent", [(1,)])
+        cluster.stop()
+        clocks.shift(time_of_day=DAY)
+        clocks.lend(cluster.start)
+        [(first,)] = cluster.sql("SELECT current_version()")
+        cluster.await_rows(f"SELECT current_version() > {first + 5}", [(True,)])
+        clocks.shift()
+        assert cluster.sql("SELECT * FROM recent") == [(1,)]

@@ -41,9 +41,9 @@ impl Audit {
         self.state.binding.offset
     }
 
-    /// The newest version's time, and the latest that any coordinator's clock has shown.
+    /// The newest version's time, and the time that a version would have if it were cut now.
     pub fn times_micros(&self) -> (i64, i64) {
-        (self.state.time_micros(), self.state.clock_micros)
+        (self.state.time_micros(), self.state.next_time_micros())
     }
 
     /// Whether the cluster has decided that some input may be trimmed.
@@ -57,6 +57,13 @@ impl Audit {
         views.any(|deployment| {
             deployment.view.name == name && deployment.lifecycle.failure().is_some()
         })
+    }
+
+    /// Whether the named view cannot be read because it lacks records, for good or since a fall of time.
+    pub fn lacks_records(&self, name: &str) -> bool {
+        let mut views = self.state.layout.views.values();
+        self.has_lost(name)
+            || views.any(|it| it.view.name == name && self.state.gap_under(it).is_some())
     }
 
     /// How many views are read from shared views.

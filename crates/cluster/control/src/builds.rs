@@ -119,7 +119,7 @@ impl ControlState {
         started.start = Some(start);
         let migration = Migration {
             view: deployment.view.name.clone(),
-            started_at: self.clock_micros,
+            started_at: self.next_time_micros(),
             finished_at: None,
             bytes: 0,
             reason,
@@ -146,6 +146,7 @@ impl ControlState {
             from: head + 1,
             ..build.grid
         });
+        self.finish_replay(view);
         if let Some(migration) = self.end_migration(view) {
             migration.bytes = bytes;
         }
@@ -176,9 +177,10 @@ impl ControlState {
     }
 
     fn end_migration(&mut self, view: ViewId) -> Option<&mut Migration> {
+        let now = self.next_time_micros();
         let mut all = Arc::make_mut(&mut self.migrations).iter_mut();
         let (_, running) = all.rfind(|(id, move_)| *id == view && move_.finished_at.is_none())?;
-        running.finished_at = Some(self.clock_micros);
+        running.finished_at = Some(now);
         Some(running)
     }
 }

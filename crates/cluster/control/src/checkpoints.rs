@@ -26,7 +26,7 @@ use skewproof_query::View;
 use crate::{Blob, Checkpoint, ControlState, Origin, StepEnd, Subject, Version, ViewId};
 
 /// How many checkpoints each subject keeps: the newest, and one to fall back on.
-const KEPT: usize = 2;
+pub(crate) const KEPT: usize = 2;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Checkpoints {
@@ -148,14 +148,25 @@ impl Checkpoints {
             .iter()
             .take(self.kept.len().max(KEPT) + 1 - KEPT)
             .next_back();
-        let oldest = views.iter().filter_map(|view| self.of(*view).next());
+        let oldest = views.iter().filter_map(|view| self.last_resort(*view));
         let oldest = oldest.chain(fallback).map(|it| it.version).min()?;
         let mut subjects = views.into_iter().chain([Subject::Partitions]);
         (subjects.all(is_covered) && oldest <= self.verified).then_some(oldest)
     }
 
+    /// The oldest checkpoint that a recovery of `subject` may fall back on. Any before it are pinned.
+    fn last_resort(&self, subject: Subject) -> Option<&Arc<Checkpoint>> {
+        let mut older = self.of(subject).rev().skip(KEPT - 1);
+        (older.find(|it| it.version <= self.verified)).or(self.of(subject).next())
+    }
+
     /// Forgets the checkpoints that newer ones have replaced, and those of no use to their view.
-    fn prune(&mut self, is_useful: impl Fn(ViewId, Version) -> bool) {
+    /// The `pinned` ones are never replaced.
+    fn prune(
+        &mut self,
+        pinned: &BTreeSet<(ViewId, Version)>,
+        is_useful: impl Fn(ViewId, Version) -> bool,
+    ) {
         let mut newer: BTreeMap<ViewId, usize> = BTreeMap::new();
         let mut has_verified = BTreeSet::new();
         for checkpoint in self.kept.iter_mut().rev() {
@@ -164,7 +175,8 @@ impl Checkpoints {
                 let count = newer.entry(*view).or_default();
                 *count += 1;
                 let is_newest_verified = is_verified && has_verified.insert(*view);
-                (*count <= KEPT || is_newest_verified) && is_useful(*view, version)
+                (*count <= KEPT || is_newest_verified || pinned.contains(&(*view, version)))
+                    && is_useful(*view, version)
             });
         }
         let (mut left, at_least) = (self.kept.len(), KEPT.min(self.kept.len()));
@@ -176,6 +188,13 @@ impl Checkpoints {
         let exists = |subject: &Subject| !matches!(subject, Subject::View(id) if !is_useful(*id, Version::MAX));
         self.doubts.retain(|subject, _| exists(subject));
         self.failures.retain(|subject, _| exists(subject));
+    }
+
+    /// Removes `view` from the checkpoints whose version time is after `time_micros`.
+    pub(crate) fn forget_later_than(&mut self, view: ViewId, time_micros: i64) {
+        for later in (self.kept.iter_mut()).filter(|it| it.time_micros > time_micros) {
+            Arc::make_mut(later).views.remove(&view);
+        }
     }
 
     /// Removes `subject` from the checkpoint at `version`, and returns whether it was there.
@@ -219,7 +238,7 @@ impl ControlState {
     /// go when the input after them does.
     pub(crate) fn prune_checkpoints(&mut self) {
         let mut checkpoints = Checkpoints::clone(&self.checkpoints);
-        checkpoints.prune(|view, version| {
+        checkpoints.prune(&self.checkpoints_before_jumps(), |view, version| {
             (self.layout.views.get(&view)).is_some_and(|it| self.can_use_checkpoint(it, version))
         });
         self.checkpoints = Arc::new(checkpoints);
@@ -229,6 +248,9 @@ impl ControlState {
     /// so it is cancelled when a checkpoint is discarded or distrusted. The leader then starts
     /// another.
     pub(crate) fn change_checkpoints(&mut self, change: CheckpointChange) {
+        if let CheckpointChange::Complete { checkpoint, .. } = &change {
+            self.shorten_gaps(checkpoint);
+        }
         let checkpoints = Arc::make_mut(&mut self.checkpoints);
         match change {
             CheckpointChange::Complete {
@@ -305,7 +327,7 @@ mod tests {
                 outlasting: BTreeSet::new(),
                 views: views.iter().map(|view| (*view, saved.clone())).collect(),
             }));
-            checkpoints.prune(|_, _| true);
+            checkpoints.prune(&BTreeSet::new(), |_, _| true);
         }
         checkpoints
     }
@@ -331,7 +353,7 @@ mod tests {
             checkpoints
                 .kept
                 .push(Arc::new(Checkpoint { version, ..newest }));
-            checkpoints.prune(|_, _| true);
+            checkpoints.prune(&BTreeSet::new(), |_, _| true);
         }
         assert_eq!(versions(&checkpoints, Subject::View(7)), [2, 4, 5]);
     }

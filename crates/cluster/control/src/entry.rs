@@ -13,7 +13,7 @@ use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
     CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Premise,
-    Purpose, SnapshotPiece, Version, ViewId, WorkerId,
+    Purpose, SnapshotPiece, TimeChange, Version, ViewId, WorkerId,
 };
 
 /// One entry of the control log. `format.rs` says how it, and all that it holds, may be changed.
@@ -198,6 +198,8 @@ pub enum Change {
     /// Sets the views whose streams are refused because too much input is kept for them, each with the
     /// reason.
     HoldingTooMuch(BTreeMap<ViewId, String>),
+    /// Undoes or accepts a jump of the clocks.
+    Time(TimeChange),
 }
 
 /// The definition of one version, as a prefix of every input partition.
@@ -205,8 +207,8 @@ pub enum Change {
 pub struct Cut {
     /// One more than the previous cut's version.
     pub version: Version,
-    /// The version's time, which never decreases. The leader's value is ignored: when a node
-    /// applies the cut, it takes the latest time of any decision so far.
+    /// The version's time, which falls only after [`TimeChange::Fall`]. The leader's value is
+    /// ignored: a node that applies the cut takes [`ControlState::next_time_micros`].
     pub time_micros: i64,
     /// For each input partition, the prefix that belongs to this version or an earlier one.
     pub positions: Vec<Position>,

@@ -29,7 +29,7 @@ const BETWEEN_DOUBLINGS: usize = 512;
 #[derive(Serialize, Deserialize)]
 struct Era {
     number: i64,
-    /// Its first version, and that version's time.
+    /// Its first version, and the running time then.
     version: Version,
     time_micros: i64,
     /// How many entries of each input partition come before it.
@@ -104,7 +104,7 @@ impl ControlState {
             };
             let eras = self.eras.entry(view).or_default();
             // A build may be replaying the oldest eras.
-            if deployment.lifecycle.build().is_some() || !eras.is_over(table, cut.time_micros) {
+            if deployment.lifecycle.build().is_some() || !eras.is_over(table, self.clock_micros) {
                 continue;
             }
             while eras.drop_oldest(self.retention.origin_version()) {}
@@ -121,7 +121,7 @@ impl ControlState {
             let era = Era {
                 number: (eras.0.back()).map_or(Table::FIRST_ERA, |last| last.number + 1),
                 version: cut.version,
-                time_micros: cut.time_micros,
+                time_micros: self.clock_micros,
                 offsets: before.map(|position| position.offset).collect(),
             };
             eras.push(era);

@@ -3,7 +3,8 @@
 //! A view that could be built again from what its streams retain needs nothing. Any other *holds* its
 //! checkpoints, and its streams' records since then. Those stay in the log, or are archived if the log
 //! is mostly other streams' (see `retention.rs`). A view that has no checkpoint yet holds all that it
-//! was first built from.
+//! was first built from. A running view holds in the same way while a jump of the clocks is in doubt
+//! (see `rewind.rs`).
 //!
 //! The leader limits how much input a view may hold. Past that its streams are refused, unless it has
 //! `history = 'retained'`. Such a view *lets go*: it gives up its checkpoints and its input, and `RESUME`
@@ -65,13 +66,20 @@ impl ControlState {
             && view.lifecycle.failure().is_none()
     }
 
-    /// The suspended views that hold input, each with the version after which it needs every record.
+    /// The views that hold input, each with the version after which it needs every record.
     pub(crate) fn holders(&self) -> BTreeMap<ViewId, Version> {
         let holding = (self.layout.named())
             .filter(|it| !it.lifecycle.is_active() && self.needs_its_input(it))
             .map(|it| it.view.id);
         let saved = |id| self.checkpoints.covers([id].into_iter()).unwrap_or(0);
-        holding.map(|id| (id, saved(id))).collect()
+        let replaying = (self.layout.named())
+            .filter(|it| self.must_replay(it.view.id))
+            .filter(|it| it.lifecycle.is_active() || self.needs_its_input(it));
+        // What is held for the clocks' sake reaches further back, so it comes last.
+        (holding.map(|id| (id, saved(id))))
+            .chain(self.holders_for_jumps())
+            .chain(replaying.map(|it| (it.view.id, 0)))
+            .collect()
     }
 
     /// Whether `view` could still be built from its checkpoint at `version`.
@@ -79,6 +87,8 @@ impl ControlState {
         match view.lifecycle {
             Lifecycle::Failed(_) => false,
             _ if view.has_let_go => false,
+            // The origin passes the checkpoints of a running view only while it holds the input since.
+            _ if view.lifecycle.is_active() || self.is_kept_for_jumps(view) => true,
             _ => Some(version) >= self.retention.origin_version() || self.needs_its_input(view),
         }
     }
@@ -185,7 +195,8 @@ impl ControlState {
             checkpoints: &self.checkpoints,
             holders: &holders,
         };
-        self.retention.advance(&self.catalog, needs, cut);
+        self.retention
+            .advance(&self.catalog, needs, cut, self.clock_micros);
         if self.retention.origin_version() != before.origin_version() {
             self.prune_checkpoints();
         }

@@ -159,6 +159,9 @@ impl ControlState {
                 ViewState::Lagging,
                 Some("a view that it reads is suspended"),
             ),
+            _ if self.gap_end_micros(view.view.id).is_some() => {
+                (ViewState::Building, Some(crate::GAP_REASON))
+            }
             (_, None) if lag.is_none_or(|lag| lag.detached_at.is_none()) => {
                 (ViewState::Building, reason)
             }

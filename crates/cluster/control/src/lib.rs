@@ -44,10 +44,12 @@ mod premises;
 mod replacing;
 mod replicas;
 mod retention;
+mod rewind;
 mod sharing;
 mod snapshots;
 mod soundness;
 mod state;
+mod time;
 pub mod timing;
 
 pub use audit::Audit;
@@ -76,8 +78,10 @@ pub use past_leaders::PastLeader;
 pub use pieces::{Piece, pieces_of};
 pub use premises::{OUTDATED, Premise};
 pub use retention::{Archiving, Origin, Retention, StepEnd, TrimPoint};
+pub use rewind::GAP_REASON;
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
+pub use time::{Jump, Time, TimeChange};
 
 /// The number of a cut. Versions start at 1; 0 stands for the empty prefix.
 pub type Version = u64;

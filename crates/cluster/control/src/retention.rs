@@ -90,7 +90,7 @@ pub struct Retention {
 pub struct TrimPoint {
     /// The checkpoint's version. The end of a step has that of the checkpoint which it leads to.
     pub version: Version,
-    /// All input before it had been logged by this time.
+    /// All input before it had been logged by this running time.
     pub time_micros: i64,
     /// The prefix of each partition that lies before it.
     pub positions: Vec<Position>,
@@ -337,13 +337,19 @@ impl Retention {
     }
 
     /// Moves the origin as far as the streams, the checkpoints and the builds allow, or begins the
-    /// archiving that this needs.
-    pub(crate) fn advance(&mut self, catalog: &Catalog, needs: Needs<'_>, cut: &Cut) -> Option<()> {
+    /// archiving that this needs. `now` is the running time.
+    pub(crate) fn advance(
+        &mut self,
+        catalog: &Catalog,
+        needs: Needs<'_>,
+        cut: &Cut,
+        now: i64,
+    ) -> Option<()> {
         if self.trim_points.is_empty() && self.archiving.is_none() {
             return None;
         }
         if self.archiving.is_none() {
-            self.archiving = Some(Arc::new(self.next_move(catalog, needs, cut)?));
+            self.archiving = Some(Arc::new(self.next_move(catalog, needs, cut, now)?));
         }
         let next = self.archiving.clone()?;
         let is_awaited = |view| next.awaited.as_ref().is_none_or(|it| it.contains(&view));
@@ -371,7 +377,13 @@ impl Retention {
     }
 
     /// The furthest move that is worth making, and that only new views can be in the way of.
-    fn next_move(&self, catalog: &Catalog, needs: Needs<'_>, cut: &Cut) -> Option<Archiving> {
+    fn next_move(
+        &self,
+        catalog: &Catalog,
+        needs: Needs<'_>,
+        cut: &Cut,
+        now: i64,
+    ) -> Option<Archiving> {
         let checkpoints = needs.checkpoints;
         let is_new = |view| {
             checkpoints.covers([view].into_iter()).is_none()
@@ -384,13 +396,13 @@ impl Retention {
                 POINTS_OF_GRACE,
             ),
         };
-        let is_recent = |point: &&Arc<TrimPoint>| point.age(cut.time_micros) < LONGEST_GRACE_MICROS;
+        let is_recent = |point: &&Arc<TrimPoint>| point.age(now) < LONGEST_GRACE_MICROS;
         let grace = grace.min(self.trim_points.iter().filter(is_recent).count());
         let points = self.trim_points.iter().rev().skip(grace);
         let mut points = points.filter(|point| point.version <= unneeded);
         let (point, streams, held) = points.find_map(|point| {
             let held = needs.held_before(point, |_| true);
-            let streams = self.to_archive(point, catalog, &held, cut)?;
+            let streams = self.to_archive(point, catalog, &held, now)?;
             Some((point.clone(), streams, held))
         })?;
         Some(Archiving {
@@ -411,10 +423,10 @@ impl Retention {
         point: &TrimPoint,
         catalog: &Catalog,
         held: &BTreeMap<u64, Version>,
-        cut: &Cut,
+        now: i64,
     ) -> Option<BTreeSet<u64>> {
         let (mut kept, mut kept_values, mut freed_values) = (BTreeSet::new(), 0_u64, 0_u64);
-        let (age, mut frees_a_stream) = (point.age(cut.time_micros), false);
+        let (age, mut frees_a_stream) = (point.age(now), false);
         for stream in catalog.streams() {
             let before = |point: &TrimPoint| point.records.get(&stream.id).copied().unwrap_or(0);
             let records = before(point).abs_diff(self.origin.as_deref().map_or(0, before));
@@ -464,11 +476,7 @@ mod tests {
             partitions: Vec::new(),
             records: (1..).zip(records).collect(),
         };
-        let cut = Cut {
-            time_micros: 60 * SECOND,
-            ..Cut::default()
-        };
-        (Retention::default().to_archive(&point, &catalog, &BTreeMap::new(), &cut))
+        (Retention::default().to_archive(&point, &catalog, &BTreeMap::new(), 60 * SECOND))
             .map(Vec::from_iter)
     }
 

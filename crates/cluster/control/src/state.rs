@@ -36,7 +36,7 @@ use crate::retention::Retention;
 use crate::sharing::Sharing;
 use crate::{
     Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
-    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Version, ViewId,
+    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Time, Version, ViewId,
     WorkerId, try_definition,
 };
 
@@ -126,8 +126,11 @@ pub struct ControlState {
     /// The answers to recent commands. A node that restarted from a snapshot may have skipped its
     /// own command, and gets the answer from here when it logs the command again.
     answers: Arc<VecDeque<(u64, Answer)>>,
-    /// The latest time that any decision has given.
+    /// The running time, by which every age is measured. It never falls, and never jumps.
     pub clock_micros: i64,
+    /// The version time, which does both.
+    #[serde(default)]
+    pub time: Time,
     pub(crate) last_id: u64,
 }
 
@@ -187,7 +190,7 @@ impl ControlState {
     /// How long ago the stream with this id was created.
     pub(crate) fn age_micros(&self, stream: u64) -> i64 {
         let birth = self.births.get(&stream).map_or(0, |cut| cut.time_micros);
-        self.clock_micros.saturating_sub(birth)
+        self.time_micros().saturating_sub(birth)
     }
 
     /// The oldest cut still known that is later than `version`.
@@ -242,7 +245,7 @@ impl ControlState {
     /// The state that results from `decision`, or `None` if that state would be inconsistent.
     pub(crate) fn after(&self, decision: Decision) -> Option<Self> {
         let mut next = self.clone();
-        next.clock_micros = self.clock_micros.max(decision.time_micros);
+        next.read_clock(decision.time_micros);
         for change in decision.changes {
             if let Change::Cut(cut) = &change
                 && !(next.cuts.back()).map_or(cut.version == 1, |last| cut.follows(last))
@@ -369,6 +372,7 @@ impl ControlState {
         }
         self.share(defined.view.as_ref());
         for view in self.catalog.resumed_by(&defined) {
+            self.accept_gap(view);
             if let Some(provider) = self.provider(view) {
                 self.resume(provider.view.id);
             }
@@ -457,6 +461,7 @@ impl ControlState {
             Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),
             Change::HoldingTooMuch(views) => self.holding_too_much = Arc::new(views),
             Change::Witnesses(names) => self.witnesses = Arc::new(names),
+            Change::Time(change) => self.change_time(change),
         }
         self.change_providers();
     }
@@ -473,7 +478,7 @@ impl ControlState {
     }
 
     fn cut(&mut self, mut cut: Cut) {
-        cut.time_micros = self.clock_micros;
+        cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);
         self.advance_origin(&cut);
         cut.hold_for_dependents(&self.layout);
@@ -504,6 +509,7 @@ impl ControlState {
         self.advance_replacements(&cut);
         self.review_kept();
         self.forget_killed_backups();
+        self.review_gaps();
     }
 
     pub(crate) fn edit_layout(&mut self) -> &mut Layout {

@@ -2,7 +2,7 @@
 //! other. A few that concern only one module, such as the spacing of input entries, are beside it.
 //!
 //! No answer depends on these. They decide only how soon a fault is noticed, how soon work is tried
-//! again, and how much is batched. Two also say when clocks are believed, and `docs/guarantees.md`
+//! again, and how much is batched. A few also say when clocks are believed, and `docs/guarantees.md`
 //! states what those assume. What an operator can set is in the coordinator's
 //! `Policy`. Values that must keep their order are checked when this is compiled, at the end.
 
@@ -73,6 +73,15 @@ pub const MAX_CLOCK_TICK: Duration = Duration::from_millis(100);
 pub const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 /// When most clocks jump together, versions follow them only once the jump has lasted this long.
 pub const CLOCK_JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(10);
+/// A jump of up to this much is never undone. If the clocks go back by it, versions wait for them.
+pub const SMALL_CLOCK_JUMP: Duration = Duration::from_secs(30);
+/// What it takes to undo a larger jump is kept for this much running time.
+pub const CLOCK_JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// Reads wait this long for a jump to be undone, once their gateway's clock says that it was wrong.
+pub const FALL_AWAITED_FOR: Duration = Duration::from_secs(5);
+/// When the clocks go back by more than they have ever jumped ahead, versions wait this long for them
+/// to return, and then follow them.
+pub const UNEXPLAINED_FALL_AFTER: Duration = Duration::from_secs(120);
 /// A decision that has not been read back in this time is made again. At most one of the two takes
 /// effect.
 pub const DECISION_TIMEOUT: Duration = Duration::from_millis(500);

@@ -40,7 +40,7 @@ pub fn news(old: &ControlState, new: &ControlState, liveness: &Liveness) -> Vec<
     lines
 }
 
-/// A line for each thing that has gone wrong with checkpoints between two states.
+/// A line for each thing that has gone wrong with checkpoints or clocks between two states.
 pub fn warnings(old: &ControlState, new: &ControlState) -> Vec<String> {
     let (before, after) = (&old.checkpoints, &new.checkpoints);
     let failed = (after.failures.iter()).filter(|(it, _)| !before.failures.contains_key(it));
@@ -55,7 +55,34 @@ pub fn warnings(old: &ControlState, new: &ControlState) -> Vec<String> {
     if let (None, Some(why)) = (&before.store_trouble, &after.store_trouble) {
         lines.push(format!("the checkpoint store is in trouble: {why}"));
     }
+    clocks(old, new, &mut lines);
     lines
+}
+
+/// Reports what the version time has done, other than pass.
+fn clocks(old: &ControlState, new: &ControlState, lines: &mut Vec<String>) {
+    let seconds = |later: i64, earlier: i64| later.saturating_sub(earlier) / 1_000_000;
+    let (before, after) = (old.next_time_micros(), new.next_time_micros());
+    let is_waiting = |state: &ControlState| state.is_far_ahead_of(state.reading_micros());
+    let newest_jump = |state: &ControlState| state.time.jumps.last().map(|jump| jump.at_micros);
+    if after < before {
+        lines.push(format!(
+            "versions have gone back {} s with the clocks, so views with ranges are built again",
+            seconds(before, after)
+        ));
+    } else if newest_jump(new) > newest_jump(old) {
+        lines.push(format!(
+            "versions have jumped {} s ahead with the clocks; that is undone if the clocks go back",
+            seconds(after, before)
+        ));
+    } else if new.time.jumps.len() < old.time.jumps.len() {
+        lines.push("a jump of the clocks is accepted, and no input is kept for it any more".into());
+    } else if is_waiting(new) && !is_waiting(old) {
+        lines.push(format!(
+            "most clocks are {} s behind the versions, whose time stands still",
+            seconds(after, new.reading_micros())
+        ));
+    }
 }
 
 /// Reports the views that have got into trouble, or out of it.

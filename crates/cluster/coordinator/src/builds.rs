@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use skewproof_control::{
     Blob, Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Grid,
-    HistorySource, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, ViewId,
-    WorkerId,
+    HistorySource, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject,
+    TimeChange, ViewId, WorkerId,
 };
 use skewproof_hypercube::{CellIndex, Plan, Proposal};
 use skewproof_join::join_graph;
@@ -101,6 +101,9 @@ pub fn conclude(
                     .into_iter()
                     .chain([abort])
                     .collect();
+            }
+            Some(Outcome::Impossible(why)) if state.must_replay(view) => {
+                return vec![Change::Time(TimeChange::CannotReplay(view)), abort(why)];
             }
             Some(Outcome::Impossible(why)) if whole.is_none() => {
                 return vec![when_impossible(state, deployment, why.clone())];
@@ -203,7 +206,7 @@ fn is_replay_worthwhile(state: &ControlState, deployment: &Deployment, build: &B
     let bytes = checkpoint
         .and_then(|it| it.views.get(&view.id))
         .map_or(0, |it| it.bytes);
-    let waited_seconds = state.clock_micros.saturating_sub(build.time_micros) / 1_000_000;
+    let waited_seconds = state.next_time_micros().saturating_sub(build.time_micros) / 1_000_000;
     state.can_replay(view) && waited_seconds >= (bytes / REPLAYED_BYTES_A_SECOND) as i64
 }
 
@@ -467,6 +470,7 @@ fn from_checkpoint_and_log(
     let is_unreadable =
         state.checkpoints.doubts.get(&Subject::View(view)) == Some(&Doubt::Unreadable);
     let checkpoint = (state.checkpoints.newest(Subject::View(view)))
+        .filter(|_| !state.must_replay(view))
         .filter(|_| !(is_unreadable && state.can_replay(definition)));
     let skips_trimmed = state.skips_trimmed(state.layout.views.get(&view)?);
     let start = |partition: u32| {

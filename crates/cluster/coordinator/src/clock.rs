@@ -1,8 +1,8 @@
 //! The time that the leader gives to its decisions.
 //!
-//! Versions take that time and never give it back. Ranges, retention and tables' memory of deletions
-//! all discard data by it. So it must not follow one wrong clock, and yet it must catch up after an
-//! outage of any length. Two sources check each other:
+//! Versions take that time, and ranges discard records by it. Undoing that takes a build of every view
+//! with a range (see `jumps.rs`). So it should not follow one wrong clock, and yet it must catch up
+//! after an outage of any length. Two sources check each other:
 //!
 //! - *Elapsed time*: the time last believed, plus what this process's steady clock has counted since.
 //! - *The vote*: every heartbeat carries its sender's time of day. The nodes at one host share a
@@ -10,9 +10,9 @@
 //!
 //! Elapsed time is believed unless most hosts say that it is later, or most say that it is earlier.
 //! A small correction is made at once. A large one means that most clocks have jumped together, as
-//! they do in a cluster on one machine, and is made only if it lasts. A coordinator that has just
-//! started has counted no time of its own, so it follows the first majority at once. Until then, a host
-//! abstains if one of its nodes has just seen its clock jump.
+//! they do in a cluster on one machine, and is made only if it lasts, or if it undoes a jump that is still
+//! in doubt. A coordinator that has just started has counted no time of its own, so it follows the first
+//! majority at once. Until then, a host abstains if one of its nodes has just seen its clock jump.
 //!
 //! Standbys keep their clocks too, so a change of leader loses nothing.
 
@@ -94,6 +94,8 @@ pub struct Clock {
     /// The nodes that the log named when this coordinator started. After an outage they abstain for
     /// a while, so that the first host to return does not decide alone.
     former_nodes: Option<Vec<Node>>,
+    /// Since when both the vote and the belief have been far behind the version time.
+    behind_since: Option<Duration>,
 }
 
 impl Clock {
@@ -101,7 +103,7 @@ impl Clock {
     pub fn read(&mut self, own: OwnTime, state: &ControlState, liveness: &Liveness) -> i64 {
         let now = liveness.now;
         if state.mark.offset == 0 {
-            return state.clock_micros;
+            return state.reading_micros();
         }
         self.former_nodes.get_or_insert_with(|| {
             let workers = state.layout.workers.values().map(|member| &member.node);
@@ -113,7 +115,18 @@ impl Clock {
             self.vote = Some((self.count(liveness), now));
         }
         let vote = (self.vote).map_or(Vote::ABSTENTION, |(vote, at)| vote.after(now - at));
-        self.belief.revise(own, vote, state.clock_micros, now)
+        if state.would_undo_jumps(vote.latest) {
+            self.belief.go_back(own, vote.latest);
+        }
+        let reading = self.belief.revise(own, vote, state.reading_micros(), now);
+        let is_behind = state.is_far_ahead_of(self.belief.micros.max(vote.latest));
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        reading
+    }
+
+    /// For how long most clocks have been believed to be far behind the version time, if they are.
+    pub fn behind_for(&self, now: Duration) -> Option<Duration> {
+        self.behind_since.map(|since| now - since)
     }
 
     fn count(&self, liveness: &Liveness) -> Vote {
@@ -150,6 +163,13 @@ struct Belief {
 }
 
 impl Belief {
+    /// Takes it to be no later than `micros`, without waiting to see whether that lasts.
+    fn go_back(&mut self, own: OwnTime, micros: i64) {
+        if micros < self.micros {
+            (self.micros, self.steady) = (micros, own.steady);
+        }
+    }
+
     /// Moves on to the present, and returns the time to log. `now` counts only the time for which
     /// this coordinator has been listening.
     fn revise(&mut self, own: OwnTime, vote: Vote, logged_micros: i64, now: Duration) -> i64 {

@@ -15,7 +15,7 @@ use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
 use crate::views::Views;
-use crate::{Policy, checkpoints, cuts, histories, membership, room, witnesses};
+use crate::{Policy, checkpoints, cuts, histories, jumps, membership, room, witnesses};
 
 pub struct Decider {
     node: Node,
@@ -23,6 +23,8 @@ pub struct Decider {
     pub liveness: Liveness,
     pub views: Views,
     pub state: Arc<ControlState>,
+    /// For how long most clocks have been far behind the versions, if they are.
+    pub clocks_behind_for: Option<Duration>,
     /// The furthest that any router has read each input partition.
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
@@ -55,6 +57,7 @@ impl Decider {
             liveness: Liveness::default(),
             views: Views::default(),
             state: Arc::default(),
+            clocks_behind_for: None,
             positions: vec![Position::default(); input_partitions as usize],
             schedule: checkpoints::CheckpointSchedule::default(),
             lag: LagMonitor::default(),
@@ -160,6 +163,13 @@ impl Decider {
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
             let interval = self.policy.checkpoint_interval;
+            if changes.is_empty() {
+                changes.extend(jumps::fall(
+                    &self.state,
+                    time_micros,
+                    self.clocks_behind_for,
+                ));
+            }
             if changes.is_empty() && self.schedule.is_due(now, interval) {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
@@ -274,6 +284,7 @@ impl Decider {
             changes.push(Change::Backpressure(backpressure));
         }
         changes.extend(witnesses::change(state, liveness));
+        changes.extend(jumps::acceptance(state, liveness, &self.policy));
         let interval = self.policy.checkpoint_interval;
         let checkpoints = self.schedule.changes(&self.state, &self.liveness, interval);
         changes.extend(checkpoints.into_iter().map(Change::Checkpoints));

@@ -26,6 +26,7 @@ mod held_input;
 mod histories;
 mod inventory;
 mod janitor;
+mod jumps;
 mod lag;
 mod laggards;
 mod large_writes;
@@ -429,6 +430,7 @@ impl Coordinator {
             steady: self.started.elapsed(),
         };
         let time_micros = (self.clock).read(own, &self.decider.state, &self.decider.liveness);
+        self.decider.clocks_behind_for = self.clock.behind_for(now);
         if self.awaiting.is_some_and(|until| now < until) {
             return;
         }

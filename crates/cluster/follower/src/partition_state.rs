@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize};
 use skewproof_control::Position;
 use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
-use skewproof_query::Catalog;
+use skewproof_query::{Catalog, Input, View};
 
 use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
@@ -84,6 +84,21 @@ impl PartitionState {
             Ok(())
         };
         fresh.decode_with_positions(|id, _| may_be_trimmed(id), note)
+    }
+
+    /// Whether every record in the prefix has surely left the ranges of `view` by `time_micros`.
+    pub fn has_left_ranges(&self, view: &View, catalog: &Catalog, time_micros: i64) -> bool {
+        let mut all = self.clone();
+        let is_known = all.dated_ahead.expire(catalog, i64::MAX).is_ok();
+        let marks = all.marks_of_gone(&Archive::default());
+        let logged = view
+            .inputs()
+            .filter(|it| self.seen.records(it.stream.id) > 0);
+        let mut ranged = logged.filter(|it| view.ranges_of(it.alias).next().is_some());
+        let has_left = |input: Input<'_>| {
+            (marks.of(input.stream.id)).is_some_and(|it| view.has_outlived(input, it, time_micros))
+        };
+        is_known && ranged.all(has_left)
     }
 
     /// The marks of the records that are gone, if the log starts here and this is its archive.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ pub struct Backlog {
     /// input is refused once the oldest is too old.
     saved: Mutex<BTreeMap<u32, VecDeque<(Instant, u64)>>>,
     ends: Option<Ends>,
+    is_full: AtomicBool,
 }
 
 impl Backlog {
@@ -36,7 +38,13 @@ impl Backlog {
             ends: Ends::of(&log),
             log,
             saved: Mutex::default(),
+            is_full: AtomicBool::new(false),
         }
+    }
+
+    /// Whether the last append failed for want of room.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
     }
 
     /// The age of the oldest entry that the views which set the pace have not applied.
@@ -111,7 +119,9 @@ impl Log for Backlog {
     }
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
-        let offset = self.log.append(partition, bytes).await?;
+        let outcome = self.log.append(partition, bytes).await;
+        (self.is_full).store(matches!(outcome, Err(LogError::Full(_))), Relaxed);
+        let offset = outcome?;
         let saved = offset.map(|offset| (Instant::now(), offset));
         lock(&self.saved)
             .entry(partition.index)

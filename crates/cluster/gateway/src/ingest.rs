@@ -154,11 +154,12 @@ impl Client {
             .ok_or_else(|| Refusal::Overloaded("no coordinator has led the cluster yet".into()))
     }
 
-    /// Puts the backlog's age in the next heartbeat.
+    /// Puts the backlog's age, and whether the log is full, in the next heartbeat.
     pub(super) fn report_lag(&self, state: &ControlState) {
         let lag = self.0.backlog.age(state).as_secs_f64();
         let mut report = self.0.endpoint.report();
-        report.admission.get_or_insert_default().lag_seconds = lag;
+        let admission = report.admission.get_or_insert_default();
+        (admission.lag_seconds, admission.is_log_full) = (lag, self.0.backlog.is_full());
     }
 
     /// Why all input must be refused, if it must. Views that have been left behind do not count.

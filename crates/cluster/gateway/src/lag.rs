@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skewproof_control::{ControlState, ViewId, ViewState, timing};
+use skewproof_control::{ControlState, GAP_REASON, ViewId, ViewState, timing};
 use skewproof_net::{Status, ViewStatus};
 use skewproof_query::{SqlError, View};
 use tokio::time::{sleep, timeout};
@@ -58,6 +58,19 @@ pub(crate) fn detached(state: &ControlState, view: &View) -> Option<SqlError> {
         .get(&state.provider(view.id)?.view.id)?
         .detached_at?;
     lagging(state, view)
+}
+
+/// Fails if `view` lacks records at the newest version of `state`, after a wrong jump of the clocks.
+pub(crate) fn check_no_gap(state: &ControlState, view: &View) -> Result<(), SqlError> {
+    let gap = state.provider(view.id).and_then(|it| state.gap_under(it));
+    gap.map_or(Ok(()), |(name, micros)| {
+        let message = format!(
+            "view \"{name}\" is incomplete for up to {} s more: {GAP_REASON}; \
+             ALTER MATERIALIZED VIEW ... RESUME lets it be read without them",
+            micros / 1_000_000 + 1
+        );
+        Err(SqlError::new("55000", message))
+    })
 }
 
 impl Client {

@@ -25,6 +25,7 @@ mod dropping;
 mod duplicates;
 mod ends;
 mod errors;
+mod falls;
 mod hedging;
 mod ingest;
 mod lag;
@@ -111,6 +112,7 @@ struct Shared {
     newest: Mutex<(Version, Instant)>,
     /// The same for the newest version that every worker has received.
     delivered: Mutex<(Version, Instant)>,
+    awaited_fall: falls::AwaitedFall,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     topic_check: OnceLock<TopicCheck>,
 }
@@ -150,7 +152,7 @@ fn readable(state: &ControlState, view: &View) -> Result<(), SqlError> {
                     view.name
                 )
             }
-            None => return Ok(()),
+            None => return lag::check_no_gap(state, view),
         },
     };
     Err(SqlError::new("55000", message))
@@ -199,6 +201,7 @@ impl Client {
             confirmations,
             newest: Mutex::new((0, Instant::now())),
             delivered: Mutex::new((0, Instant::now())),
+            awaited_fall: falls::AwaitedFall::default(),
             subscribers,
             topic_check: OnceLock::new(),
         };
@@ -274,7 +277,8 @@ impl Client {
 
     /// The control state, at least as new as when this was called.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
-        self.state_after_marker(&self.0.markers).await
+        let state = self.state_after_marker(&self.0.markers).await?;
+        Ok(self.after_any_fall(state).await)
     }
 
     async fn state_after_marker(&self, queue: &MarkerQueue) -> Result<Arc<ControlState>, SqlError> {

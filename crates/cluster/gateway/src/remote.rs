@@ -91,6 +91,7 @@ impl<'a> Remote<'a> {
         reader: Option<&Reader>,
     ) -> Result<RemoteCells<'a>, Unavailable> {
         let deployment = self.pin.state.layout.views.get(&provider.view);
+        let deployment = deployment.filter(|it| self.pin.state.gap_under(it).is_none());
         let grid = deployment.and_then(|deployment| deployment.grid_at(self.pin.version()));
         let grid = grid.ok_or_else(|| Unavailable("the view was still being built".into()))?;
         let choices = reader.map(|it| it.choices.clone()).unwrap_or_default();

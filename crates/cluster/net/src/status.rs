@@ -103,6 +103,8 @@ pub struct Admission {
     pub unconfirmed: u64,
     /// The age of its oldest saved record that not every worker is known to have applied.
     pub lag_seconds: f64,
+    /// Whether its last append failed because the log had no room.
+    pub is_log_full: bool,
 }
 
 /// One view's progress and costs, over the whole cluster.

@@ -63,7 +63,7 @@ impl Archiver {
         archive.expire(
             &self.state.catalog,
             &self.task.held,
-            self.state.time_micros(),
+            self.state.clock_micros,
         );
         let point = &self.task.point;
         let mut end = (point.positions[index], point.partitions[index]);

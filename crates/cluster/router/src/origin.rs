@@ -52,12 +52,18 @@ pub async fn open(
 
 /// The views whose ranges lie within their retentions, and that will need records of `partition` after those
 /// have been trimmed all the same. That takes more records from the future than can be kept.
+/// Also the views that have a gap, if a record in it may be from the future.
 pub fn outlasting_views(partition: &PartitionState, state: &ControlState) -> Vec<ViewId> {
     let soon = (state.time_micros()).saturating_add(timing::REBUILD_MAY_WAIT.as_micros() as i64);
     let marks = partition.marks_of_gone(&Archive::default());
     let views = state.layout.named().map(|it| &it.view);
-    let outlasting = (views.filter(|view| !view.ranges.is_empty()))
-        .filter(|view| marks.outlast_retention_in(view, soon) && !view.could_hold_input());
+    let keeps_gap_open = |view: &View| {
+        let end = state.gap_may_end_micros(view);
+        end.is_some_and(|end| !partition.has_left_ranges(view, &state.catalog, end))
+    };
+    let outlasting = (views.filter(|view| !view.ranges.is_empty())).filter(|view| {
+        (marks.outlast_retention_in(view, soon) && !view.could_hold_input()) || keeps_gap_open(view)
+    });
     outlasting.map(|view| view.id).collect()
 }
 

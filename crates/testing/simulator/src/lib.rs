@@ -38,6 +38,7 @@ mod takeover;
 mod unheard;
 mod verdict;
 mod world;
+mod wrong_clocks;
 
 pub use self::many::{Results, simulate_many};
 use self::scenario::Run;

@@ -25,7 +25,7 @@ use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
     bad_links, elastic, failover, first_plan, isolation, lost_machine, overload, polling,
-    redefinition, sharing, shortened_log, succession, takeover, unheard,
+    redefinition, sharing, shortened_log, succession, takeover, unheard, wrong_clocks,
 };
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
@@ -46,6 +46,8 @@ pub enum Scenario {
     Faults,
     /// Any fault, while views keep recent ranges and the input may be trimmed.
     Expiry,
+    /// Every clock jumps ahead and is put right again, among faults, while views keep recent ranges.
+    WrongClocks,
     /// Views that differ in constants come and go, while plans change and nothing fails. No read may
     /// fail either.
     CalmSharing,
@@ -153,16 +155,7 @@ impl Run {
             setup.policy.suspend_after = Duration::from_secs(random.pick(&[2, 5, 60]));
             setup.bulky = false;
         }
-        setup.chains = matches!(scenario, Scenario::CalmChains | Scenario::Chains);
-        let may_expire = matches!(scenario, Scenario::Chains | Scenario::Polling);
-        if scenario == Scenario::Expiry || (may_expire && random.chance(0.3)) {
-            setup.ranges = true;
-            setup.inputs = [Input::Stream(random.chance(0.7).then(|| random.millis(1..3000))); 3];
-        }
-        if matches!(scenario, Scenario::CalmTables | Scenario::Tables) {
-            setup.inputs = [(); 3].map(|()| Input::draw(&random));
-            setup.ranges = random.chance(0.3);
-        }
+        draw_inputs(scenario, &mut setup, &random);
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
         let expected_exit = match scenario {
@@ -230,12 +223,9 @@ impl Run {
         spawn_local(clients.clone().keep_reading());
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
         spawn_local(clients.clone().forget_lost_views());
-        let work = spawn_local(work(
-            clients.clone(),
-            random.within(0..3),
-            self.setup.duration,
-        ));
-        let nemesis = Nemesis::new(clients, random.fork(), self.setup.duration);
+        let duration = self.setup.duration;
+        let work = spawn_local(work(clients.clone(), random.within(0..3), duration));
+        let nemesis = Nemesis::new(clients, random.fork(), duration);
         match self.scenario {
             Scenario::Calm | Scenario::CalmChains | Scenario::CalmTables | Scenario::Succession => {
                 nemesis.run(Fault::PLANNED).await
@@ -244,24 +234,23 @@ impl Run {
             Scenario::Chains if random.chance(0.6) => nemesis.run(Fault::ALL).await,
             Scenario::Faults | Scenario::Expiry | Scenario::Tables => nemesis.run(Fault::ALL).await,
             Scenario::CalmSharing | Scenario::Sharing => {
-                sharing::play(clients, &nemesis, self.setup.duration, random).await
+                sharing::play(clients, &nemesis, duration, random).await
             }
             Scenario::CalmPolling | Scenario::Polling => {
-                polling::play(clients, &nemesis, self.setup.duration, random).await?
+                polling::play(clients, &nemesis, duration, random).await?
             }
             Scenario::Replicas | Scenario::Chains | Scenario::Unions => {
-                let altering = clients.keep_altering_replicas(self.setup.duration);
+                let altering = clients.keep_altering_replicas(duration);
                 join(altering, nemesis.run(Fault::ALL)).await;
             }
-            Scenario::Isolation => {
-                isolation::play(clients, &nemesis, self.setup.duration, random).await?
+            Scenario::Isolation => isolation::play(clients, &nemesis, duration, random).await?,
+            Scenario::WrongClocks => {
+                wrong_clocks::play(clients, &nemesis, duration, random).await?
             }
             Scenario::LostStore => nemesis.lose_the_store().await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::BadLinks => return self.cut_links(work).await,
-            Scenario::LostMachine => {
-                lost_machine::play(clients, self.setup.duration, random).await?
-            }
+            Scenario::LostMachine => lost_machine::play(clients, duration, random).await?,
             Scenario::ShortenedLog => {
                 if !shortened_log::play(clients, &self.setup, random).await? {
                     return Ok(Duration::ZERO);
@@ -450,6 +439,23 @@ impl Run {
         join(mutating, nemesis.run(&[Fault::Crash, Fault::Join])).await;
         (world.verdict).count("altered messages", world.network.mutated());
         (world.verdict).count("altered control entries", world.storage.mutated());
+    }
+}
+
+/// Chooses what the views of `scenario` read, and whether through ranges.
+fn draw_inputs(scenario: Scenario, setup: &mut Setup, random: &Random) {
+    setup.chains = matches!(scenario, Scenario::CalmChains | Scenario::Chains);
+    let may_expire = matches!(scenario, Scenario::Chains | Scenario::Polling);
+    if scenario == Scenario::Expiry || (may_expire && random.chance(0.3)) {
+        setup.ranges = true;
+        setup.inputs = [Input::Stream(random.chance(0.7).then(|| random.millis(1..3000))); 3];
+    }
+    if scenario == Scenario::WrongClocks {
+        wrong_clocks::prepare(setup, random);
+    }
+    if matches!(scenario, Scenario::CalmTables | Scenario::Tables) {
+        setup.inputs = [(); 3].map(|()| Input::draw(random));
+        setup.ranges = random.chance(0.3);
     }
 }
 

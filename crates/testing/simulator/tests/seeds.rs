@@ -56,6 +56,12 @@ fn a_skewed_feed_gets_one_fitted_plan_in_its_first_second() {
 }
 
 #[test]
+fn ranges_get_their_records_back_when_every_clock_is_put_right() {
+    let events = ["falls of time", "runs with trimmed input", "recoveries"];
+    assert_covers(&run(Scenario::WrongClocks, 0..100), &events);
+}
+
+#[test]
 fn promises_hold_under_faults() {
     let events = [
         "builds given up",

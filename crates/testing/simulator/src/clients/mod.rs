@@ -37,6 +37,9 @@ pub struct Clients {
     /// The views whose CREATE has returned, and whose DROP has not begun.
     views: Rc<RefCell<Vec<Rc<Model>>>>,
     subscribers: Rc<RefCell<Vec<Subscriber>>>,
+    /// The views that were built from a trimmed log while the clocks may have been ahead. At the true
+    /// time they might have been refused.
+    built_ahead: Rc<RefCell<Vec<String>>>,
 }
 
 impl Clients {
@@ -55,6 +58,7 @@ impl Clients {
             setup: Rc::new(setup.clone()),
             views: Rc::default(),
             subscribers: Rc::default(),
+            built_ahead: Rc::default(),
         }
     }
 
@@ -109,7 +113,9 @@ impl Clients {
             sleep(Duration::from_millis(50)).await;
             let is_lost = |view: &mut Rc<Model>| {
                 let is_given_up = self.oracle.truth().audit.has_lost(&view.name);
-                is_given_up && self.may_have_lost_data()
+                let is_short = || self.oracle.truth().audit.lacks_records(&view.name);
+                (is_given_up && self.may_have_lost_data())
+                    || (self.built_ahead.borrow().contains(&view.name) && is_short())
             };
             let lost = self.views.borrow_mut().extract_if(.., is_lost).count();
             self.world
@@ -153,6 +159,9 @@ impl Clients {
             return None;
         }
         (self.world.verdict).count("views built from a trimmed log", is_after_trimming.into());
+        if self.has_trimmed_input() && self.oracle.truth().may_time_fall {
+            self.built_ahead.borrow_mut().push(view.name.clone());
+        }
         self.views.borrow_mut().push(view.clone());
         for _ in 0..self.random.within(1..3) {
             let subject = Subject::View(view.clone(), Query::draw(&self.random));

@@ -171,6 +171,9 @@ impl Clients {
             "53000" if self.setup.chains && error.message.contains("is lagging") => {
                 self.expects_faults
             }
+            "55000" if (self.built_ahead.borrow().iter()).any(|it| error.message.contains(it)) => {
+                true
+            }
             "53000" | "55000" => self.may_have_lost_data(),
             _ => false,
         };

@@ -32,6 +32,8 @@ pub struct Truth {
     pub audit: Audit,
     /// Why the cluster first halted, even if that halt has ended.
     pub first_halt: Option<String>,
+    /// Whether most clocks have been ahead, so that the versions' time may fall.
+    pub may_time_fall: bool,
     control_entries: usize,
     /// Version 1 comes first.
     prefixes: Vec<Prefix>,
@@ -55,6 +57,7 @@ impl Truth {
             verdict,
             audit: Audit::default(),
             first_halt: None,
+            may_time_fall: false,
             control_entries: 0,
             prefixes: Vec::new(),
             times_micros: Vec::new(),
@@ -117,7 +120,10 @@ impl Truth {
         }
         if self.times_micros.last().is_some_and(|last| time < *last) {
             let evidence = format!("time falls at version {version}");
-            self.verdict.broken(Promise::Forward, evidence);
+            match self.may_time_fall {
+                true => self.verdict.count("falls of time", 1),
+                false => self.verdict.broken(Promise::Forward, evidence),
+            }
         }
         self.prefixes.push(prefix);
         self.times_micros.push(time);
