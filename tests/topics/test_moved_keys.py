@@ -1,5 +1,6 @@
 """Keys whose changes are in several partitions of a table's topic. See journal/merging-partitions.md."""
 
+import itertools
 import random
 import time
 
@@ -57,6 +58,19 @@ def test_a_partition_that_is_far_ahead_waits_and_misses_nothing(cluster, kafka):
     assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
 
 
+def test_a_backlog_of_small_compressed_messages_does_not_stop_the_merge(tmp_path, kafka):
+    """Each of the copier's two consumers gets far ahead of the other, in partitions that are then paused."""
+    topic, start = Changes(kafka, partitions=48), int(time.time() * 1000) - 100_000
+    producer = topic.new_producer({"compression.type": "zstd", "linger.ms": 200, "queue.buffering.max.messages": 10**6})
+    for partition in range(48):
+        for n in range(250_000 if partition < 9 else 1):
+            producer.produce(topic.name, b'{"v":1}', b"%d" % partition, partition, timestamp=start + n // 1000)
+        assert producer.flush(PATIENCE) == 0
+    with Cluster(tmp_path, workers=1) as cluster:
+        table = topic.table(cluster, COLUMNS)
+        cluster.await_rows(f"SELECT count(*) FROM {table}", [(48,)])
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["at once", "after a restart"])
 def test_an_older_change_that_is_committed_late_is_rejected(tmp_path, kafka, restarts):
     topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
@@ -80,6 +94,55 @@ def test_an_older_change_that_is_committed_late_is_rejected(tmp_path, kafka, res
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT sum(v) FROM {table}") == [(1001,)]
         cluster.await_rows(f"SELECT kafka_partition FROM {table}_rejected WHERE error LIKE '%of partition 1%'", [(0,)])
+
+
+@pytest.mark.parametrize("is_made_first", [True, False], ids=["running", "starting"])
+def test_an_open_transaction_is_not_passed_by_more_than_is_remembered(cluster, kafka, is_made_first):
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    table = topic.table(cluster, COLUMNS) if is_made_first else None
+    slow = topic.new_producer({"transactional.id": topic.name, "transaction.timeout.ms": 600_000})
+    slow.init_transactions(PATIENCE)
+    slow.begin_transaction()
+    slow.produce(topic.name, '{"v": 0}', "1", 0, timestamp=now - 1)
+    assert slow.flush(PATIENCE) == 0
+    topic.send([(key, {"v": 1}) for key in range(20_000)], partition=1, timestamp=now)
+    table = table or topic.table(cluster, COLUMNS)
+    state = f"SELECT source_state, records >= 8192 FROM skewproof.streams WHERE stream = '{table}'"
+    cluster.await_rows(state, [("behind", True)])
+    slow.commit_transaction(PATIENCE)
+    topic.written += 2
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT sum(v) FROM {table}") == [(20_000,)]
+
+
+def test_a_producer_that_always_has_a_transaction_open_is_followed(cluster, kafka):
+    topic = Changes(kafka, partitions=2)
+    table = topic.table(cluster, COLUMNS)
+    producers = [topic.new_producer({"transactional.id": f"{topic.name}-{it}", "transaction.timeout.ms": 600_000}) for it in "ab"]
+    for producer in producers:
+        producer.init_transactions(PATIENCE)
+    turns = itertools.count()
+
+    def has_three_turns():
+        turn = next(turns)
+        producers[turn % 2].begin_transaction()
+        topic.write([f'{{"id": {key}, "v": {turn}}}' for key in range(turn % 2, 18_000, 2)], turn % 2, producers[turn % 2])
+        if turn:
+            producers[1 - turn % 2].commit_transaction(PATIENCE)
+        time.sleep(0.5)
+        return cluster.sql(f"SELECT 1 FROM {table} WHERE v >= 3 LIMIT 1")
+
+    eventually(has_three_turns)
+
+
+def test_a_backfill_with_old_timestamps_does_not_hurry_the_changes_before_it(cluster, kafka):
+    topic, start = Changes(kafka, partitions=2), int(time.time() * 1000) - 100_000
+    topic.send([(key, {"v": 0, "unused": "x" * 400}) for key in range(30_000)], timestamp=start + 1)
+    topic.send([(key, {"v": 1}) for key in range(29_500, 30_000)], partition=1, timestamp=start + 2)
+    topic.send([(-key, {"v": 0}) for key in range(1, 30_000)], partition=1, timestamp=start)
+    table = topic.table(cluster, COLUMNS)
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT sum(v) FROM {table}") == [(500,)]
 
 
 def test_an_older_change_that_is_copied_late_does_not_undo_one_in_another_partition(cluster, kafka):

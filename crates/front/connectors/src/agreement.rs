@@ -4,7 +4,7 @@
 //! leave a gap: the client silently drops what seems to come before the offset that it asked for.
 //! So a message is believed only once two consumers have given it, in the same place.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Result, ensure};
 
@@ -33,8 +33,10 @@ pub struct Fingerprint {
 pub struct Agreement {
     /// For each partition, the consumer that is ahead, and by what.
     waiting: BTreeMap<i32, (usize, VecDeque<Fingerprint>)>,
-    /// How many messages each consumer has given that the other has not.
+    /// How many messages each consumer has given that the other has not. Those of paused partitions do not
+    /// count, since the other cannot make them up, and the merge that paused them needs both to go on.
     leads: [usize; 2],
+    paused: BTreeSet<i32>,
 }
 
 impl Agreement {
@@ -52,6 +54,15 @@ impl Agreement {
         self.leads[consumer] >= FAR_AHEAD
     }
 
+    pub fn set_paused(&mut self, partition: i32, is_paused: bool) {
+        let (ahead, waiting) = self.waiting.entry(partition).or_default();
+        if is_paused && self.paused.insert(partition) {
+            self.leads[*ahead] -= waiting.len();
+        } else if !is_paused && self.paused.remove(&partition) {
+            self.leads[*ahead] += waiting.len();
+        }
+    }
+
     /// Notes a consumer's next message, and says whether the other has given it too.
     pub fn confirms(
         &mut self,
@@ -59,12 +70,13 @@ impl Agreement {
         partition: i32,
         message: Fingerprint,
     ) -> Result<bool> {
+        let count = usize::from(!self.paused.contains(&partition));
         let (ahead, waiting) = self.waiting.entry(partition).or_default();
         if *ahead != consumer
             && let Some(other) = waiting.pop_front()
         {
             ensure!(other == message, differ(partition, other.offset));
-            self.leads[*ahead] -= 1;
+            self.leads[*ahead] -= count;
             if waiting.is_empty() {
                 waiting.shrink_to(KEPT_ROOM);
             }
@@ -72,7 +84,7 @@ impl Agreement {
         }
         *ahead = consumer;
         waiting.push_back(message);
-        self.leads[consumer] += 1;
+        self.leads[consumer] += count;
         Ok(false)
     }
 
@@ -117,6 +129,19 @@ mod tests {
         assert_eq!(agreement.position(0, [1, 2])?, 1);
         assert!(agreement.position(0, [2, 2]).is_err());
         assert!(agreement.confirms(0, 0, message(1, 9)).is_err());
+        Ok(())
+    }
+
+    #[test]
+    fn a_lead_in_a_paused_partition_keeps_no_consumer_from_being_read() -> Result<()> {
+        let mut agreement = Agreement::default();
+        for offset in 0..FAR_AHEAD as u64 {
+            agreement.confirms(1, 0, message(offset, 0))?;
+        }
+        for is_paused in [false, true, true, false] {
+            agreement.set_paused(0, is_paused);
+            assert_eq!(agreement.is_far_ahead(1), !is_paused);
+        }
         Ok(())
     }
 

@@ -355,7 +355,8 @@ impl Copier {
         let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
         let is_merged = self.is_in_order() && held.len() > 1;
         let recent = is_merged.then(|| Recent::new(held.len()));
-        let distance = distance.saturating_add(recent.as_ref().map_or(0, |it| it.depth as u64));
+        let depth = recent.as_ref().map_or(0, |it| it.depth as u64);
+        let distance = distance.saturating_add(depth);
         for (&partition, offsets) in &held {
             let rereads = self.topic.rereads;
             let stretch = Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
@@ -373,7 +374,7 @@ impl Copier {
         let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent);
         let gathering = Gathering::new(partitions, sequence);
         let feed = match is_merged {
-            true => Feed::merged(reading, access, &gathering.starts())?,
+            true => Feed::merged(reading, access, &gathering.starts(), depth)?,
             false => Feed::as_fetched(reading),
         };
         Ok((gathering, feed))

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use rdkafka::message::BorrowedMessage;
@@ -12,12 +12,15 @@ use crate::agreement::Fingerprint;
 use crate::breaks::TopicConsumer;
 use crate::changes::{OLD_KEY_HEADER, Raw};
 use crate::describe::has_header;
+use crate::horizon::Horizon;
 use crate::merge::{Merge, Waiting};
-use crate::readers::{Reading, offsets_of};
+use crate::readers::{Reading, SEES_UNCOMMITTED, offsets_of};
 use crate::topics::Access;
 
 /// The brokers are asked where the partitions end no more often than this.
 const ROUND_INTERVAL: Duration = Duration::from_millis(20);
+/// While a transaction is open, they are asked this often even if no message waits.
+const HORIZON_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a round waits for offsets that the consumers, at a partition's end, have not been given.
 /// Compaction can leave a partition with such offsets for ever.
 const EMPTY_TAIL_PATIENCE: Duration = Duration::from_secs(2);
@@ -62,6 +65,8 @@ impl<'a> Fetched<'a> {
         Waiting {
             offset: self.fingerprint.offset,
             millis: self.fingerprint.millis,
+            is_ahead: (UNIX_EPOCH.elapsed())
+                .is_ok_and(|now| now.as_millis() < self.fingerprint.millis.into()),
             bytes: bytes + size_of::<Waiting<Self>>(),
             message: Fetched {
                 key: key.map(Cow::from),
@@ -79,8 +84,10 @@ pub struct Feed<'a> {
 
 struct Merging<'a> {
     merge: Merge<Fetched<'static>>,
-    /// It fetches nothing, so its questions do not wait behind a fetch.
-    asker: TopicConsumer,
+    horizon: Horizon,
+    /// They ask how far the partitions are written, and committed. They fetch nothing, so their questions
+    /// do not wait behind a fetch.
+    askers: [TopicConsumer; 2],
     topic: &'a str,
     partitions: Vec<i32>,
     round_began: Instant,
@@ -96,15 +103,18 @@ impl<'a> Feed<'a> {
         }
     }
 
-    /// Merges partitions that have been `copied` up to these offsets.
+    /// Merges partitions that have been `copied` up to these offsets. Of each, `depth` messages are
+    /// [remembered](crate::recent).
     pub fn merged(
         reading: Reading<'a>,
         access: Access<'a>,
         copied: &BTreeMap<i32, u64>,
+        depth: u64,
     ) -> Result<Self> {
         let merging = Some(Merging {
             merge: Merge::new(copied),
-            asker: access.connect(&[])?,
+            horizon: Horizon::new(depth),
+            askers: [access.connect(&[SEES_UNCOMMITTED])?, access.connect(&[])?],
             topic: &access.topic.name,
             partitions: copied.keys().copied().collect(),
             round_began: Instant::now(),
@@ -158,11 +168,16 @@ impl Merging<'_> {
             }
             let until = match self.merge.needs_round() {
                 true => deadline.min(self.round_began + ROUND_INTERVAL),
+                false if self.merge.is_round_over() && self.horizon.is_held_back() => {
+                    deadline.min(self.round_began + HORIZON_INTERVAL)
+                }
                 false => deadline,
             };
             if until <= now {
-                let ends = offsets_of(&self.asker, self.topic, &self.partitions, Offset::End)?;
-                self.merge.begin_round(ends);
+                let ask = |it| offsets_of(it, self.topic, &self.partitions, Offset::End);
+                let (written, committed) = (ask(&self.askers[0])?, ask(&self.askers[1])?);
+                self.merge
+                    .begin_round(self.horizon.limit(written, committed));
                 self.round_began = Instant::now();
             } else if let Some((fingerprint, message)) = reading.next(until)? {
                 let fetched = Fetched::new(&message, fingerprint, reading.breaks());

@@ -14,7 +14,7 @@ use rdkafka::Offset;
 use skewproof_net::CopyProgress;
 
 use crate::breaks::TopicConsumer;
-use crate::readers::offsets_of;
+use crate::readers::{SEES_UNCOMMITTED, offsets_of};
 use crate::topics::Access;
 
 pub const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ pub struct Lag<'a> {
 impl<'a> Lag<'a> {
     pub fn connect(access: Access<'a>, all_partitions: i32) -> Result<Self> {
         Ok(Self {
-            consumer: access.connect(&[("isolation.level", "read_uncommitted")])?,
+            consumer: access.connect(&[SEES_UNCOMMITTED])?,
             topic: &access.topic.name,
             all_partitions,
             ends: VecDeque::new(),

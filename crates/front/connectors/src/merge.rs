@@ -18,6 +18,8 @@ const LEAST_WAITING_BYTES: usize = 256 << 10;
 pub struct Waiting<T> {
     pub offset: u64,
     pub millis: u64,
+    /// Whether it is dated after the time at which it was fetched.
+    pub is_ahead: bool,
     pub bytes: usize,
     pub message: T,
 }
@@ -39,6 +41,8 @@ struct Lane<T> {
     /// No further message will come from below this offset.
     reached: u64,
     end: u64,
+    /// The timestamp of the last message that it gave.
+    previous_millis: u64,
 }
 
 pub struct Merge<T> {
@@ -55,11 +59,15 @@ impl<T> Lane<T> {
         let Some((first, last)) = self.waiting.front().zip(self.waiting.back()) else {
             return (self.reached < self.end).then_some(Next::Unfetched);
         };
-        // One message that is dated in the future must not keep those behind it waiting.
+        // A message that is dated too late must not keep those behind it waiting. But if it is they that
+        // are dated too early, as in a backfill, they must not hurry it.
+        let stands_out = (self.waiting.get(1))
+            .is_some_and(|next| (self.previous_millis..first.millis).contains(&next.millis));
         let behind = self.waiting[self.waiting.len() / 2].millis.max(last.millis);
         (first.offset < self.end).then_some(match first.offset < self.copied {
             true => Next::Repeat,
-            false => Next::WrittenAt(first.millis.min(behind)),
+            false if first.is_ahead || stands_out => Next::WrittenAt(first.millis.min(behind)),
+            false => Next::WrittenAt(first.millis),
         })
     }
 }
@@ -74,6 +82,7 @@ impl<T> Merge<T> {
             copied,
             reached: 0,
             end: 0,
+            previous_millis: 0,
         };
         Self {
             lanes: copied.iter().map(|(at, it)| (*at, lane(*it))).collect(),
@@ -118,15 +127,22 @@ impl<T> Merge<T> {
     pub fn pop(&mut self) -> Option<T> {
         let &(_, partition) = self.order.first()?;
         let first = self.change(partition, |lane| {
-            (lane.waiting.pop_front()).inspect(|it| lane.bytes -= it.bytes)
+            (lane.waiting.pop_front()).inspect(|it| {
+                lane.bytes -= it.bytes;
+                lane.previous_millis = it.millis;
+            })
         })??;
         self.waiting -= 1;
         Some(first.message)
     }
 
+    pub fn is_round_over(&self) -> bool {
+        self.order.is_empty()
+    }
+
     /// Whether the round is over, and messages wait for the next.
     pub fn needs_round(&self) -> bool {
-        self.order.is_empty() && self.waiting > 0
+        self.is_round_over() && self.waiting > 0
     }
 
     pub fn begin_round(&mut self, ends: BTreeMap<i32, u64>) {
@@ -168,6 +184,7 @@ mod tests {
         Waiting {
             offset,
             millis,
+            is_ahead: false,
             bytes: 1 << 20,
             message: millis,
         }
@@ -220,6 +237,24 @@ mod tests {
         }
         merge.push(1, at(0, 4));
         assert_eq!(drain(&mut merge), [999, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_run_of_messages_is_hurried_by_older_ones_only_if_it_is_dated_ahead() {
+        for (is_ahead, order) in [(false, [7, 8, 9, 1, 1, 1]), (true, [8, 9, 1, 1, 1, 7])] {
+            let mut merge = merge_of(&[5, 1]);
+            for (offset, millis) in (0..).zip([8, 9, 1, 1, 1]) {
+                merge.push(
+                    0,
+                    Waiting {
+                        is_ahead,
+                        ..at(offset, millis)
+                    },
+                );
+            }
+            merge.push(1, at(0, 7));
+            assert_eq!(drain(&mut merge), order);
+        }
     }
 
     #[test]

@@ -24,6 +24,8 @@ const TURN: Duration = Duration::from_millis(10);
 
 /// The setting that [`Reading::is_at_end`] needs.
 pub const REPORTS_ENDS: (&str, &str) = ("enable.partition.eof", "true");
+/// With this setting, a partition ends at its last message, and not at its oldest open transaction.
+pub const SEES_UNCOMMITTED: (&str, &str) = ("isolation.level", "read_uncommitted");
 
 /// Two consumers of one topic.
 pub struct Readers {
@@ -192,7 +194,8 @@ impl<'a> Reading<'a> {
     }
 
     /// Stops fetching a partition, or goes on after the last message that each consumer gave of it.
-    pub fn set_paused(&self, partition: i32, is_paused: bool) -> Result<()> {
+    pub fn set_paused(&mut self, partition: i32, is_paused: bool) -> Result<()> {
+        self.agreement.set_paused(partition, is_paused);
         let mut list = TopicPartitionList::new();
         list.add_partition(self.topic, partition);
         Ok(self.consumers.iter().try_for_each(|it| match is_paused {
