@@ -22,7 +22,7 @@ The tests showed that no rule could do. Four pairs of them sent the same bytes t
 | Stop copying at an unclear message, until the table is altered | Rejected. Nothing would need copying again, but one stray message would stall a table and all its views. |
 | One option for each question, and a reject where it is open | Chosen. |
 
-Only an unclear message is rejected. Most base 64 is not digits, so a schemaless `DECIMAL` still needs no option until a value such as -26588.24 comes. `0` and `1` for a boolean, and a time of 0, have one meaning and need none.
+Only an unclear message is rejected. Base 64 that is not digits needed no option at first, but [its scale was a guess](review-of-topics.md). `0` and `1` for a boolean, and a time of 0, have one meaning and need none.
 
 ## Keys
 

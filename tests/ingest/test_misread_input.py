@@ -125,7 +125,7 @@ def test_a_table_with_another_key_than_its_source_follows_it_or_rejects_the_even
 
 @pytest.mark.parametrize(
     "option, read",
-    [("", {1: "1.50", 3: "1.25"}), (", decimals = 'digits'", {0: "1234.00", 2: "1234.00", 3: "1.25", 4: "1234.00"}), (", decimals = 'base64'", {0: "-26588.24", 1: "1.50", 2: "-26588.24", 4: "-26588.24"})],
+    [("", {3: "1.25"}), (", decimals = 'digits'", {0: "1234.00", 2: "1234.00", 3: "1.25", 4: "1234.00"}), (", decimals = 'base64'", {0: "-26588.24", 1: "1.50", 2: "-26588.24", 4: "-26588.24"})],
 )
 def test_flattened_events_without_schemas_are_read_as_debeziums(cluster, kafka, option, read):
     topic = Topic(kafka, partitions=1)
@@ -150,7 +150,7 @@ OPTIONS = {"digits": ", format = 'upsert'", "base-64": ", decimals = 'base64'"}
 UPSERTS = {
     "digits": (DECIMAL_KEY, [({"id": "1234"}, {"v": "a"}), ({"id": "1234"}, None)], [], []),
     "base-64": (DECIMAL_KEY, [({"id": "1234"}, {"op": "c", "after": {"v": "a"}}), ({"id": "1234"}, None)], [], []),
-    "digits-or-base-64": (DECIMAL_KEY, [({"id": "1234"}, None), ({"id": "AQ=="}, None)], [], [0]),
+    "digits-or-base-64": (DECIMAL_KEY, [({"id": "1234"}, None), ({"id": "AQ=="}, None)], [], [0, 1]),
     "case": (
         "id INT PRIMARY KEY, ab TEXT",
         [(1, {"AB": "other", "ab": "mine"}), (2, {"id": 2, "ID": 77, "AB": "x"}), (3, {"AB": "x", "Ab": "y"})],

@@ -73,3 +73,29 @@ def test_only_valid_declarations_can_be_altered(cluster, kafka, action):
     table = Changes(kafka).table(cluster, COLUMNS)
     with pytest.raises((psycopg.NotSupportedError, psycopg.errors.InvalidParameterValue)):
         cluster.sql(f"ALTER TABLE {table} {action}")
+
+
+@pytest.mark.parametrize(
+    "columns, options, action",
+    [
+        ("id TIMESTAMP PRIMARY KEY", "epoch = 'us'", "SET (epoch = 'ms')"),
+        ("id TIMESTAMP PRIMARY KEY", "epoch = 'us'", "RESET (epoch)"),
+        ("id TEXT PRIMARY KEY", "message_key = 'text'", "SET (message_key = 'json')"),
+        ("id DECIMAL(9, 0) PRIMARY KEY", "decimals = 'base64'", "SET (decimals = 'digits')"),
+        ("id INT PRIMARY KEY, n INT, at TIMESTAMP", "version_column = 'n', epoch = 'ms'", "SET (epoch = 'us')"),
+        ("id INT PRIMARY KEY, n INT, doc JSONB", "version_column = 'n', format = 'plain'", "SET (format = 'flattened')"),
+    ],
+)
+def test_a_declaration_cannot_change_if_the_rows_that_it_gave_would_stay(cluster, kafka, columns, options, action):
+    table = Changes(kafka).table(cluster, columns, options)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="create the table again"):
+        cluster.sql(f"ALTER TABLE {table} {action}")
+
+
+def test_a_first_declaration_is_taken_for_a_key_and_with_a_version(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(None, {"id": 1000, "n": 1})])
+    table = topic.table(cluster, "id TIMESTAMP PRIMARY KEY, n INT", "version_column = 'n'")
+    topic.await_copied(cluster, table)
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'ms')")
+    cluster.await_rows(f"SELECT id::text FROM {table}", [("1970-01-01 00:00:01",)])

@@ -133,7 +133,7 @@ def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_
             for table, columns in TABLES.items():
                 topic = Topic(kafka, partitions=3, name=f"{prefix}.public.{table}")
                 connection.execute(f"CREATE TABLE {table} ({columns})")
-                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', epoch = 'us')")
+                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', epoch = 'us', decimals = 'base64')")
         cluster.sql(f"CREATE MATERIALIZED VIEW sales AS {SALES}")
 
         change(server)  # These rows arrive in Debezium's first snapshot.

@@ -64,9 +64,16 @@ pub enum MessageKey {
 }
 
 impl Epoch {
-    /// The unit of the column with this name, if one is declared.
+    /// The unit of the column with this name, if one is declared. The times that Debezium adds to a row
+    /// have theirs in their names.
     pub fn unit_of(&self, column: &str) -> Option<EpochUnit> {
-        self.columns.get(column).copied().or(self.others)
+        let unit = match column {
+            "__ts_ms" | "__source_ts_ms" => Some(EpochUnit::Milliseconds),
+            "__ts_us" | "__source_ts_us" => Some(EpochUnit::Microseconds),
+            "__ts_ns" | "__source_ts_ns" => Some(EpochUnit::Nanoseconds),
+            _ => self.others,
+        };
+        self.columns.get(column).copied().or(unit)
     }
 }
 

@@ -59,7 +59,9 @@ impl<'a> Event<'a> {
         match format {
             Some(ChangeFormat::Debezium) => Self::of_debezium(&value, table),
             None if looks_like_event(&|name| value.contains_key(name)) => {
-                match value.keys().all(|name| is_column(table, name)) {
+                let may_be_row = value.keys().all(|name| is_column(table, name))
+                    || (is_column(table, "op") && has_key(&value, table));
+                match may_be_row {
                     true => Err(ROW_OR_EVENT.into()),
                     false => Self::of_debezium(&value, table),
                 }
@@ -165,8 +167,7 @@ fn check_that_it_is_a_row(row: &Object, table: &Table, has_format: bool) -> Resu
     if has_format {
         return Ok(());
     }
-    let has_key =
-        |row: &Object| (table.key.iter()).all(|&at| field(row, &table.columns[at]).is_some());
+    let has_key = |row: &Object| has_key(row, table);
     let is_fuller = |inner: &Object| {
         let has = |it| field(inner, it).is_some();
         let mut others = (table.columns.iter().enumerate()).filter(|it| !table.key.contains(&it.0));
@@ -188,6 +189,10 @@ fn check_that_it_is_a_row(row: &Object, table: &Table, has_format: bool) -> Resu
              itself, say format = 'plain'"
         ))
     })
+}
+
+fn has_key(row: &Object, table: &Table) -> bool {
+    (table.key.iter()).all(|&at| field(row, &table.columns[at]).is_some())
 }
 
 pub fn is_column(table: &Table, name: &str) -> bool {

@@ -135,13 +135,14 @@ fn logical_types_follow_the_schema_or_else_the_definition() {
     let event = r#"{"op": "c", "after": {"d": -1, "t": 1500, "p": "z8c=", "f": {"scale": 1, "value": "GQ=="}}}"#;
     assert_eq!(
         read(
-            &table.replace("'t'", "'t', epoch = 'us'"),
+            &table.replace("'t'", "'t', epoch = 'us', decimals = 'base64'"),
             None,
             Some(&event.replace("1500", "1714557600001500"))
         ),
         "1969-12-31|2024-05-01 10:00:00.0015|-123.45|2.5|"
     );
-    assert!(read(table, None, Some(event)).contains("say epoch ="));
+    let without_epoch = table.replace("'t'", "'t', decimals = 'base64'");
+    assert!(read(&without_epoch, None, Some(event)).contains("say epoch ="));
 
     let schema = r#"{"fields": [{"field": "after", "fields": [
         {"field": "d", "name": "io.debezium.time.Date"},

@@ -22,6 +22,8 @@ const DIGITS_OR_BASE_64: &str =
     "may be digits or base 64; say decimals = 'digits' or decimals = 'base64'";
 const NO_SCALE: &str = "is in base 64, which has no scale; send schemas, or make the column a \
     DECIMAL(p, s) with its source's scale";
+const UNDECLARED_SCALE: &str = "is in base 64, which has no scale; send schemas or, if the column has \
+    its source's scale, say decimals = 'base64'";
 const NOT_PLAIN: &str =
     "is not of the column's type; if Debezium wrote it, say format = 'flattened'";
 const TEXT_OR_DOCUMENT: &str =
@@ -164,8 +166,7 @@ impl<'s> Reader<'s> {
             _ if digits(&text).is_none() => Ok(Written::Plainly),
             _ if is_digits(&text) && self.presumes_digits => Ok(Written::Plainly),
             _ if is_digits(&text) => Err(DIGITS_OR_BASE_64),
-            (_, Writer::Debezium) => in_base_64,
-            (_, Writer::Either) => Err(NOT_PLAIN),
+            _ => in_base_64.and(Err(UNDECLARED_SCALE)),
         }
     }
 }

@@ -9,7 +9,10 @@ use sqlparser::keywords::Keyword;
 
 use super::{Kind, wrong_kind};
 use crate::definition::TableSettings;
-use crate::{Catalog, Defined, SqlError, Stream, Topic, spelling, syntax, tokens};
+use crate::{
+    Catalog, ChangeFormat, Column, Decimals, Defined, MessageKey, SqlError, Stream, Topic, Type,
+    spelling, syntax, tokens,
+};
 
 /// Gives a table the options `set`, and takes those in `reset` away. If that changes what it declares,
 /// it reads its topic again.
@@ -57,19 +60,71 @@ pub(super) fn alter_table(
     } else if (format, &spelling) == (topic.format, &topic.spelling) {
         return Ok(defined);
     }
+    let next = Topic {
+        format,
+        spelling,
+        ..topic.clone()
+    };
+    check_that_rows_are_replaced(stream, topic, &next)?;
     let too_often = || SqlError::new("54000", "the table has been altered too often");
     let altered = Stream {
         topic: Some(Topic {
-            format,
-            spelling,
             rereads: topic.rereads.checked_add(1).ok_or_else(too_often)?,
-            ..topic.clone()
+            ..next
         }),
         sql: format!("{start} WITH ({list})"),
         ..Stream::clone(stream)
     };
     catalog.streams.insert(name.to_owned(), Arc::new(altered));
     Ok(defined)
+}
+
+/// Fails if a message could give another record than before, which would not replace the earlier one: it
+/// has another key, or the same version.
+fn check_that_rows_are_replaced(stream: &Stream, old: &Topic, new: &Topic) -> Result<(), SqlError> {
+    let Some(table) = &stream.table else {
+        return Ok(());
+    };
+    let has_own_version = table.version.is_some() && stream.lsn_version().is_none();
+    let would_stay = |&(at, column): &(usize, &Column)| {
+        (has_own_version || table.key.contains(&at))
+            && is_read_otherwise(column, table.key == [at], [old, new])
+    };
+    let Some((_, column)) = table.columns.iter().enumerate().find(would_stay) else {
+        return Ok(());
+    };
+    let message = format!(
+        "this changes how column \"{}\" is read, but rows that have another key or the same version \
+         would not be replaced; create the table again with the new options",
+        column.name
+    );
+    Err(SqlError::new("55000", message))
+}
+
+/// Whether the second of two topics changes, or takes back, what the first declares about a column.
+fn is_read_otherwise(column: &Column, is_whole_key: bool, topics: [&Topic; 2]) -> bool {
+    fn differs<T: PartialEq>([old, new]: [Option<T>; 2]) -> bool {
+        old.is_some() && old != new
+    }
+    let is_plain = |it: &Topic| match it.format? {
+        ChangeFormat::Plain => Some(true),
+        ChangeFormat::Flattened => Some(false),
+        ChangeFormat::Debezium | ChangeFormat::Upsert => None,
+    };
+    let decimals = |it: &Topic| {
+        let by_format = (is_plain(it) == Some(true)).then_some(Decimals::Digits);
+        it.spelling.decimals.or(by_format)
+    };
+    let quotes = |it: &Topic| (it.spelling.message_key).filter(|it| *it != MessageKey::Other);
+    match column.ty {
+        Type::Timestamp | Type::TimestampTz => {
+            differs(topics.map(|it| it.spelling.epoch.unit_of(&column.name)))
+        }
+        Type::Decimal { .. } => differs(topics.map(decimals)),
+        Type::Jsonb => differs(topics.map(is_plain)),
+        Type::Text | Type::Char(_) => is_whole_key && differs(topics.map(quotes)),
+        _ => false,
+    }
 }
 
 /// A CREATE TABLE up to its WITH list, and the options in that.

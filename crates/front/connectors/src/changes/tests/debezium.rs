@@ -16,7 +16,7 @@ postgresql TIMESTAMPTZ  | TIMESTAMPTZ | string | io.debezium.time.ZonedTimestamp
 postgresql DATE         | DATE        | int32  | io.debezium.time.Date | 17702 | 2018-06-20 |
 postgresql DATE         | DATE        | string | io.debezium.time.IsoDate | "2017-09-15Z" | 2017-09-15 |
 postgresql TIME         | BIGINT      | int64  | io.debezium.time.MicroTime | 3600000000 | 3600000000 |
-postgresql NUMERIC(9,2) | DECIMAL(9,2) | bytes | org.apache.kafka.connect.data.Decimal | "z8c=" | -123.45 |
+postgresql NUMERIC(9,2) | DECIMAL(9,2) | bytes | org.apache.kafka.connect.data.Decimal | "z8c=" | -123.45 | decimals = 'base64'
 postgresql NUMERIC(9,2) | DECIMAL(9,2) | bytes | org.apache.kafka.connect.data.Decimal | "1234" | -26588.24 | decimals = 'base64'
 postgresql NUMERIC      | NUMERIC     | struct | io.debezium.data.VariableScaleDecimal | {"scale": 1, "value": "GQ=="} | 2.5 |
 postgresql NUMERIC      | NUMERIC     | string | | "1234" | 1234 | decimals = 'digits'
