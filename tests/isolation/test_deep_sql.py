@@ -68,6 +68,7 @@ def test_every_form_at_every_depth_gets_an_answer_or_an_error(tmp_path):
         assert_no_node_has_died(cluster)
 
 
+@pytest.mark.alone
 def test_the_deepest_view_of_each_form_works_through_a_restart(tmp_path):
     with Cluster(tmp_path, "--no-restart", workers=2) as cluster:
         create_tables(cluster)
