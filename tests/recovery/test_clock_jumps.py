@@ -190,8 +190,9 @@ def test_past_the_budget_input_is_trimmed_and_a_view_that_lacks_records_says_so(
     rig.send("early", ahead=DAY)
     rig.restart(YEAR)
     rig.send("s", note=random.Random(1).randbytes(8000).hex())
-    rig.trim()
     eventually(lambda: rig.send("s") or rig.is_trimmed("s"))
+    # A record that came after the last checkpoint would not be lost.
+    rig.trim()
     rig.restart(0)
     cluster.await_rows("SELECT * FROM replayed", [(4,)])
     cluster.await_rows("SELECT reason LIKE '%clocks were ahead%' FROM skewproof.views WHERE view = 'recent'", [(True,)])
