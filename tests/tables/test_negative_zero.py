@@ -1,6 +1,9 @@
 """A table keeps the sign of the double -0, which still equals 0."""
 
+import math
 from pathlib import Path
+
+import pytest
 
 from support.harness import Cluster, eventually
 
@@ -38,3 +41,37 @@ def test_the_sign_of_zero_is_restored_from_a_checkpoint(tmp_path: Path) -> None:
         cluster.crash()
         cluster.start()
         cluster.await_rows("SELECT dense::text, sparse::text FROM t ORDER BY k", [("-0", "-0"), ("NaN", None)])
+
+
+@pytest.mark.parametrize("kind", ["float8", "real"])
+def test_a_key_has_the_sign_of_its_last_record_and_either_zero_finds_it(cluster: Cluster, kind: str) -> None:
+    table = f"keyed_by_{kind}"
+    cluster.sql(f"CREATE TABLE {table} (v INT, f {kind}, k INT, PRIMARY KEY (k, f))")
+    cluster.sql(f"CREATE MATERIALIZED VIEW {table}_below AS SELECT v FROM {table} WHERE atan2(f, -1) < 0")
+    cluster.sql(f"INSERT INTO {table} VALUES (9, 1.5, 1)")
+    for v, zero in enumerate(["-0", "0", "-0"]):
+        cluster.sql(f"INSERT INTO {table} VALUES ({v}, '{zero}', 1)")
+        for condition in "f = 0", "f = '-0' AND k = 1", "f IN (0, 7) AND k = 1", "f < 1":
+            assert cluster.sql(f"SELECT f::text, v FROM {table} WHERE {condition}") == [(zero, v)]
+        assert cluster.sql(f"SELECT * FROM {table}_below") == ([(v,)] if zero == "-0" else [])
+    cluster.sql(f"UPDATE {table} SET f = -f")
+    assert cluster.sql(f"SELECT f::text FROM {table} t ORDER BY t.f LIMIT 2") == [("-1.5",), ("0",)]
+    assert cluster.sql(f"SELECT * FROM {table}_below") == [(9,)]
+    cluster.sql(f"DELETE FROM {table} WHERE f = '-0' AND k = 1")
+    assert cluster.sql(f"SELECT f, count(*) FROM {table} GROUP BY f") == [(-1.5, 1)]
+
+
+def test_an_expression_of_two_relations_sees_the_sign_of_zero(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM a (k INT, f FLOAT8, r REAL); CREATE STREAM b (k INT, g FLOAT8, z FLOAT8)")
+    cluster.sql("INSERT INTO a VALUES (1, '-0', '-0'), (1, 0, 0), (1, 0.1, 0.1), (1, NULL, NULL)")
+    cluster.sql("INSERT INTO b VALUES (1, -1, 0)")
+    answers = {
+        "SELECT count(*) FROM a JOIN b USING (k) WHERE atan2(f, g) < 0": [1],
+        "SELECT count(*) FROM a JOIN b ON f = z WHERE atan2(f, g) < 0": [1],
+        "SELECT min(atan2(r, g)) FROM a JOIN b USING (k)": [-math.pi],
+        "SELECT (f * g)::text FROM a JOIN b USING (k)": ["-0", "-0.1", "0", None],
+        "SELECT concat(r, g) FROM a JOIN b USING (k)": ["-0-1", "-1", "0-1", "0.1-1"],
+    }
+    for n, (query, expected) in enumerate(answers.items()):
+        cluster.sql(f"CREATE MATERIALIZED VIEW across_{n} AS {query}")
+        assert cluster.sql(f"SELECT * FROM across_{n} ORDER BY 1") == [(value,) for value in expected], query

@@ -189,6 +189,16 @@ impl View {
         self.table().map_or(&self.columns, |table| &table.columns)
     }
 
+    /// The group key that always equals `input`, which is among the group keys and then the
+    /// aggregates. A table keeps a floating-point key as an aggregate too.
+    pub fn key_equal_to(&self, input: usize) -> Option<usize> {
+        if input < self.group_keys {
+            return Some(input);
+        }
+        let shows = |at: &usize| self.outputs.get(*at).and_then(Expr::as_column) == Some(input);
+        self.table()?.key.iter().position(shows)
+    }
+
     /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the era
     /// of the key's latest deletion or, if it has had none, the negated era of its first put.
     pub fn of_table(stream: &Arc<Stream>, seed: Seed) -> Option<Self> {
@@ -219,6 +229,8 @@ impl View {
             Expr::Column(key.len() + crate::position_or_push(&mut compared, expr), ty)
         };
         let output = |(at, column): (usize, &Column)| match key.iter().position(|&it| it == at) {
+            // A group's key does not tell -0 from 0, but its record does.
+            Some(_) if column.ty.is_float() => keep(record(at)),
             Some(place) => Expr::Column(place, column.ty),
             None if column.ty.is_stored() => keep(record(at)),
             None => from_ordered_text(keep(ordered_text(&record(at))), column.ty),

@@ -91,9 +91,10 @@ impl Slices {
 }
 
 /// A decimal of another scale may be equal, but its fingerprint would name the wrong cells.
-fn fix(view: &View, key: usize, value: &Value) -> Option<Fixed> {
-    let can_fix = key < view.group_keys
-        && !matches!(value, Value::Decimal { scale, .. } if *scale != view.keys[key].ty().scale());
+fn fix(view: &View, input: usize, value: &Value) -> Option<Fixed> {
+    let key = view.key_equal_to(input)?;
+    let can_fix =
+        !matches!(value, Value::Decimal { scale, .. } if *scale != view.keys[key].ty().scale());
     can_fix.then(|| vec![(key, value.clone())])
 }
 
@@ -103,4 +104,27 @@ fn intersect(a: &Fixed, b: &Fixed) -> Option<Fixed> {
     both.sort();
     both.dedup();
     (both.windows(2).all(|pair| pair[0].0 != pair[1].0)).then_some(both)
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_query::{Catalog, Selection, Value};
+    use skewproof_sql::Define;
+
+    use super::Slices;
+    use crate::gateway::compile::unfold;
+
+    #[test]
+    fn a_floating_point_key_of_a_table_is_looked_up() {
+        let mut catalog = Catalog::default();
+        let table = "CREATE TABLE t (v FLOAT8, f FLOAT8, k INT, PRIMARY KEY (k, f))";
+        catalog.apply(table).unwrap();
+        let view = catalog.view("t").unwrap();
+        let key = [Value::Int(1), Value::Double(0.5)];
+        let read = Selection::lookups(view, &[&key.clone().into()], &[]).next();
+        let filter = unfold(view, &read.unwrap().filter.unwrap());
+        let mut slices = Slices::everything();
+        assert!(slices.narrow(view, &filter));
+        assert_eq!(slices.all, [Vec::from_iter(key.into_iter().enumerate())]);
+    }
 }

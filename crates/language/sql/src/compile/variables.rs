@@ -6,8 +6,8 @@
 use super::from::{Reads, Sources};
 use super::predicates::{Class, Member, unwidened};
 use crate::{
-    Aggregate, Alias, Argument, Expr, Function, Operator, Type, Variable, VariableInfo,
-    position_or_push,
+    Aggregate, Alias, Argument, Expr, Function, MathFunction, Operator, Type, Variable,
+    VariableInfo, position_or_push,
 };
 
 pub(super) struct Variables<'a> {
@@ -54,7 +54,17 @@ impl<'a> Variables<'a> {
     /// Rewrites an expression from the wide row to variables. A part that can fail is not made a
     /// variable, for it may be guarded by a test of another source.
     pub fn across(&mut self, expr: &Expr) -> Expr {
+        self.carry(expr, false)
+    }
+
+    /// [`Self::across`] for a part of an expression. `sign_shows` if what is around it can tell -0 from 0.
+    fn carry(&mut self, expr: &Expr, sign_shows: bool) -> Expr {
+        let sign_shows = sign_shows && expr.ty().is_float();
         match (self.sources.read_by(expr), expr) {
+            // A variable has one zero, and a text has both.
+            (Reads::One(source), _) if !expr.can_fail() && sign_shows => self
+                .variable(source, &expr.clone().cast(Type::Text))
+                .cast(expr.ty()),
             (Reads::One(source), _) if !expr.can_fail() && expr.ty().is_stored() => {
                 let variable = self.variable(source, unwidened(expr));
                 widen_or_relabel(variable, expr.ty())
@@ -63,11 +73,11 @@ impl<'a> Variables<'a> {
             (Reads::One(source), Expr::Column(_, ty)) => self
                 .variable(source, &expr.clone().cast(Type::Text))
                 .cast(*ty),
-            (_, Expr::Call(operator, args, ty)) => Expr::Call(
-                *operator,
-                args.iter().map(|arg| self.across(arg)).collect(),
-                *ty,
-            ),
+            (_, Expr::Call(operator, args, ty)) => {
+                let sign_shows = sign_shows || tells_zeros_apart(*operator, args, *ty);
+                let args = args.iter().map(|arg| self.carry(arg, sign_shows));
+                Expr::Call(*operator, args.collect(), *ty)
+            }
             _ => expr.clone(),
         }
     }
@@ -159,6 +169,15 @@ impl<'a> Variables<'a> {
             }
         }
         (variables, aliases)
+    }
+}
+
+/// Whether a call can give unequal results for the arguments -0 and 0.
+fn tells_zeros_apart(operator: Operator, args: &[Expr], ty: Type) -> bool {
+    match operator {
+        Operator::Math(MathFunction::Atan) => args.len() == 2,
+        Operator::Cast | Operator::Text(_) => ty.is_string(),
+        _ => false,
     }
 }
 
