@@ -145,7 +145,6 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [Events that could mean two things were taken to mean one](bug-unclear-events.md)
 - [A table with another key than its source's kept old rows, and deleted a wrong one](bug-other-key.md)
 - [An insertion lost to a deletion from another partition, or from an earlier build](bug-moved-topic-keys.md)
-- [A table stores the double -0 as 0](bug-negative-zero.md)
 - [Five small differences from PostgreSQL](bug-small-differences.md)
 - [Four small differences from PostgreSQL](bug-small-differences.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)

@@ -19,7 +19,16 @@ A view of the table also had to notice an update from 0 to -0, which is a change
 Two other ways were studied, and not built. Boxing -0, as texts are, would slow every maximum of doubles, which are assumed never to be boxed.
 Keeping the sign in one more aggregate changes the width of a table's rows, so it could serve new tables only.
 
-A key is grouped by, so -0 in a key is still given as 0, as in any view.
+A key is grouped by, so both zeros must have one word there. A new table therefore keeps a floating-point key a second time, as one more column of its latest record, and shows that.
+This costs a word for each row. By itself it would have made each lookup of such a key a scan, so a filter on that column is mapped back to the group's key.
+
+An expression of two relations is computed from variables, which have one zero too: `count(*) ... WHERE atan2(a.f, b.g) < 0` was 0 where PostgreSQL has 1.
+A double is now carried as its text wherever it feeds `atan2` or becomes a text, which are the only ways to tell the zeros apart. Other expressions compile as before.
+
+## What remains
+
+A view's own rows have 0 for -0: what it lists or groups by, its extremes and its sums. The two are equal, so this changes a result only if the value is then printed or given to `atan2`,
+as by a read, another view, or an outer join's select list. One more key for the sign of each listed double would cure the first of those, but would halve the 64 doubles that a view can list, and slow every such view.
 
 ## The test
 
