@@ -147,12 +147,13 @@ def varint(number):
 
 
 def write_into_the_log(cluster, number, sql):
-    """Appends an order to define `sql`, as a gateway would but with no trial. The numbers of the
-    entry's format and kind are copied from the order that created the stream."""
+    """Appends an order to define `sql`, as a gateway would but with no trial. The number of the
+    entry's format and the names in it are copied from the order that created the stream."""
     saved = b"".join(path.read_bytes() for path in (cluster.directory / "log").glob("control-0/*"))
-    head, kind = re.search(rb"(.\x02)[\x80-\xff]{4,9}[\x00-\x7f](.).CREATE STREAM source", saved, re.DOTALL).groups()
-    no_owner = b"\0"
-    entry = head + varint(number) + kind + varint(len(sql)) + sql.encode() + no_owner
+    order = rb"(.\x81\xa7Command\x82\xa2id).{1,9}(\xa7command\x81\xa6Define\x92).{1,3}CREATE STREAM source"
+    head, kind = re.search(order, saved, re.DOTALL).groups()
+    text, no_owner = b"\xdb" + struct.pack(">I", len(sql)) + sql.encode(), b"\xc0"
+    entry = head + bytes([number]) + kind + text + no_owner
     append_to_control = b"\0\0\0" + varint(len(entry)) + varint(zlib.crc32(entry))
     append_to_control += struct.pack("<I", zlib.crc32(append_to_control))
     host, port = cluster.nodes("log")[0]["address"].rsplit(":", 1)
