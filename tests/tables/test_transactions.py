@@ -235,8 +235,11 @@ def test_a_transaction_sees_its_rows_only_where_their_versions_win(cluster, db):
     db.execute("INSERT INTO other VALUES (1, 5), (2, 5), (3, 5); COMMIT; DELETE FROM other WHERE k = 3")
     db.execute("BEGIN; INSERT INTO other VALUES (1, 4), (3, 1), (4, 2), (4, 1), (5, 5)")
     db.cursor().executemany("UPDATE other SET at = at + 1 WHERE k = %s", [(1,), (2,), (2,), (3,)])
-    db.execute("DELETE FROM other WHERE at = 5; INSERT INTO other VALUES (5, 5)")
+    db.execute("DELETE FROM other WHERE at = 5")
     rows, expected = "SELECT * FROM other ORDER BY k", [(1, 6), (2, 7), (4, 2)]
+    with db.transaction(force_rollback=True):
+        db.execute("INSERT INTO other VALUES (5, 5)")
+        assert db.execute(rows).fetchall() == expected
     assert db.execute(rows).fetchall() == expected
     with pytest.raises(errors.FeatureNotSupported, match="without raising its version"), db.transaction():
         db.execute(f"INSERT INTO other VALUES (3, 5); {rows}")

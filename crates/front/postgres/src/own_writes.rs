@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use skewproof_gateway::{Changes, Draft, OwnRows};
 use skewproof_query::plan::{Plan, Query, Source};
-use skewproof_query::{Expr, Row, Selection, SqlError, Table, Value};
+use skewproof_query::{Expr, Operator, Row, Selection, SqlError, Table, Value};
 
 use crate::system;
 
@@ -71,11 +71,15 @@ impl OwnWrites {
 }
 
 /// One read of a table that the transaction has created or written to.
+#[derive(Clone)]
 pub(crate) struct TableRead {
     selection: Selection,
     table: Table,
     own: Arc<OwnRows>,
     writes: OwnWrites,
+    /// Whether the workers are asked nothing that can fail, since they also hold the rows that the
+    /// transaction has replaced. It costs more rows, so it is only for a read that has failed.
+    pub is_cautious: bool,
 }
 
 impl TableRead {
@@ -94,6 +98,7 @@ impl TableRead {
             table: table.clone(),
             own: writes.changes.own_rows(draft, &view.name).await?,
             writes: writes.clone(),
+            is_cautious: false,
         }))
     }
 
@@ -102,6 +107,7 @@ impl TableRead {
     pub fn stored_rows(&self) -> Selection {
         let asked = &self.selection;
         let used = (asked.outputs.iter()).chain(asked.order.iter().map(|key| &key.expr));
+        let used = used.chain(asked.filter.iter().filter(|_| self.is_cautious));
         let mut needed = BTreeSet::from_iter(used.flat_map(Expr::columns));
         needed.extend(OwnRows::key_columns(&self.table));
         let mut stored = Selection::all(asked.view.clone());
@@ -109,6 +115,12 @@ impl TableRead {
             if !needed.contains(&column) {
                 *output = Expr::Literal(Value::Null, output.ty());
             }
+        }
+        if self.is_cautious {
+            let conditions = asked.filter.iter().flat_map(Expr::conjuncts);
+            let safe = conditions.filter(|it| !it.can_fail()).cloned();
+            stored.filter = Expr::connect(Operator::And, safe.collect());
+            return stored;
         }
         let spare = asked.offset.saturating_add(self.own.keys());
         Selection {
@@ -129,12 +141,16 @@ impl TableRead {
         columns.map(|at| row[at].clone()).collect()
     }
 
+    fn passes(&self, row: &Row) -> Result<bool, SqlError> {
+        let verdict = self.selection.filter.as_ref().map(|it| it.eval(row));
+        Ok(verdict.transpose()?.is_none_or(|it| it.is_true()))
+    }
+
     /// The rows that the transaction has put, and that pass the filter.
     pub async fn own_rows(&self) -> Result<Vec<Row>, SqlError> {
         let mut rows = Vec::new();
         for row in self.own.puts() {
-            let verdict = self.selection.filter.as_ref().map(|it| it.eval(row));
-            if verdict.transpose()?.is_none_or(|it| it.is_true()) {
+            if self.passes(row)? {
                 rows.push(row.clone());
             }
             tokio::task::consume_budget().await;
@@ -150,7 +166,7 @@ impl TableRead {
         };
         let keys = rows.into_iter().flatten().map(|row| self.key(row));
         let keys = BTreeSet::from_iter(keys.filter(|key| self.own.get(key).is_some()));
-        if (keys.iter().filter_map(|key| self.own.get(key))).any(|it| it.is_tied) {
+        if (keys.iter().filter_map(|key| self.own.get(key))).any(|it| !it.ties.is_empty()) {
             return Err(self.tie());
         }
         let (view, keys) = (self.selection.view.with_deletions(), Vec::from_iter(&keys));
@@ -158,9 +174,9 @@ impl TableRead {
     }
 
     /// Chooses, for each key, between the `stored` rows and the transaction's `own`.
-    pub fn merge(
+    pub async fn merge(
         &self,
-        mut stored: Vec<Row>,
+        stored: Vec<Row>,
         own: Vec<Row>,
         rivals: Vec<Row>,
     ) -> Result<Vec<Row>, SqlError> {
@@ -177,9 +193,15 @@ impl TableRead {
             }
         }
         let wins = |key: Row| self.own.get(&key).is_some() && !lost.contains(&key);
-        stored.retain(|row| !wins(self.key(row)));
-        stored.extend(own.into_iter().filter(|row| wins(self.key(row))));
-        Ok(stored)
+        let mut rows = Vec::new();
+        for row in stored {
+            if !wins(self.key(&row)) && (!self.is_cautious || self.passes(&row)?) {
+                rows.push(row);
+            }
+            tokio::task::consume_budget().await;
+        }
+        rows.extend(own.into_iter().filter(|row| wins(self.key(row))));
+        Ok(rows)
     }
 
     fn tie(&self) -> SqlError {

@@ -20,6 +20,9 @@ use crate::own_writes::{OwnWrites, TableRead};
 use crate::settings::Settings;
 use crate::{ResultSet, pg_catalog, system};
 
+/// The class of SQLSTATEs that an expression gives for a bad value.
+const DATA_EXCEPTIONS: &str = "22";
+
 /// The version that a statement, or a whole transaction, reads.
 ///
 /// It is chosen when first needed. So `SELECT 1` and the tables that describe the cluster still
@@ -201,13 +204,19 @@ impl Reading {
         let (mut inputs, mut memory, mut merged_memory) = (engine.inputs(), Vec::new(), Vec::new());
         for source in sources {
             if let (Source::View(selection), Some((writes, draft))) = (&source, uncommitted)
-                && let Some(read) = TableRead::new(writes, draft, selection).await?
+                && let Some(mut read) = TableRead::new(writes, draft, selection).await?
             {
                 let is_stored = !draft.is_new(&selection.view);
                 let mut asker = context.settings.asker();
                 asker.keep_above = None;
-                let merging = self.merge(read, is_stored, asker, engine);
-                let (rows, held) = Box::pin(merging).await?;
+                let merge = |read| Box::pin(self.merge(read, is_stored, asker.clone(), engine));
+                let (rows, held) = match merge(read.clone()).await {
+                    Err(error) if error.code.starts_with(DATA_EXCEPTIONS) => {
+                        read.is_cautious = true;
+                        merge(read).await?
+                    }
+                    merged => merged?,
+                };
                 merged_memory.push(held);
                 inputs.add(source, rows)?;
                 continue;
@@ -261,7 +270,7 @@ impl Reading {
             for lookup in read.rivals([&stored, &own])? {
                 rivals.extend(keep(fetch(Source::View(lookup.into())).await.transpose()?));
             }
-            Ok((read.merge(stored, own, rivals)?, memory))
+            Ok((read.merge(stored, own, rivals).await?, memory))
         };
         let (rows, _memory) = engine.apart(merging).await?;
         inputs.add(source, rows)?;

@@ -62,9 +62,9 @@ pub(crate) async fn run(
                 Ok((records.batches.take()?, records.tag, records.new_keys))
             };
             let (batches, tag, new_keys) = engine.apart(convert).await?;
-            writer.add(&batches)?;
-            drop(batches);
+            // This comes first, or the statement would find the keys that it has written itself.
             if !new_keys.is_empty() {
+                writer.hold(batches.iter().map(|it| it.get_array_memory_size()).sum())?;
                 let query = write.keys_query()?;
                 let keys = tokio::select! {
                     biased;
@@ -76,6 +76,10 @@ pub(crate) async fn run(
                     write.check_keys(&new_keys, &keys.rows)
                 };
                 engine.apart(check).await?;
+            }
+            match statement {
+                ast::Statement::Insert(_) => writer.add(&batches)?,
+                _ => writer.overwrite(&batches)?,
             }
             tag
         }

@@ -15,7 +15,7 @@ use skewproof_query::SqlError;
 use tokio::time::{Instant, sleep};
 
 use super::draft::Definition;
-use super::written::Written;
+use super::written::{Place, Written};
 use super::{Changes, Held, unsaved};
 use crate::ingest::Deletions;
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
@@ -57,6 +57,9 @@ impl Changes {
             .iter()
             .try_for_each(|it| it.claim.account().protect()))
         .map_err(unsaved)?;
+        for written in written.iter().filter(|it| it.has_records()) {
+            written.check_versions().await?;
+        }
         let mut commit = Commit {
             changes: self,
             submission,
@@ -96,11 +99,16 @@ impl Changes {
     }
 }
 
-/// A stream's records take the place of the last statement that wrote any.
+/// A stream's records take the place of the last statement that may have destroyed saved rows, or else
+/// of the first that wrote any. So a copy is saved before its original goes, even if the commit stops there.
 fn in_order(definitions: Vec<Arc<Definition>>, written: Vec<Written>) -> Vec<Step> {
-    let written = written.into_iter().filter(Written::has_records);
-    let saves = written.map(|it| (it.extent.after_definitions, Step::Save(it)));
-    let defines = definitions.into_iter().map(Step::Define).enumerate();
+    let written = written.into_iter().filter(Written::must_be_saved);
+    let saves = written.map(|it| (it.extent.place, Step::Save(it)));
+    let places = (0..).map(|after_definitions| Place {
+        after_definitions,
+        after_writes: usize::MAX,
+    });
+    let defines = places.zip(definitions.into_iter().map(Step::Define));
     let mut steps = Vec::from_iter(saves.chain(defines));
     steps.sort_by_key(|(place, _)| *place);
     steps.into_iter().map(|(_, step)| step).collect()
@@ -118,7 +126,7 @@ impl Commit<'_> {
                 (self.changes.define_now(&definition.sql, self.submission)).await?;
             }
             Step::Save(written) => {
-                let catalog = match written.extent.after_definitions {
+                let catalog = match written.extent.place.after_definitions {
                     0 => self.client().catalog(),
                     _ => self.client().fresh_catalog().await?,
                 };

@@ -48,6 +48,8 @@ struct Held {
     tried: Option<Tried>,
     /// One for each stream or table, in the order of their first writes.
     written: Vec<Written>,
+    /// How many statements have begun to write.
+    writes: usize,
     memory: Option<Memory>,
     /// Why all of the above has been thrown away, if another user needed the memory.
     eviction: Option<SqlError>,

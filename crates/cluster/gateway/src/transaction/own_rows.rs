@@ -16,7 +16,7 @@ use super::written::provisional_id;
 use super::{Changes, Draft};
 
 /// About the memory of a key and its row, besides their values.
-const ENTRY_BYTES: usize = 160;
+const ENTRY_BYTES: usize = 200;
 /// Other tasks get a turn after about this many values.
 const VALUES_PER_STEP: usize = 8 << 10;
 
@@ -36,8 +36,8 @@ pub struct OwnRecord {
     pub row: Row,
     /// Whether it deletes the row.
     pub is_deletion: bool,
-    /// Whether it is a put, and another put has the same version. Only a cell can choose between them.
-    pub is_tied: bool,
+    /// If it is a put, the other puts that have the same version. Only a cell can choose among them.
+    pub ties: Vec<Row>,
 }
 
 impl OwnRecord {
@@ -48,8 +48,8 @@ impl OwnRecord {
             .map(|at| rank(&later, at).cmp(&rank(self, at)))
         {
             None | Some(Ordering::Greater) => *self = later,
-            Some(Ordering::Equal) => self.is_tied = !self.is_deletion,
-            Some(Ordering::Less) => {}
+            Some(Ordering::Equal) if !self.is_deletion => self.ties.push(later.row),
+            Some(_) => {}
         }
     }
 }
@@ -73,10 +73,10 @@ impl OwnRows {
         self.by_key.get(key)
     }
 
-    /// The row of each of its records that is no deletion.
-    pub fn puts(&self) -> impl Iterator<Item = &Row> {
+    /// Each row that it has put, and that may win.
+    pub fn puts(&self) -> impl Iterator<Item = &Row> + Send {
         let puts = self.by_key.values().filter(|it| !it.is_deletion);
-        puts.map(|record| &record.row)
+        puts.flat_map(|record| std::iter::once(&record.row).chain(&record.ties))
     }
 
     fn add(&mut self, table: &Table, batch: &RecordBatch) {
@@ -92,7 +92,7 @@ impl OwnRows {
             let record = OwnRecord {
                 row,
                 is_deletion,
-                is_tied: false,
+                ties: Vec::new(),
             };
             match self.by_key.entry(key) {
                 Entry::Occupied(earlier) => earlier.into_mut().compete(record, table),
@@ -113,6 +113,7 @@ impl Changes {
             None => return Ok(Arc::default()),
             Some(written) => {
                 let stream = written.target(draft.catalog())?;
+                written.extent.is_read = written.has_records();
                 let rows = written.own_rows.take().unwrap_or_default();
                 let batches = written.since(rows.records);
                 (stream, rows, batches)

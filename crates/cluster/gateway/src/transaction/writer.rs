@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use skewproof_query::{SqlError, Stream};
 use skewproof_serve::Account;
 
-use super::written::Written;
+use super::written::{Place, Written};
 use super::{Changes, Draft, unsaved};
 
 /// The writes of one statement to one stream.
@@ -16,6 +16,7 @@ pub struct Writer {
     changes: Changes,
     stream: Arc<Stream>,
     account: Account,
+    place: Place,
 }
 
 impl Changes {
@@ -27,7 +28,13 @@ impl Changes {
         } else {
             (held.written).push(Written::new(stream.clone(), draft.is_new_stream(stream)));
         }
+        let place = Place {
+            after_definitions: held.definitions.len(),
+            after_writes: held.writes,
+        };
+        held.writes += 1;
         Ok(Writer {
+            place,
             changes: self.clone(),
             stream: stream.clone(),
             account: self.claim(&mut held).account().clone(),
@@ -36,13 +43,23 @@ impl Changes {
 }
 
 impl Writer {
-    /// Adds records after those that it has. Nothing is saved yet.
+    /// Adds the records of an INSERT or a COPY after those that it has. Nothing is saved yet.
     pub fn add(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
+        self.append(batches, false)
+    }
+
+    /// The same for an UPDATE, a DELETE or a TRUNCATE.
+    pub fn overwrite(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
+        self.append(batches, batches.iter().any(|it| it.num_rows() > 0))
+    }
+
+    fn append(&self, batches: &[RecordBatch], destroys_rows: bool) -> Result<(), SqlError> {
         let mut held = self.changes.held()?;
-        let definitions = held.definitions.len();
         let ended = || SqlError::internal("a statement outlived its transaction");
         let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
-        written.extent.after_definitions = definitions;
+        if written.extent.records == 0 || (destroys_rows && !written.is_new) {
+            written.extent.place = self.place;
+        }
         batches.iter().try_for_each(|batch| written.add(batch))?;
         self.changes.count(&mut held, 0)
     }

@@ -12,7 +12,7 @@ use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::Int64Type;
 use arrow::error::ArrowError;
 use skewproof_input::{MAX_TOGETHER_BYTES, Producer, batch_bytes};
-use skewproof_query::{Catalog, SqlError, Stream};
+use skewproof_query::{Catalog, Row, SqlError, Stream, Value};
 use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
 
 use super::{OwnRows, unsaved};
@@ -32,7 +32,7 @@ const _: () = assert!(MAX_WRITTEN_BYTES == MAX_TOGETHER_BYTES);
 pub(super) struct Written {
     pub stream: Arc<Stream>,
     /// Whether the transaction itself has created the stream, so that its id is not settled.
-    is_new: bool,
+    pub is_new: bool,
     batches: Vec<RecordBatch>,
     /// How many of the last batches are small, and came after the latest savepoint.
     unmerged: usize,
@@ -47,10 +47,20 @@ pub(super) struct Extent {
     batches: usize,
     pub records: usize,
     pub bytes: usize,
-    /// How many of the transaction's definitions came before its last write to this stream.
-    pub after_definitions: usize,
+    pub place: Place,
+    /// Whether a statement has read any of the records.
+    pub is_read: bool,
     /// Whether the transaction has dropped the stream since.
     pub is_dropped: bool,
+}
+
+/// The statement in whose place a commit saves all of a stream's records.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    /// How many of the transaction's definitions came before it.
+    pub after_definitions: usize,
+    /// The same for its statements that write.
+    pub after_writes: usize,
 }
 
 /// The hidden key of the row that a transaction's record number `index` inserts. No real one is negative.
@@ -70,9 +80,46 @@ impl Written {
         }
     }
 
-    /// Whether a commit has anything to save for it.
+    /// Whether it has records that will outlast the commit.
     pub fn has_records(&self) -> bool {
         self.extent.records > 0 && !self.extent.is_dropped
+    }
+
+    /// Whether a commit has anything to save for it. A table that is read and then dropped may for a
+    /// while hold the only copy of another's rows.
+    pub fn must_be_saved(&self) -> bool {
+        self.has_records() || self.extent.is_read
+    }
+
+    /// Fails if a row is deleted and then put back with no greater version, since it would stay deleted.
+    pub async fn check_versions(&self) -> Result<(), SqlError> {
+        let table = self.stream.table.as_ref();
+        let Some((table, version)) = table.and_then(|it| Some((it, it.version?))) else {
+            return Ok(());
+        };
+        let mut deleted = BTreeMap::new();
+        for batch in &self.batches {
+            let flags = batch.column(table.deleted_column()).as_boolean();
+            if deleted.is_empty() && flags.true_count() == 0 {
+                continue;
+            }
+            for (row, is_deletion) in flags.iter().enumerate() {
+                let value = |column: &usize| Value::from_array(batch.column(*column), row);
+                let (key, own) = (Row::from_iter(table.key.iter().map(value)), value(&version));
+                if is_deletion == Some(true) {
+                    deleted.insert(key, own);
+                } else if deleted.get(&key).is_some_and(|deletion| own <= *deletion) {
+                    let (name, column) = (&self.stream.name, &self.stream.columns[version].name);
+                    let why = format!(
+                        "a row of \"{name}\" was deleted and put back without raising its version \
+                         column \"{column}\", so it would stay deleted"
+                    );
+                    return Err(unsaved(SqlError::new("0A000", why)));
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(())
     }
 
     pub fn memory_bytes(&self) -> usize {

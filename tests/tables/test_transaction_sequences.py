@@ -1,0 +1,115 @@
+"""Sequences in which one statement of a transaction, or one step of its commit, could spoil another."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from support.harness import Cluster, patiently
+from support.suspension import suspend
+
+Session = psycopg.Connection[tuple[object, ...]]
+AT_FIRST = [(1, "1"), (2, "x"), (3, "3")]
+
+
+@pytest.fixture
+def db(cluster: Cluster) -> Iterator[Session]:
+    script = """
+        DROP TABLE IF EXISTS t, kept, scratch, dated CASCADE;
+        CREATE TABLE t (k INT PRIMARY KEY, v TEXT); CREATE TABLE kept (k INT PRIMARY KEY, v TEXT);
+        CREATE TABLE dated (k INT PRIMARY KEY, at INT, v TEXT) WITH (version_column = 'at');
+        INSERT INTO t VALUES (1, '1'), (2, 'x'), (3, '3'); INSERT INTO dated VALUES (1, 5, 'a')"""
+    patiently(lambda: cluster.sql(script))
+    with cluster.connect() as connection:
+        yield connection
+
+
+def test_a_key_can_be_changed_after_another_write(db: Session) -> None:
+    db.execute("BEGIN; DELETE FROM t WHERE k = 2; INSERT INTO t VALUES (4, '4')")
+    assert db.execute("UPDATE t SET k = 2 WHERE k = 1").rowcount == 1
+    assert db.execute("SELECT * FROM t ORDER BY k").fetchall() == [(2, "1"), (3, "3"), (4, "4")]
+    for taken in (3, 4):
+        with pytest.raises(errors.UniqueViolation), db.transaction():
+            db.execute("UPDATE t SET k = %s WHERE k = 2", [taken])
+
+
+@pytest.mark.parametrize("mend", ["DELETE FROM t WHERE k = 2", "UPDATE t SET v = NULL WHERE k = 2"])
+def test_a_row_that_has_been_mended_fails_no_read(db: Session, mend: str) -> None:
+    db.execute(f"BEGIN; {mend}")
+    assert db.execute("SELECT k FROM t WHERE k > 0 AND v::int > 1").fetchall() == [(3,)]
+    assert db.execute("SELECT k FROM t ORDER BY v::int LIMIT 1 OFFSET 1").fetchall() == [(3,)]
+    assert db.execute("DELETE FROM t WHERE v::int = 1").rowcount == 1
+    with pytest.raises(errors.DivisionByZero):
+        db.execute("SELECT k FROM t WHERE 1 / (v::int - 3) = 0")
+
+
+@pytest.mark.parametrize("statement", ["SELECT * FROM dated", "DELETE FROM dated"])
+def test_no_filter_hides_a_tie_of_versions(db: Session, statement: str) -> None:
+    db.execute("BEGIN; INSERT INTO dated VALUES (2, 1, 'a'), (2, 1, 'b')")
+    with pytest.raises(errors.FeatureNotSupported, match="without raising its version"):
+        db.execute(f"{statement} WHERE v = 'b'")
+
+
+@pytest.mark.parametrize("at", [4, 5])
+def test_a_reload_that_would_lose_to_its_own_deletions_is_refused(cluster: Cluster, db: Session, at: int) -> None:
+    reload = "DELETE FROM t; TRUNCATE dated; INSERT INTO dated VALUES (2, 1, 'b'), (1, {}, 'b')"
+    with pytest.raises(errors.FeatureNotSupported, match=r'nothing was saved.*"dated".*"at"'):
+        patiently(lambda: db.execute(reload.format(at)))
+    assert cluster.sql("SELECT * FROM t ORDER BY k") == AT_FIRST
+    assert cluster.sql("SELECT * FROM dated") == [(1, 5, "a")]
+    patiently(lambda: db.execute(reload.format(6)))
+    assert cluster.sql("SELECT * FROM dated ORDER BY k") == [(1, 6, "b"), (2, 1, "b")]
+
+
+@pytest.fixture(scope="module")
+def failing_step(cluster: Cluster) -> str:
+    """A definition that passes every check, and fails when it is committed."""
+    cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW tight AS SELECT k FROM s")
+    patiently(lambda: cluster.sql("INSERT INTO s SELECT generate_series FROM generate_series(1, 1000)"))
+    suspend(cluster, "tight")
+    return "CREATE MATERIALIZED VIEW reader AS SELECT count(*) FROM tight"
+
+
+@pytest.mark.parametrize(
+    ("copy", "script"),
+    [
+        ("kept", "INSERT INTO kept SELECT * FROM t; DROP TABLE t; {}; INSERT INTO kept VALUES (9, '9')"),
+        ("kept", "INSERT INTO kept SELECT * FROM t; TRUNCATE t; {}; INSERT INTO kept VALUES (9, '9')"),
+        (
+            "scratch",
+            """CREATE TABLE scratch (k INT, v TEXT); INSERT INTO scratch SELECT * FROM t; DROP TABLE t; {};
+               UPDATE scratch SET v = lower(v)""",
+        ),
+        (
+            "scratch",
+            """CREATE TABLE scratch (k INT, v TEXT); INSERT INTO scratch SELECT * FROM t; DROP TABLE t; {};
+               CREATE TABLE t (k BIGINT, v TEXT); INSERT INTO t SELECT * FROM scratch; DROP TABLE scratch""",
+        ),
+    ],
+    ids=["dropped", "truncated", "changed afterwards", "made again"],
+)
+def test_a_commit_that_stops_has_saved_the_copy_of_what_it_removed(
+    cluster: Cluster, db: Session, failing_step: str, copy: str, script: str
+) -> None:
+    with pytest.raises(errors.TransactionResolutionUnknown, match="is suspended"):
+        patiently(lambda: db.execute(script.format(failing_step)))
+    assert patiently(lambda: cluster.sql(f"SELECT * FROM {copy} WHERE k < 9 ORDER BY k")) == AT_FIRST
+
+
+def test_rows_that_are_moved_between_tables_are_always_in_one(cluster: Cluster, db: Session) -> None:
+    move = "UPDATE {0} SET v = v; INSERT INTO {1} SELECT * FROM {0}; DELETE FROM {0}"
+    # Large rows take longer to save than their deletions do.
+    patiently(lambda: db.execute("UPDATE t SET v = repeat(v, 1000000)"))
+
+    def move_to_and_fro() -> None:
+        for script in [move.format("t", "kept"), move.format("kept", "t")] * 20:
+            patiently(partial(db.execute, script))
+
+    with ThreadPoolExecutor() as pool, cluster.connect(1) as reader:
+        moves = pool.submit(move_to_and_fro)
+        while not moves.done():
+            assert patiently(lambda: reader.execute("SELECT k FROM t UNION SELECT k FROM kept")).rowcount == 3
+        moves.result()
