@@ -31,7 +31,7 @@ struct Commit<'a> {
     submission: &'a Submission,
     steps_taken: usize,
     /// Of the records that are saved, and that reads may not see yet.
-    receipts: Vec<Receipt>,
+    receipt: Option<Receipt>,
 }
 
 impl Changes {
@@ -64,7 +64,7 @@ impl Changes {
             changes: self,
             submission,
             steps_taken: 0,
-            receipts: Vec::new(),
+            receipt: None,
         };
         for step in in_order(definitions, written) {
             let outcome = Box::pin(commit.take(step)).await;
@@ -120,9 +120,10 @@ impl Commit<'_> {
     }
 
     async fn take(&mut self, step: Step) -> Result<(), SqlError> {
+        // A cut may hold a later entry of one partition, and lack an earlier one of another.
+        self.until_visible().await?;
         match step {
             Step::Define(definition) => {
-                self.until_visible().await?;
                 (self.changes.define_now(&definition.sql, self.submission)).await?;
             }
             Step::Save(written) => {
@@ -137,8 +138,7 @@ impl Commit<'_> {
                     return Ok(());
                 }
                 let saving = self.save(stream, batches, is_large || self.steps_taken > 0);
-                let receipt = saving.await.map_err(refused)?;
-                self.receipts.push(receipt);
+                self.receipt = Some(saving.await.map_err(refused)?);
             }
         }
         self.steps_taken += 1;
@@ -171,7 +171,7 @@ impl Commit<'_> {
     }
 
     async fn until_visible(&mut self) -> Result<(), SqlError> {
-        for receipt in std::mem::take(&mut self.receipts) {
+        if let Some(receipt) = self.receipt.take() {
             (self.client().until_visible(receipt).await).map_err(|error| {
                 let message = format!("the rows are saved, but cannot be read: {}", error.message);
                 SqlError::new(OUTCOME_UNKNOWN, message)

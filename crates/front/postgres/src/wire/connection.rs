@@ -196,7 +196,8 @@ impl Connection {
         if self.has_committed_early {
             let SqlError { code, message, .. } = &*error;
             let message = format!(
-                "this string's changes are committed, but a later read failed with {code}: {message}"
+                "this string's changes are committed, but a later read failed with {code}: {message} \
+                 (earlier statements have taken effect, and are not undone by this error)"
             );
             *error = SqlError::new(OUTCOME_UNKNOWN, message);
         }
