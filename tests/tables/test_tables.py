@@ -90,7 +90,8 @@ def test_the_greatest_version_wins_in_any_order_of_arrival(cluster):
             cluster.sql(f"UPDATE c {refused} WHERE k = 101")
     cluster.sql("UPDATE c SET ts = ts + 1, b = 7 WHERE k = 101")
     assert cluster.sql("SELECT ts, b FROM c WHERE k = 101") == [(6, 7)]
-    cluster.sql("DELETE FROM c WHERE k = 101; INSERT INTO c (k, ts) VALUES (101, 6)")
+    cluster.sql("DELETE FROM c WHERE k = 101")
+    cluster.sql("INSERT INTO c (k, ts) VALUES (101, 6)")
     assert cluster.sql("SELECT ts FROM c WHERE k = 101") == []
     cluster.sql("INSERT INTO c (k, ts) VALUES (101, 7)")
     assert cluster.sql("SELECT ts FROM c WHERE k = 101") == [(7,)]
