@@ -4,7 +4,7 @@
 //! So that log is refused by its topics' names, whatever brokers the statement gives, since the same
 //! brokers can be written in many ways.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rdkafka::ClientConfig;
 use rdkafka::consumer::Consumer;
@@ -17,6 +17,8 @@ use crate::describe::{TopicError, describe};
 
 /// How long a request to the brokers may take.
 pub(crate) const BROKER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A broker may hear of a new topic this much later than its creator does.
+const NEW_TOPIC_WAIT: Duration = Duration::from_secs(2);
 /// How far a consumer may expand a batch of zstd, once the client's own 100 MB have proved too little.
 /// Both readers hold the whole batch. The setting also bounds the size of an answer, by which the client
 /// notices a damaged one or a listener that expects TLS, so it is not raised from the start.
@@ -88,13 +90,18 @@ impl Topics {
     pub(crate) fn check(&self, topic: &Topic) -> Result<(), SqlError> {
         let consumer = self.connect(topic, &[])?;
         let describe = |name: &str| describe(consumer.client(), name, BROKER_TIMEOUT);
-        describe(&topic.name).map_err(|error| match error.downcast_ref() {
-            Some(TopicError(RDKafkaErrorCode::UnknownTopicOrPartition)) => SqlError::new(
-                "42704",
-                format!("Kafka topic \"{}\" does not exist", topic.name),
-            ),
-            _ => unreadable(topic, error),
-        })?;
+        let began = Instant::now();
+        while let Err(error) = describe(&topic.name) {
+            let Some(TopicError(RDKafkaErrorCode::UnknownTopicOrPartition)) = error.downcast_ref()
+            else {
+                return Err(unreadable(topic, error));
+            };
+            if began.elapsed() >= NEW_TOPIC_WAIT {
+                let message = format!("Kafka topic \"{}\" does not exist", topic.name);
+                return Err(SqlError::new("42704", message));
+            }
+            std::thread::sleep(NEW_TOPIC_WAIT / 10);
+        }
         // Another cluster may keep its log on the same brokers.
         let is_log = |prefix: &str| {
             let always_there = [LogTopic::Control, LogTopic::Input];
