@@ -9,8 +9,10 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pytest
+
 from support import stored_work
-from support.checkpoints import objects, s3  # noqa: F401
+from support.checkpoints import Counts, content, objects, s3  # noqa: F401
 from support.harness import BINARY, PATIENCE, Cluster, eventually, ndjson, patiently
 
 FLAGS = ["--checkpoint-interval-ms", 300, "--input-partitions", 2]
@@ -167,3 +169,44 @@ def test_a_later_backup_copies_only_what_is_new_and_a_bad_one_is_refused_by_name
     restore(tmp_path / "earlier", "--version", early)
     with Cluster(tmp_path / "earlier", workers=1) as cluster:
         await_batches(cluster, 20)
+
+
+def check_restored(tmp_path, counts):
+    run("restore", "--from", tmp_path / "backups", "--dir", tmp_path / "second")
+    with Cluster(tmp_path / "second", *FLAGS, workers=1) as counts.cluster:
+        counts.check()
+        counts.await_checkpoints()
+
+
+def test_a_later_backup_copies_again_what_has_been_damaged(tmp_path):
+    with Cluster(tmp_path / "first", *FLAGS, workers=1) as cluster:
+        counts = Counts(cluster, options="")
+        counts.await_checkpoints()
+        back_up(cluster, tmp_path / "backups")
+        # The largest objects hold pages and input. The index stays intact, so that the input is reused.
+        for path in objects(tmp_path / "backups"):
+            if path.stat().st_size > 10_000:
+                path.write_bytes(b"")
+        counts.check()
+        back_up(cluster, tmp_path / "backups")
+    check_restored(tmp_path, counts)
+
+
+@pytest.mark.parametrize("smallest_lost", [0, 10_000], ids=["everything", "pages"])
+def test_the_first_backup_that_succeeds_after_a_loss_in_the_store_is_whole(tmp_path, smallest_lost):
+    with Cluster(tmp_path / "first", *FLAGS, workers=1) as cluster:
+        cluster.sql("CREATE STREAM archived (n INT)")
+        cluster.produce("archived", "p", 0, ndjson([{"n": 0}]))
+        counts = Counts(cluster)
+        counts.await_trimming()
+        counts.check()
+        # Nothing else expires, so the origin soon stays where it is.
+        for sequence in range(1, 20):
+            cluster.produce("archived", "p", sequence, ndjson([{"n": sequence}]))
+            stored_work.await_checkpoint(cluster, after=stored_work.version(cluster))
+        for path in objects(tmp_path / "first/checkpoints"):
+            if len(content(path) or b"") >= smallest_lost:
+                path.unlink(missing_ok=True)
+        backup = [BINARY, "backup", "--cluster", cluster.directory / "cluster.json", "--to", tmp_path / "backups"]
+        eventually(lambda: subprocess.run(backup).returncode == 0)
+    check_restored(tmp_path, counts)

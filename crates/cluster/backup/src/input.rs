@@ -13,6 +13,7 @@ use skewproof_follower::next_entry;
 use skewproof_log::{Log, Partition};
 
 use crate::Progress;
+use crate::blobs::is_intact;
 use crate::contents::damaged;
 
 const CHUNK_BYTES: usize = 4 << 20;
@@ -56,9 +57,13 @@ impl Input<'_> {
     /// Saves the entries that the `earlier` chunks lack, and returns all the chunks that are needed.
     pub async fn save(&self, earlier: &[Chunk], held: &Listing) -> Result<Vec<Chunk>> {
         let needed = self.offsets();
-        let usable = (earlier.iter().filter(|it| it.end.offset > needed.start))
-            .take_while(|it| it.end.offset <= needed.end && held.has(it.blob));
-        let mut usable = Vec::from_iter(usable.cloned());
+        let mut usable = Vec::new();
+        for chunk in earlier.iter().filter(|it| it.end.offset > needed.start) {
+            if chunk.end.offset > needed.end || !is_intact(chunk.blob, (self.backups, held)).await {
+                break;
+            }
+            usable.push(chunk.clone());
+        }
         if usable.first().is_some_and(|it| it.start > needed.start) {
             usable.clear();
         }

@@ -4,6 +4,7 @@
 //! The snapshot of the state comes last, when the blobs and the input are in place. Nodes refuse a log
 //! that has the one and not the other, and a restore that is run again carries on from what it finds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -45,11 +46,13 @@ pub async fn restore(
         };
         input.restore(&backup.input[index as usize]).await
     };
-    let from = (&backups.0, &*unreadable);
+    let (from, none) = ((&backups.0, &*unreadable), BTreeSet::new());
     tokio::try_join!(
         try_join_all((0..partitions).map(restore)),
-        blobs::copy(&backup.blobs, from, (&store, &held), progress),
+        blobs::copy((&backup.blobs, &none), from, (&store, &held), progress),
     )?;
+    // Without a marker, nodes would wait for ever for what the original had lost.
+    store.mark(state.head()).await?;
     let snapshot = Vec::from_iter(snapshot_entries(state).iter().map(|it| STORED.encode(it)));
     log.append_all(Partition::CONTROL, snapshot).await?;
     Ok(Start::find(&*log).await.map(drop)?)

@@ -2,14 +2,18 @@
 //!
 //! A logged lease keeps the cluster from deleting what has yet to be copied. Nothing else relies on
 //! the lease: all that is copied is checked, so a backup that has lost it can only fail.
+//!
+//! A cluster outlives the loss of its origin or of an archive, so a backup does without those too. It
+//! fails if workers hold a view that it could not bring back.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use skewproof_checkpoint::Store;
-use skewproof_control::{BACKUP_LEASE, Command, ControlState, Entry, STORED, Version};
+use skewproof_control::{BACKUP_LEASE, Command, ControlState, Entry, STORED, Subject, Version};
 use skewproof_follower::{Start, renumbered};
 use skewproof_log::{Log, LogError, Partition};
 
@@ -30,7 +34,7 @@ pub async fn take(
     let start = Start::find(&*log).await?;
     let id = rand::random();
     let copying = async {
-        let state = state_at(id, start).await?;
+        let state = state_at(id, start).await?.without_backups();
         let store = store.of_cluster(state.cluster);
         copy(state, log.clone(), &store, backups, progress).await
     };
@@ -73,8 +77,47 @@ async fn state_at(id: u64, mut start: Start) -> Result<ControlState> {
     }
     match &state.halted {
         Some(halt) => bail!("the cluster is halted: {halt}"),
-        None => Ok(state.without_backups()),
+        None => Ok(state),
     }
+}
+
+/// Fails if a running view has no checkpoint, though the store's trouble or its losses may mean that it
+/// needs one.
+fn check_views(state: &ControlState, has_losses: bool) -> Result<()> {
+    for deployment in state.layout.named().filter(|it| it.serving().is_some()) {
+        let (view, subject) = (&deployment.view, Subject::View(deployment.view.id));
+        ensure!(
+            state.checkpoints.newest(subject).is_some()
+                || view.logged_streams().next().is_none()
+                || state.can_replay(view)
+                || !(has_losses || state.checkpoints.trouble(subject).is_some()),
+            "\"{}\" has no checkpoint, and its input has been trimmed. Try again once \
+             skewproof.checkpoints lists one",
+            view.name
+        );
+    }
+    Ok(())
+}
+
+/// Fails unless a backup of `state` can do without the parts of its origin and archives that are gone.
+async fn check_losses(state: &ControlState, log: &dyn Log) -> Result<()> {
+    check_views(state, true)?;
+    ensure!(
+        state.checkpoints.newest_version(Subject::Partitions) > state.retention.origin_version(),
+        "the store has lost the producers' numbers. Try again after the next checkpoint"
+    );
+    // What the cluster needs even now was never garbage, so it was not deleted for want of the lease.
+    let (start, id) = (Start::find(log).await?, rand::random());
+    append(log, id, Command::Marker).await?;
+    let roots = |state: &ControlState| {
+        let points = state.needed_trim_points().flat_map(|it| &it.partitions);
+        BTreeSet::from_iter(points.chain(state.needed_archives()).copied())
+    };
+    ensure!(
+        roots(state).is_subset(&roots(&state_at(id, start).await?)),
+        "the backup stalled for {BACKUP_LEASE:?}, and the cluster has deleted what it needed"
+    );
+    Ok(())
 }
 
 async fn copy(
@@ -84,10 +127,11 @@ async fn copy(
     backups: &Backups,
     progress: &Progress,
 ) -> Result<Version> {
+    check_views(&state, false)?;
     backups.begin(&state).await?;
     let held = backups.0.list().await?;
     let earlier = (backups.newest_finished().await).map_or_else(Vec::new, |it| it.input);
-    let blobs = blobs::needed_by(&state, store).await.context(UNREADABLE)?;
+    let needed = (blobs::needed_by(&state, store, &backups.0).await).context(UNREADABLE)?;
     let starts = state.input_starts.clone();
     let log = renumbered(log, move || starts.clone());
     let save = async |index| {
@@ -101,10 +145,19 @@ async fn copy(
         let earlier = earlier.get(index as usize).map_or(&[][..], Vec::as_slice);
         input.save(earlier, &held).await
     };
-    let (input, ()) = tokio::try_join!(
+    let wanted = (&needed.all[..], &needed.of_history);
+    let (input, lost) = tokio::try_join!(
         try_join_all((0..state.input_partitions().unwrap_or(0)).map(save)),
-        blobs::copy(&blobs, (store, UNREADABLE), (&backups.0, &held), progress),
+        blobs::copy(wanted, (store, UNREADABLE), (&backups.0, &held), progress),
     )?;
+    if !lost.is_empty() {
+        check_losses(&state, &*log).await?;
+        tracing::warn!(
+            "the cluster's store has lost {} blobs of trimmed input, so the backup lacks them too",
+            lost.len()
+        );
+    }
+    let blobs = Vec::from_iter(needed.all.into_iter().filter(|it| !lost.contains(it)));
     let backup = Backup {
         state,
         blobs,
