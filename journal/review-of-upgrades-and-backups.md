@@ -27,12 +27,13 @@ These clusters were written by 36e11a6, killed and upgraded, once each:
 - With a suspended view that still had its checkpoint. It stayed suspended through trimming, a backup and a restore, and then resumed exactly.
 - With a suspended view that the old release had already lost. It says why it cannot be built, and holds no input.
 - Secured, and left a year ahead. A record of today entered its range, and it was then backed up and restored.
+- With a view that a user owns, failed records, NaN and infinities. It then lost its store, was backed up and restored, and gave the same rows throughout.
 
 A backup was also taken during a `COPY` and a replacement. Another, with topics and trimmed input, was restored beside its running original on the same brokers and store, and both stayed exact.
 A restore into a directory whose nodes remember the original succeeds, and the nodes then refuse the log and say what to empty.
 
 ## Not forced
 
-- An upgrade with views that other users own, or with a kept view that was seen to exist.
+- An upgrade with a kept view that was seen to exist. An aggregate was read 40 times beforehand, and was right afterwards.
 - A backup that outlasts its lease while the store also has losses.
 - Two clones of one cluster's disks that back up to one place.
