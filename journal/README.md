@@ -30,6 +30,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Set operations](set-operations.md): `UNION ALL` as one alias that several streams feed, and the rest as rewritings to it.
 - [The types that schemas arrive with](column-types.md): four new types, and no new kind of value.
 - [Views on views](derived-streams.md): changes pulled through routers, and a resync instead of a rebuild after a loss.
+- [A resync that subscriptions never heard of](resync-baseline.md): a version that was sealed twice, with different rows.
 - [Outer joins and subqueries](outer-joins.md): padding the optional side, so that every join stays an inner one.
 - [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
 - [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.

@@ -414,10 +414,7 @@ impl Hosted {
         }
         let resync = self.resync.take_if(|resync| resync.from <= version);
         Ok(Some(Sliced::new(move || {
-            if let Some(resync) = resync {
-                resync.finish(&mut contents.cell);
-            }
-            let done = apply(&mut contents.cell, from, cut, &sections, gained);
+            let done = apply(&mut contents.cell, from, cut, &sections, gained, resync);
             (contents, done)
         })))
     }
@@ -552,14 +549,20 @@ fn apply(
     cut: Rc<CutInfo>,
     sections: &[Section],
     gained: Vec<Inputs>,
+    resync: Option<Box<Resync>>,
 ) -> anyhow::Result<Done> {
-    // All history has arrived by now. So this makes the version before exact, and the views that
-    // read this one can be told what has changed since.
+    // All history has arrived by `from`. Sealing the version before again makes it exact, so the views
+    // that read this one can be told what has changed since. But a cell that is resynced may have
+    // answered for that version, and its subscriptions will ask what has changed since that answer.
     let baseline = from.saturating_sub(1);
+    let needs_baseline = cut.version == from && resync.is_none();
+    if let Some(resync) = resync {
+        resync.finish(cell);
+    }
     if cut.version >= from {
         cell.end_history();
     }
-    if cut.version == from {
+    if needs_baseline {
         cell.seal(baseline);
     }
     cell.expire(cut.time_micros);
@@ -586,7 +589,8 @@ fn apply(
 
 #[cfg(test)]
 mod tests {
-    use skewproof_query::Catalog;
+    use skewproof_aggregate::Failure;
+    use skewproof_query::{Catalog, SqlError};
     use skewproof_sql::Define;
 
     use super::*;
@@ -660,5 +664,48 @@ mod tests {
         hosted.adopt(&[&grid(1)]);
         assert!(hosted.run(Input::Version, || true).unwrap().is_some());
         assert_eq!((hosted.applied, hosted.waiting_since()), (1, None));
+    }
+
+    #[test]
+    fn a_resync_leaves_the_version_before_it_as_subscriptions_saw_it() {
+        let mut catalog = Catalog::default();
+        let script = "CREATE STREAM s (a INT); CREATE MATERIALIZED VIEW v AS SELECT a FROM s; \
+                      CREATE MATERIALIZED VIEW below AS SELECT max(a) FROM v";
+        catalog.apply_all(script).unwrap();
+        let program = Program::new(catalog.view("below").unwrap().clone());
+        let mut hosted = Hosted::new(program.clone(), &grid(Version::MAX));
+        let apply = |hosted: &mut Hosted, version| {
+            let cut = Rc::new(CutInfo {
+                version,
+                time_micros: 0,
+                hold: Hold::default(),
+                checkpoint_attempt: None,
+            });
+            (hosted.receive(cut, Vec::new(), Vec::new(), Instant::now())).unwrap();
+            hosted.run(Input::Version, || true).unwrap();
+        };
+        let failure = Failure::new(&SqlError::out_of_range("bigint"), "v", std::iter::empty());
+        let inherited = program.failed_inputs(0, [(failure, 1)].into_iter());
+        hosted.idle().unwrap().0.insert(&inherited);
+        apply(&mut hosted, 1);
+
+        // The snapshot is empty, so the resync takes the error away.
+        let interrupted = Grid {
+            derived: DerivedRows::Interrupted,
+            ..grid(1)
+        };
+        let resynced = Grid {
+            id: 3,
+            born: 1,
+            from: 2,
+            derived: DerivedRows::Resynced,
+            ..grid(Version::MAX)
+        };
+        hosted.adopt(&[&interrupted, &resynced]);
+        hosted.adopt_derived(2, &[&interrupted, &resynced], 0);
+        apply(&mut hosted, 2);
+        let (cell, _) = hosted.idle().unwrap();
+        let has_failed = |version| cell.at(version).unwrap().failed_records().is_some();
+        assert_eq!([1, 2].map(has_failed), [true, false]);
     }
 }

@@ -11,6 +11,10 @@
 //! changes. So when the rest has been inserted, the cell holds the snapshot at B and the changes
 //! since. Weights add in any order, and no read sees the cell before then.
 //!
+//! The rest counts as a change of that first version, and the version before stays as subscriptions
+//! may have seen it. The new grid needs no baseline, because the views below were interrupted with
+//! this one, and start again from a snapshot of one of its own versions.
+//!
 //! If the build is given up, the netting is dropped. The next resync subtracts whatever the cell
 //! holds by then.
 
