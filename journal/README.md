@@ -104,6 +104,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the list a third time](checking-the-list-a-third-time.md): a misbehaving bucket, 7,400 interrupted writes, and eight more bugs found by reading.
 - [Checking the list a fourth time](checking-the-list-a-fourth-time.md): random faults found no loss, and reading and following the operator's pages found about forty bugs.
 - [Checking the list a fifth time](checking-the-list-a-fifth-time.md): the last build's histories, the outside reproductions, and what the last fixes cost.
+- [A review of the manual's caveats, and of changed tests](review-of-caveats-and-tests.md): three silent faults that were fixed, and four differences from PostgreSQL that remain.
 - [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
 - [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
