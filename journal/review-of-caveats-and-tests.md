@@ -38,5 +38,8 @@ No existing fault scenario has another limit, workload or seed. The changes are 
 - **A topic's messages now need an option.** Those tests declare it, and others check the reject.
 - **It is scheduled otherwise.** Seeds run on several threads, modules wait for spare cores, and two more tests run apart. Their limits are the same.
 
+One test had become weaker. That of deep statements had held the compiler to a stack of 4 MiB, which it overflowed once the crates were split. The compiler then moved to a stack of its own, of 24 MiB,
+though on a node it is sure of only 12. A second test now holds it to those 12. The threefold margin is no longer tested.
+
 The test of power loss now leaves out the replies that came after the cut. To see that it is still sharp, the writer was changed to acknowledge each group before its fsync, which then came with the next group.
 The test failed on a lost entry. Removing the fsync altogether proves less, since the log then does not even open.

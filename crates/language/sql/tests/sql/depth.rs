@@ -48,19 +48,31 @@ fn exercise(sql: &str) {
 
 #[test]
 fn no_form_exhausts_the_stack_or_the_clock_at_any_depth() {
+    // A gateway's threads have four times this stack.
+    exercise_every_form(4 << 20, &DEPTHS);
+}
+
+/// On a smaller stack than 12 MiB, the compiler moves to one that is larger than a gateway's.
+#[test]
+fn every_form_compiles_on_the_least_stack_that_it_may_get() {
+    let within_limits = DEPTHS.partition_point(|depth| *depth <= 200);
+    exercise_every_form((12 << 20) + (256 << 10), &DEPTHS[..within_limits]);
+}
+
+fn exercise_every_form(stack_bytes: usize, depths: &[usize]) {
     let forms = include_str!("../cases/recursive.txt").lines();
     let forms: Vec<_> =
         (forms.filter(|line| !line.is_empty() && !line.starts_with("--"))).collect();
     for forms in forms.chunks(8) {
         std::thread::scope(|scope| {
             for form in forms {
-                // An overflow is reported with the thread's name. A gateway's threads have four times this stack.
+                // An overflow is reported with the thread's name.
                 let thread = std::thread::Builder::new().name((*form).into());
-                let attempts = || DEPTHS.map(|depth| exercise(&statement(form, depth)));
+                let attempts = || depths.iter().for_each(|it| exercise(&statement(form, *it)));
                 thread
-                    .stack_size(4 << 20)
+                    .stack_size(stack_bytes)
                     .spawn_scoped(scope, attempts)
-                    .unwrap();
+                    .expect("a thread starts");
             }
         });
     }
