@@ -29,6 +29,8 @@ One fetch of compressed messages can hold more than both limits. So a consumer w
 
 The copier learns those ends by asking, five times a second while a transaction is open. One that has just started knows none, so it waits for the transactions that it finds.
 
+A wrong guess: the limit was first made the partition's end in the round, so the others went on past it. The rows were right, but a second reading of 470,000 messages rejected 47,354 older changes that it had itself overtaken. Now the whole round stops there.
+
 ## Timestamps out of order
 
 A message used to be ranked no later than the middle and the last of those behind it. That suits one that is dated too late, but it let a run that is dated too early hurry everything before it.
@@ -55,5 +57,8 @@ A moved key can also lose to its older change if a producer retries that for lon
 
 Forced: a table without a key is refused. Infinite dates and times are rejected by name. SQL Server's seven digits of a second are rounded, and a decimal with a schema fills a `BIGINT`.
 
-Only read: a gateway that has not heard of an `ALTER`, two gateways that merge at once, empty and leaderless partitions, the size of a merged entry, and a stream's messages with several records.
+Three runs each wrote about 500,000 changes in transactions, of which a fifth were aborted. Meanwhile partitions were added twice, gateways were killed, and the table was altered, also while a gateway was paused.
+Each time the rows equalled the source's, with no reject.
+
+Only read: empty and leaderless partitions, the size of a merged entry, and a stream's messages with several records.
 No MySQL or SQL Server was run, so their events are known only from Debezium's documents.

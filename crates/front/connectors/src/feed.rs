@@ -176,8 +176,8 @@ impl Merging<'_> {
             if until <= now {
                 let ask = |it| offsets_of(it, self.topic, &self.partitions, Offset::End);
                 let (written, committed) = (ask(&self.askers[0])?, ask(&self.askers[1])?);
-                self.merge
-                    .begin_round(self.horizon.limit(written, committed));
+                self.merge.begin_round(committed.clone());
+                self.merge.stop_at(self.horizon.limit(written, committed));
                 self.round_began = Instant::now();
             } else if let Some((fingerprint, message)) = reading.next(until)? {
                 let fetched = Fetched::new(&message, fingerprint, reading.breaks());
