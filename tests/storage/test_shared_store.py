@@ -5,12 +5,16 @@ from copy import copy as shallow_copy
 
 from support.checkpoints import QUICK, Counts, checkpoints, content, objects
 from support.clones import clone
-from support.harness import eventually
+from support.harness import eventually, patiently
 from support.identity import await_checkpoints, back_up, checkpointed, define, small
 
 
 def reservations(store):
     return list(store.glob("*/reservation-" + "?" * 16 + "-" + "?" * 16))
+
+
+def current_version(cluster):
+    return patiently(lambda: cluster.sql("SELECT current_version()"))[0][0]
 
 
 def test_a_copy_that_shares_the_store_keeps_the_checkpoints_of_an_original_that_stays_down(tmp_path):
@@ -117,30 +121,37 @@ def test_a_clone_of_a_stopped_clusters_disk_keeps_the_checkpoints_in_the_store_t
     assert originals <= set(objects(tmp_path / "store"))
 
 
-def test_a_clone_that_keeps_restarting_spares_the_originals_only_copy_and_the_store_stops_growing(tmp_path):
+def test_a_clone_that_keeps_restarting_spares_the_only_copy_of_an_original_whose_last_run_was_short(tmp_path):
     store = tmp_path / "store"
     flags = [*QUICK, "--checkpoints", store]
     with small(tmp_path / "original", *flags) as original:
         originals = Counts(original)
         originals.await_trimming()
-        original.kill("coordinator-0")
-        clone(original, tmp_path / "clone")
+    with small(tmp_path / "original", *flags) as originals.cluster:
+        began = current_version(originals.cluster)
+        originals.await_checkpoints()
+        eventually(lambda: len(reservations(store)) == 2)
+        length = current_version(originals.cluster) - began
+        originals.cluster.kill("coordinator-0")
+        clone(originals.cluster, tmp_path / "clone")
     clones = shallow_copy(originals)
     clones.counts = originals.counts.copy()
     left_by_runs = []
-    for _ in range(12):
+    for _ in range(9):
         before = set(objects(store))
         with small(tmp_path / "clone", *flags) as clones.cluster:
             clones.check()
-            clones.await_checkpoints(4)
-            eventually(lambda: len(reservations(store)) <= 9)
+            end = current_version(clones.cluster) + length
+            eventually(lambda: clones.await_checkpoints(4) or current_version(clones.cluster) > end)
         left_by_runs.append(set(objects(store)) - before)
-    with small(tmp_path / "clone", *flags) as clones.cluster:
-        clones.await_checkpoints()
-        # Five runs have given way. Later runs may still need a part of what they wrote.
-        eventually(lambda: sum(not left <= set(objects(store)) for left in left_by_runs) >= 5)
     with small(tmp_path / "original", *flags) as originals.cluster:
         originals.check()
+    # Deleting the reservations frees what each of those runs has kept.
+    for reservation in reservations(store):
+        reservation.unlink()
+    with small(tmp_path / "clone", *flags) as clones.cluster:
+        clones.check()
+        eventually(lambda: clones.await_checkpoints(1) or not any(left <= set(objects(store)) for left in left_by_runs))
 
 
 def test_a_new_leader_of_a_running_cluster_keeps_nothing_for_the_old_one(tmp_path):

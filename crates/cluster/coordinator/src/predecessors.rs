@@ -6,15 +6,12 @@
 //! If some node has served both that leader and this one, the cluster has kept running, and the old
 //! reservation goes at once. Otherwise there has been a *cold start*. Nothing tells that from the start of
 //! a clone of the stopped cluster's disks, whose original still needs its checkpoints. So the reservation
-//! is kept for a time, and only so many are kept.
+//! is kept for a time. Any cold start may have been the clone's, so none gives way to later ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use skewproof_checkpoint::Reservation;
-use skewproof_control::{ControlState, Version, timing};
-
-/// How many cold starts' checkpoints are kept at most.
-const MAX_EARLIER_RUNS: usize = 8;
+use skewproof_control::{ControlState, timing};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
@@ -37,25 +34,8 @@ pub struct Successor<'a> {
 }
 
 impl Successor<'_> {
-    /// The standing of each of these reservations, which must just have been read.
-    pub fn judge<'r>(
-        &self,
-        reservations: impl Iterator<Item = (&'r String, &'r Reservation)>,
-    ) -> BTreeMap<String, Standing> {
-        let (mut standings, mut runs) = (BTreeMap::new(), Vec::new());
-        for (name, reservation) in reservations {
-            let standing = self.standing(name, reservation);
-            runs.extend((standing == Standing::EarlierRun).then_some((reservation.head, name)));
-            standings.insert(name.clone(), standing);
-        }
-        runs.sort();
-        while let Some(at) = shortest(&runs).filter(|_| runs.len() > MAX_EARLIER_RUNS) {
-            standings.insert(runs.remove(at).1.clone(), Standing::Released);
-        }
-        standings
-    }
-
-    fn standing(&self, name: &str, reservation: &Reservation) -> Standing {
+    /// The standing of a reservation, which must just have been read.
+    pub fn standing(&self, name: &str, reservation: &Reservation) -> Standing {
         let Some(author) = (self.state.past_leader(reservation.author))
             .filter(|author| reservation.head <= author.head)
             .filter(|_| name.starts_with(&Reservation::prefix(self.place)))
@@ -73,16 +53,11 @@ impl Successor<'_> {
     }
 }
 
-/// Of runs that ended at these ascending versions, the shortest between the first and the last. A
-/// clone that keeps restarting thus displaces its own runs, and not its original's.
-fn shortest<T>(runs: &[(Version, T)]) -> Option<usize> {
-    let lengths = runs.windows(3).map(|it| it[1].0 - it[0].0);
-    Some(lengths.zip(1..).min()?.1)
-}
-
 #[cfg(test)]
 mod tests {
-    use skewproof_control::{Entry, Node, Role};
+    use std::collections::BTreeMap;
+
+    use skewproof_control::{Entry, Node, Role, Version};
 
     use super::*;
 
@@ -132,7 +107,8 @@ mod tests {
     #[test]
     fn a_cold_start_keeps_the_reservation_for_a_week_and_a_failover_does_not() {
         let (mut state, found) = after_leaders(&[10]);
-        let standing = |it: Successor| it.judge(found.iter()).into_values().next().unwrap();
+        let (name, reservation) = found.first_key_value().unwrap();
+        let standing = |it: Successor| it.standing(name, reservation);
         assert_eq!(standing(after_cold_start(&state)), Standing::EarlierRun);
         let mut failover = after_cold_start(&state);
         failover.heard.insert(WORKER);
@@ -160,13 +136,12 @@ mod tests {
     }
 
     #[test]
-    fn many_short_runs_displace_each_other_and_not_a_long_one_before_them() {
+    fn no_number_of_cold_starts_displaces_an_earlier_one() {
         let heads = Vec::from_iter([3, 6].into_iter().chain((1000..1300).step_by(10)));
         let (state, found) = after_leaders(&heads);
-        let mut standings = after_cold_start(&state).judge(found.iter());
-        standings.retain(|_, standing| *standing == Standing::EarlierRun);
-        let kept = Vec::from_iter(standings.keys().map(|name| found[name].head));
-        assert_eq!(kept.len(), MAX_EARLIER_RUNS);
-        assert!(kept.contains(&1000) && kept.contains(&1290));
+        for (name, reservation) in &found {
+            let standing = after_cold_start(&state).standing(name, reservation);
+            assert_eq!(standing, Standing::EarlierRun);
+        }
     }
 }

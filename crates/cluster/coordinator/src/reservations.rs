@@ -159,14 +159,13 @@ impl Reservations {
             heard: self.heard.all(),
             is_store_private: self.is_store_private,
         };
-        let standings = successor.judge(names.iter().map(|name| (name, &self.others[name])));
         let mut released = Vec::new();
-        for (name, standing) in standings {
-            let news = match standing {
+        for name in names {
+            let news = match successor.standing(name, &self.others[name]) {
                 Standing::Released => {
-                    let writers = self.others.remove(&name).map(|it| it.writers);
+                    let writers = self.others.remove(name).map(|it| it.writers);
                     self.inherited.extend(writers.into_iter().flatten());
-                    released.push(name);
+                    released.push(name.clone());
                     continue;
                 }
                 Standing::Foreign => format!(
