@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 
 from support.checkpoints import QUICK, TRIMMED, checkpoints
-from support.harness import ARROW, Cluster, arrow, eventually, ndjson
+from support.harness import ARROW, Cluster, arrow, eventually, ndjson, patiently
 from support.secured import Credentials, SecuredCluster
 from support.suspension import cluster, pass_checkpoints, resume, state, suspend, trim_the_log  # noqa: F401
 
@@ -214,7 +214,7 @@ def test_at_the_limit_only_the_views_own_streams_are_refused_until_it_is_back(li
 def test_a_view_of_a_range_within_the_retention_holds_nothing(limited):
     limited.sql("CREATE STREAM beats (k INT, at TIMESTAMPTZ, pad TEXT) WITH (retention = '2 seconds')")
     limited.sql("CREATE MATERIALIZED VIEW alive AS SELECT k FROM beats WHERE at > now() - INTERVAL '1 second' GROUP BY k")
-    limited.sql("INSERT INTO beats VALUES (1, now() + INTERVAL '1 year', '')")
+    patiently(lambda: limited.sql("INSERT INTO beats VALUES (1, now() + INTERVAL '1 year', '')"))
     suspend(limited, "alive")
     for n in range(3):
         limited.produce(
@@ -235,9 +235,9 @@ def test_such_a_view_does_hold_input_if_too_many_records_are_dated_in_the_future
     cluster.sql(f"CREATE STREAM beats (at TIMESTAMPTZ) {TRIMMED}")
     cluster.sql("CREATE MATERIALIZED VIEW alive AS SELECT count(*) FROM beats WHERE at > now() - INTERVAL '0.5 seconds'")
     insert = "INSERT INTO beats SELECT now() + INTERVAL '1 year' FROM generate_series(1, 20000)"
-    cluster.sql(insert)
+    patiently(lambda: cluster.sql(insert))
     suspend(cluster, "alive")
-    cluster.sql(insert)
+    patiently(lambda: cluster.sql(insert))
     trim_the_log(cluster)
     resume(cluster, "alive")
     assert cluster.sql("SELECT * FROM alive") == [(40_000,)]
@@ -249,7 +249,7 @@ def test_a_view_with_retained_history_lets_go_at_the_limit_and_its_readers_lose_
     limited.sql(f"CREATE STREAM visits (k INT) {TRIMMED}")
     limited.sql("CREATE MATERIALIZED VIEW joined AS SELECT k, count(*) FROM visits JOIN totals USING (k) GROUP BY k")
     limited.sql("CREATE MATERIALIZED VIEW below AS SELECT count(*) FROM totals")
-    limited.sql("INSERT INTO visits VALUES (7), (7)")
+    patiently(lambda: limited.sql("INSERT INTO visits VALUES (7), (7)"))
     orders.send()
     await_checkpoint(limited, "joined")
     suspend(limited, "totals")
@@ -278,7 +278,7 @@ def test_a_view_with_retained_history_lets_go_at_the_limit_and_its_readers_lose_
 def test_a_view_with_retained_history_starts_from_what_is_kept_and_says_so(cluster):
     orders = Orders(cluster)
     cluster.sql("CREATE STREAM names (k INT)")
-    cluster.sql("INSERT INTO names SELECT generate_series(0, 100)")
+    patiently(lambda: cluster.sql("INSERT INTO names SELECT generate_series(0, 100)"))
     create_totals(cluster)
     orders.send()
     [(trimmed_at,)] = cluster.sql("SELECT now()")

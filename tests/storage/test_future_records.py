@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from support.checkpoints import TRIMMED
+from support.harness import patiently
 from support.suspension import cluster, trim_the_log  # noqa: F401
 
 Unavailable = psycopg.errors.ObjectNotInPrerequisiteState
@@ -18,8 +19,10 @@ def create(cluster, name, reach="0.5 seconds"):
 def test_a_new_view_gets_a_trimmed_record_from_the_future(cluster, kind):
     cluster.sql(f"CREATE STREAM s (k INT, at {kind}, expires TIMESTAMPTZ) {TRIMMED}")
     # A column that always lies ahead takes no room from the other.
-    cluster.sql("INSERT INTO s SELECT 1, '2001-01-01', '2999-01-01' FROM generate_series(1, 10000)")
-    cluster.sql("INSERT INTO s VALUES (2, '2100-01-01', NULL), (2, '2100-01-01', '2999-01-01'), (3, NULL, NULL)")
+    patiently(lambda: cluster.sql("INSERT INTO s SELECT 1, '2001-01-01', '2999-01-01' FROM generate_series(1, 10000)"))
+    patiently(
+        lambda: cluster.sql("INSERT INTO s VALUES (2, '2100-01-01', NULL), (2, '2100-01-01', '2999-01-01'), (3, NULL, NULL)")
+    )
     trim_the_log(cluster)
     cluster.crash()
     cluster.start()
@@ -30,14 +33,14 @@ def test_a_new_view_gets_a_trimmed_record_from_the_future(cluster, kind):
 
 def test_one_that_is_also_archived_counts_once(cluster):
     cluster.sql("CREATE STREAM s (k INT, at TIMESTAMPTZ) WITH (retention = '1 day')")
-    cluster.sql("INSERT INTO s VALUES (2, '2100-01-01')")
+    patiently(lambda: cluster.sql("INSERT INTO s VALUES (2, '2100-01-01')"))
     trim_the_log(cluster)
     assert create(cluster, "recent") == [(2, 1)]
 
 
 def test_a_view_is_refused_if_more_have_come_than_can_be_kept(cluster):
     cluster.sql(f"CREATE STREAM s (k INT, at TIMESTAMPTZ) {TRIMMED}")
-    cluster.sql("INSERT INTO s SELECT 1, '2100-01-01' FROM generate_series(1, 10000)")
+    patiently(lambda: cluster.sql("INSERT INTO s SELECT 1, '2100-01-01' FROM generate_series(1, 10000)"))
     trim_the_log(cluster)
     with pytest.raises(Unavailable, match="trimmed"):
         create(cluster, "recent")
@@ -46,9 +49,9 @@ def test_a_view_is_refused_if_more_have_come_than_can_be_kept(cluster):
 def test_a_longer_range_is_refused_once_the_records_own_time_has_passed_the_retention(cluster):
     cluster.sql(f"CREATE STREAM s (k INT, at TIMESTAMPTZ) {TRIMMED}")
     [(logged,)] = cluster.sql("SELECT now()")
-    cluster.sql(f"INSERT INTO s VALUES (1, '{logged}'::timestamptz + INTERVAL '12 seconds')")
+    patiently(lambda: cluster.sql(f"INSERT INTO s VALUES (1, '{logged}'::timestamptz + INTERVAL '12 seconds')"))
     cluster.await_rows(f"SELECT now() > '{logged}'::timestamptz + INTERVAL '14 seconds'", [(True,)])
-    cluster.sql("INSERT INTO s VALUES (2, '2001-01-01')")
+    patiently(lambda: cluster.sql("INSERT INTO s VALUES (2, '2001-01-01')"))
     trim_the_log(cluster)
     # This reaches back past the record's own time, but not to when it was logged.
     [(now,)] = cluster.sql("SELECT now()")
