@@ -1,6 +1,6 @@
 # Every cold start may be a clone
 
-Each leader has a reservation of its own. After a cold start the previous one is kept for 7 days of running, and at most eight such are kept.
+Each leader has a reservation of its own. After a cold start the previous one is kept for 7 days of running.
 
 ## The problem
 
@@ -17,11 +17,13 @@ a stopped original is safe only for a time.
 | Replace at once, as before | lost in two intervals | 1 set of checkpoints |
 | Add the host's name or the machine's id to the place | still lost to a clone on the same host | n sets, wherever a container gets a new name |
 | Keep for ever | safe | n sets |
-| Keep for 7 days | safe for 7 days | a week's restarts: 10,000 sets for a crash every minute |
+| **Keep for 7 days** | safe for 7 days | a week's restarts: 10,000 sets for a crash every minute |
 | The same, newest eight only | lost to a clone that crashes nine times | 9 sets |
-| **The same, and the shortest run gives way** | safe for 7 days, unless the clone has many runs that are each longer than the original's last | 9 sets |
+| The same, and the shortest run gives way | safe for 7 days, unless the clone has many runs that are each longer than the original's last | 9 sets |
 
-Releasing them when the store is full was rejected. A full store costs time and an operator can mend it, and the coordinator names the objects. A deleted checkpoint cannot be mended.
+The last was built first, and [a review](review-of-losses.md) lost an original to it with nine restarts. Any cold start may be the clone's, so no cap is safe.
+
+Releasing them when the store is full was rejected too. A full store costs time and an operator can mend it, and the coordinator names the objects. A deleted checkpoint cannot be mended.
 
 ## How a leader knows whose a reservation is
 

@@ -11,6 +11,7 @@ import pytest
 
 from support.clocks import DAY, Clocks
 from support.harness import Cluster, eventually, ndjson
+from support.suspension import resume, suspend
 
 YEAR = 365 * DAY
 LAST_HOUR = "at > now() - INTERVAL '1 hour'"
@@ -117,6 +118,21 @@ def test_a_join_that_cannot_be_built_again_and_its_reader_get_their_records_back
     rig.trim()
     cluster.kill("worker-0")
     cluster.await_rows("SELECT * FROM joined", [(1, 64)])
+
+
+def test_a_suspended_view_keeps_the_records_that_the_wrong_clocks_have_dated(rig):
+    cluster = rig.cluster
+    define_recent(cluster, "1 second", "at > now() - INTERVAL '0.5 seconds'")
+    rig.send("s", ahead=2 * YEAR)
+    suspend(cluster, "recent")
+    rig.trim()
+    rig.restart(YEAR)
+    rig.send("s", 2, ahead=YEAR)
+    rig.trim()
+    rig.restart(0)
+    rig.trim()
+    resume(cluster, "recent")
+    assert cluster.sql("SELECT * FROM recent") == [(3,)]
 
 
 def test_a_jump_ages_no_input_no_archive_and_no_deletion(rig):

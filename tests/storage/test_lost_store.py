@@ -3,12 +3,11 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from support.checkpoints import QUICK, TRIMMED, Counts
+from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts
 from support.harness import CSV, Cluster, eventually, patiently
 from support.paused_copy import PausedCopy
 
 PRODUCERS = 10_000
-ACCEPTED_LOSS = "This folder holds the checkpoints of one Skewproof cluster.\n"
 
 
 def lose_store_and_routers(cluster):

@@ -13,6 +13,7 @@ from support.harness import ROOT, eventually, ndjson, reserve_port
 S3_SERVER = os.environ.get("SKEWPROOF_S3_SERVER", str(ROOT / "target/tools/bin/s3s-fs"))
 QUICK = ["--checkpoint-interval-ms", 200, "--input-partitions", 2]
 TRIMMED = "WITH (retention = '1 second')"
+ACCEPTED_LOSS = "This folder holds the checkpoints of one Skewproof cluster.\n"
 
 
 class Counts:

@@ -4,7 +4,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from support.checkpoints import QUICK, checkpoints
+from support.checkpoints import ACCEPTED_LOSS, QUICK, checkpoints
 from support.harness import ARROW, Cluster, arrow, eventually, ndjson, patiently
 
 
@@ -48,6 +48,21 @@ def trim_the_log(cluster):
     cluster.produce("later", "p", 0, ndjson([{"k": 1}]))
     await_trimming(cluster, "later")
     cluster.sql("DROP STREAM later")
+
+
+def lose_the_store(cluster):
+    """Returns once the loss has been accepted, and every running view has been saved again."""
+
+    def is_saved(checkpoint):
+        view, (_, error) = checkpoint
+        return not error or (view and state(cluster, view) == "suspended")
+
+    [own] = (cluster.directory / "checkpoints").iterdir()
+    own.rename(cluster.directory / "lost")
+    own.mkdir(exist_ok=True)
+    (own / "accepted").write_text(ACCEPTED_LOSS)
+    (own / "accepted").rename(own / "cluster")
+    eventually(lambda: pass_checkpoints(cluster, 3) or all(map(is_saved, checkpoints(cluster).items())))
 
 
 @pytest.fixture

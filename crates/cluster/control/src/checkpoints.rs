@@ -80,6 +80,8 @@ pub enum CheckpointChange {
     ArchiveAgain(Version),
     /// The step that began at this version ends before its trim point.
     ShortenArchiving(Version, StepEnd),
+    /// A part of an archive is beyond repair, or the origin is, from which the next would be made.
+    ArchiveDamaged,
 }
 
 impl Checkpoint {
@@ -190,6 +192,13 @@ impl Checkpoints {
         self.failures.retain(|subject, _| exists(subject));
     }
 
+    /// Adds to the newest checkpoint's [outlasting](Checkpoint::outlasting) views.
+    pub(crate) fn note_outlasting(&mut self, views: Vec<ViewId>) {
+        if let Some(newest) = self.kept.last_mut() {
+            Arc::make_mut(newest).outlasting.extend(views);
+        }
+    }
+
     /// Removes `view` from the checkpoints whose version time is after `time_micros`.
     pub(crate) fn forget_later_than(&mut self, view: ViewId, time_micros: i64) {
         for later in (self.kept.iter_mut()).filter(|it| it.time_micros > time_micros) {
@@ -297,6 +306,9 @@ impl ControlState {
             }
             CheckpointChange::Archived(version, archives) => {
                 self.retention.note_archives(version, archives);
+            }
+            CheckpointChange::ArchiveDamaged => {
+                self.retention.damaged_through = self.catalog.last_id
             }
             CheckpointChange::StoreTrouble(trouble) => checkpoints.store_trouble = trouble,
         }

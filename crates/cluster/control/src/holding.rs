@@ -61,7 +61,7 @@ impl ControlState {
     fn needs_its_input(&self, view: &Deployment) -> bool {
         let newest = self.checkpoints.newest(Subject::Partitions);
         let is_outlasting = newest.is_some_and(|it| it.outlasting.contains(&view.view.id));
-        (is_outlasting || view.view.could_hold_input())
+        (is_outlasting || view.view.could_hold_input() || self.retention.may_have_lost(&view.view))
             && !view.has_let_go
             && view.lifecycle.failure().is_none()
     }
@@ -128,8 +128,21 @@ impl ControlState {
         let origin = self.retention.extent_for(Some(view.view.id));
         match view.start {
             Some(start) => start.skips_trimmed && start.origin == origin,
-            None => view.options.history == History::Retained,
+            None => {
+                view.options.history == History::Retained
+                    && !(self.follows_replaced_source(view) && self.layout.is_urgent(view))
+            }
         }
+    }
+
+    /// Whether `view` is being built only because a view that it reads is being replaced.
+    fn follows_replaced_source(&self, Deployment { view, .. }: &Deployment) -> bool {
+        let replacements = self.catalog.replacements().iter();
+        let mut replacements = replacements.filter_map(|it| it.views.split_first());
+        replacements.any(|((_, named), others)| {
+            others.iter().any(|(_, it)| it.id == view.id)
+                && !named.inner_views().contains(&view.name)
+        })
     }
 
     /// Where `view` starts, if its first build begins now.
@@ -155,12 +168,7 @@ impl ControlState {
     /// The deployments of one statement's view and its inner views. They must start from the same
     /// records, or an outer join could lack the padding for some of its rows.
     fn with_inner_views(&self, id: ViewId) -> Vec<&Deployment> {
-        let ids = |view: &View| {
-            let inner = self.catalog.inner_views(view).map(|inner| inner.id);
-            BTreeSet::from_iter(inner.chain([view.id]))
-        };
-        let families = self.catalog.views().map(|view| ids(view));
-        let related = families.filter(|it| it.contains(&id)).flatten();
+        let related = self.catalog.family_of(id).into_iter().map(|view| view.id);
         let related = BTreeSet::from_iter(related.chain([id]));
         Vec::from_iter(related.iter().filter_map(|id| self.layout.views.get(id)))
     }
@@ -179,7 +187,23 @@ impl ControlState {
             true => Vec::from_iter(self.with_inner_views(id).iter().map(|it| it.view.id)),
             false => vec![id],
         };
-        for id in ids {
+        self.give_up(&ids, why);
+    }
+
+    /// Gives up the views that must start again with the one with this id, and returns all their ids.
+    pub(crate) fn give_up_with(&mut self, id: ViewId) -> Vec<ViewId> {
+        let view = self.layout.views.get(&id);
+        let late = view.filter(|it| it.options.history == History::Retained);
+        let tied = (late.into_iter()).flat_map(|it| self.catalog.starting_with(id, &it.view));
+        let ids = Vec::from_iter(tied.map(|view| view.id).chain([id]));
+        if ids.len() > 1 {
+            self.give_up(&ids, "it starts again");
+        }
+        ids
+    }
+
+    fn give_up(&mut self, ids: &[ViewId], why: &str) {
+        for &id in ids {
             self.drop_cells(id, why, Event::Suspend(why.into()));
             let views = &mut self.edit_layout().views;
             views.entry(id).and_modify(|it| it.has_let_go = true);

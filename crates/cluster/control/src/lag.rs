@@ -273,12 +273,17 @@ impl ControlState {
         let Some(old) = self.layout.views.get(&view).filter(|it| it.is_stopped()) else {
             return;
         };
-        let start = (old.start).filter(|_| !old.has_let_go && old.lifecycle.failure().is_none());
-        if !old.lifecycle.is_active() {
-            self.drop_cells(view, "", Event::Restart);
-        }
-        if let Some(it) = self.edit_layout().views.get_mut(&view) {
-            (it.retried_after, it.has_let_go, it.start) = (None, false, start);
+        let (start, views) = match old.has_let_go || old.lifecycle.failure().is_some() {
+            true => (None, self.give_up_with(view)),
+            false => (old.start, vec![view]),
+        };
+        for view in views {
+            if (self.layout.views.get(&view)).is_some_and(|it| !it.lifecycle.is_active()) {
+                self.drop_cells(view, "", Event::Restart);
+            }
+            if let Some(it) = self.edit_layout().views.get_mut(&view) {
+                (it.retried_after, it.has_let_go, it.start) = (None, false, start);
+            }
         }
     }
 

@@ -45,7 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, History};
+use skewproof_query::{Catalog, History, View};
 
 use crate::checkpoints::Checkpoints;
 use crate::holding::held_streams;
@@ -83,6 +83,9 @@ pub struct Retention {
     /// The size of the next step, if the origin is moving in steps.
     #[serde(default)]
     step_bytes: Option<u64>,
+    /// The streams up to this id may have had records in an archive that is beyond repair.
+    #[serde(default)]
+    pub damaged_through: u64,
 }
 
 /// The positions and partition states of a checkpoint, kept as a possible start of the log.
@@ -260,6 +263,11 @@ impl Retention {
     /// Whether some records of the stream with this id lie before the origin.
     pub(crate) fn has_trimmed(&self, stream: u64) -> bool {
         (self.origin.as_ref()).is_some_and(|origin| origin.has_records_of(stream))
+    }
+
+    /// Whether archived records of `view`'s streams may be gone, so that it may be their only record.
+    pub(crate) fn may_have_lost(&self, view: &View) -> bool {
+        (view.logged_streams()).any(|stream| stream.id <= self.damaged_through)
     }
 
     /// The first entry of an input partition that must still be in the log.

@@ -136,6 +136,14 @@ impl ControlState {
         })
     }
 
+    /// Takes the views that are kept for jumps to be [outlasting](Checkpoint::outlasting) until they have
+    /// been saved again. Records that were dated by the wrong clocks lie in the future after a fall, and the
+    /// routers can say so only at their next checkpoint.
+    pub(crate) fn go_on_holding(&mut self) {
+        let views = Vec::from_iter(self.views_kept_for_jumps().map(|view| view.id));
+        Arc::make_mut(&mut self.checkpoints).note_outlasting(views);
+    }
+
     /// Has every view with a range built again, for the version time has just fallen.
     pub(crate) fn rewind_views(&mut self) {
         let layout = self.layout.clone();

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use skewproof_query::{Catalog, Selection, Template, Value, View, ViewOptions};
 use skewproof_sql::Share;
 
-use crate::{ControlState, Deployment, Layout, Version, ViewId};
+use crate::{ControlState, Deployment, Layout, Subject, Version, ViewId};
 
 /// A shared view's id is that of the view whose creation called for it, plus this.
 pub(crate) const SHARED_IDS: ViewId = 1 << 48;
@@ -219,10 +219,7 @@ impl ControlState {
         };
         let changed = self.sharing.0.iter().filter_map(|(&view, instance)| {
             let is_read = |from, until| until > cut.settled() || cut.hold.any_within(from, until);
-            Some((
-                view,
-                instance.advanced(view, &self.layout, cut.version, is_read)?,
-            ))
+            Some((view, instance.advanced(view, self, cut.version, is_read)?))
         });
         let changed: Vec<_> = changed.collect();
         if !changed.is_empty() {
@@ -274,15 +271,21 @@ impl Instance {
     fn advanced(
         &self,
         view: ViewId,
-        layout: &Layout,
+        state: &ControlState,
         version: Version,
         is_read: impl Fn(Version, Version) -> bool,
     ) -> Option<Self> {
         if self.providers.len() == 1 && self.provider() == Some(view) && self.wanted == view {
             return None;
         }
-        let deployment = |id| layout.views.get(&id);
-        let has_failed = |id| deployment(id).is_some_and(|it| !it.lifecycle.is_active());
+        let deployment = |id| state.layout.views.get(&id);
+        // No other provider could be built, so readers wait until this one is back.
+        let is_only_record = |id| {
+            deployment(id).is_some_and(|it| state.retention.may_have_lost(&it.view))
+                && state.checkpoints.newest(Subject::View(id)).is_some()
+        };
+        let has_failed =
+            |id| deployment(id).is_some_and(|it| !it.lifecycle.is_active()) && !is_only_record(id);
         let can_answer = |id| deployment(id).is_some_and(|it| it.grid_at(version).is_some());
         let provider = self.provider()?;
         if self.wanted != view && has_failed(self.wanted) {
@@ -306,7 +309,8 @@ impl Instance {
             .windows(2)
             .take_while(|it| is_spent(it))
             .count();
-        let is_due = provider != self.wanted && (can_answer(self.wanted) || !can_answer(provider));
+        let is_useless = !can_answer(provider) && !is_only_record(provider);
+        let is_due = provider != self.wanted && (can_answer(self.wanted) || is_useless);
         (spent > 0 || is_due).then(|| {
             let mut next = self.clone();
             next.providers.drain(..spent);

@@ -155,6 +155,7 @@ impl ControlState {
     pub(crate) fn change_time(&mut self, change: TimeChange) {
         match change {
             TimeChange::Fall => {
+                self.go_on_holding();
                 self.time.fall();
                 self.rewind_views();
             }

@@ -396,5 +396,24 @@ fn judge(
         }
     }
     found.changes.extend(changes.into_values());
+    (found.changes).extend(damage_to_archives(state, uses, faults));
     is_newest_whole
+}
+
+/// The news that views can no longer count on being built again from the archives, if it is news.
+fn damage_to_archives(
+    state: &ControlState,
+    uses: &Uses,
+    faults: &BTreeMap<Blob, Error>,
+) -> Option<CheckpointChange> {
+    let origin = (state.retention.origin.as_ref()).filter(|_| marker::may_archive(state));
+    let is_of_archive = |blob| {
+        uses.get(blob).is_none_or(Vec::is_empty)
+            || origin.is_some_and(|it| it.partitions.contains(blob))
+    };
+    let mut damaged = faults.iter().filter(|it| matches!(it.1, Error::Damaged(_)));
+    let mut streams = state.catalog.streams();
+    (damaged.any(|(blob, _)| is_of_archive(blob))
+        && streams.any(|it| it.id > state.retention.damaged_through))
+    .then_some(CheckpointChange::ArchiveDamaged)
 }

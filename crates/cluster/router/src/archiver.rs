@@ -67,16 +67,18 @@ impl Archiver {
         );
         let point = &self.task.point;
         let mut end = (point.positions[index], point.partitions[index]);
-        match start {
-            Ok(start) => {
-                end = self.end_of_step(start.clone()).await?.unwrap_or(end);
-                self.copy(start, end, &mut archive).await?;
-            }
-            // Repeats cannot be told from new records without it, so no view could read these.
+        let start = match start {
+            Ok(start) => Some(start),
+            // Repeats cannot be told from new records without it, so no view could read those that follow it.
             Err(why) => {
                 tracing::error!("the start of input partition {index} is lost: {why}");
                 self.task.streams.iter().for_each(|id| archive.lose(*id));
+                self.later_start().await
             }
+        };
+        if let Some(start) = start {
+            end = self.end_of_step(start.clone()).await?.unwrap_or(end);
+            self.copy(start, end, &mut archive).await?;
         }
         let bytes = archive.blobs().map(|blob| blob.bytes()).sum::<u64>();
         let bytes = bytes.max(archive.damaged.len() as u64);
@@ -92,6 +94,24 @@ impl Archiver {
             saved.records = seen.streams().map(|id| (id, seen.records(id))).collect();
         }
         Ok(saved)
+    }
+
+    /// The oldest state between the two origins that can be read. A suspended view may have been saved there,
+    /// and then needs all that follows.
+    async fn later_start(&self) -> Option<PartitionState> {
+        let (origin, index) = (
+            self.state.retention.origin.as_ref()?,
+            self.partition as usize,
+        );
+        let between = origin.positions[index].offset..self.task.point.positions[index].offset;
+        for checkpoint in self.state.checkpoints.all() {
+            if between.contains(&checkpoint.positions[index].offset)
+                && let Ok(saved) = self.blobs.read(checkpoint.partitions[index]).await
+            {
+                return Some(saved);
+            }
+        }
+        None
     }
 
     /// Where a limited step ends, with the partition's saved state there, if that is before the task's

@@ -43,7 +43,10 @@ pub async fn open(
              or else WITH (history = 'retained') starts a view from the records that are kept"
         ));
     }
-    let streams = BTreeSet::from_iter(view.logged_streams().map(|stream| stream.id));
+    // The marks show what a stream with a retention has lost, just as they show what has expired.
+    let unmarked =
+        (view.logged_streams()).filter(|it| it.retention_micros.is_none() || it.table.is_some());
+    let streams = BTreeSet::from_iter(unmarked.map(|stream| stream.id));
     if !archive.damaged.is_disjoint(&streams) {
         return Err(unreadable("archive", "an earlier index was beyond repair"));
     }

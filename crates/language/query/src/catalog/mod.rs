@@ -1,6 +1,7 @@
 //! The streams and views that exist.
 
 mod broken;
+mod families;
 mod plain;
 mod replace;
 

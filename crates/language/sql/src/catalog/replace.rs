@@ -3,13 +3,15 @@
 //! The statement changes no name at once. It adds a [`Replacement`], whose views have ids of their
 //! own and are built beside the old ones. The cluster completes it when they can be read, or cancels
 //! it if they cannot be built. The views that read the replaced one are compiled again and replaced
-//! with it, so that all of them change at the same version.
+//! with it, so that all of them change at the same version. So are the inner views that must start from
+//! the same records as one of those.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::meaning::keeps_meaning;
 use super::{Alter, Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
-use crate::{Column, Replacement, SqlError, View};
+use crate::{Column, History, Replacement, SqlError, View};
 
 /// For each name, this many earlier ids are remembered, for readers that are still bound to them.
 const FORMER_IDS_KEPT: usize = 16;
@@ -40,8 +42,11 @@ pub(super) trait Replace: Sized {
     /// The statements of the inner views of `view`.
     fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str>;
 
-    /// Whether `sql`, in place of the definition of `old`, would have the same inner views.
-    fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError>;
+    /// The view that `sql` would make in place of `old`, and its history. It must have the same inner views.
+    fn try_in_place_of(&self, old: &View, sql: &str) -> Result<(Arc<View>, History), SqlError>;
+
+    /// The ids of `old` and of all the views that are built again if `new` replaces it.
+    fn rebuilt_with(&self, old: &View, new: (&View, History)) -> BTreeSet<u64>;
 }
 
 impl Replace for Catalog {
@@ -83,24 +88,19 @@ impl Replace for Catalog {
             (Some((Kind::View, _)), None) => return Err(self.missing(name)),
             _ => return Err(wrong_kind(name, Kind::View)),
         };
-        // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
-        if !self.keeps_inner_views(&old, sql)? {
-            let what = "CREATE OR REPLACE that adds, changes or removes an inner view";
-            return Err(SqlError::unsupported(what));
-        }
-        let mut staged = self.clone();
-        let mut dependents = Vec::from_iter(self.views().filter(|view| view.id >= old.id));
+        let (new, history) = self.try_in_place_of(&old, sql)?;
+        let (ids, mut staged) = (self.rebuilt_with(&old, (&new, history)), self.clone());
+        let mut dependents = Vec::from_iter(self.views());
+        dependents.retain(|view| view.id != old.id && ids.contains(&view.id));
         dependents.sort_unstable_by_key(|view| view.id);
-        let mut ids = vec![old.id];
-        dependents.retain(|view| {
-            let is_dependent = view.sources().iter().any(|source| ids.contains(source));
-            ids.extend(is_dependent.then_some(view.id));
-            is_dependent
-        });
         // None of them is left for the new definition to read, which would make a cycle.
         staged.views.retain(|_, view| !ids.contains(&view.id));
         let mut defined = staged.create_view_from(sql, true)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
+        // The statement has just made its own inner views again.
+        for inner in dependents.extract_if(.., |it| old.inner_views().contains(&it.name)) {
+            views.extend(staged.view(&inner.name).map(|new| (inner.id, new.clone())));
+        }
         for dependent in dependents {
             let again = staged.create_view_from(&dependent.sql, false);
             let again = again.map_err(|error| {
@@ -150,11 +150,32 @@ impl Replace for Catalog {
         Vec::from_iter(self.inner_views(view).map(|view| view.sql.as_str()))
     }
 
-    fn keeps_inner_views(&self, old: &View, sql: &str) -> Result<bool, SqlError> {
+    fn try_in_place_of(&self, old: &View, sql: &str) -> Result<(Arc<View>, History), SqlError> {
         let mut trial = self.clone();
         (trial.views).retain(|name, _| *name != old.name && !old.inner_views().contains(name));
-        let new = trial.create_view_from(sql, true)?.view;
-        Ok(new.is_some_and(|new| trial.inner_definitions(&new) == self.inner_definitions(old)))
+        // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
+        let new = (trial.create_view_from(sql, true)?.view)
+            .filter(|new| trial.inner_definitions(new) == self.inner_definitions(old));
+        let what = "CREATE OR REPLACE that adds, changes or removes an inner view";
+        let new = new.ok_or_else(|| SqlError::unsupported(what))?;
+        let history = trial.options(new.id).history;
+        Ok((new, history))
+    }
+
+    fn rebuilt_with(&self, old: &View, new: (&View, History)) -> BTreeSet<u64> {
+        let (mut ids, mut waiting) = (BTreeSet::from([old.id]), vec![(old.id, new)]);
+        let readers = Vec::from_iter(self.views().map(|view| (view, view.sources())));
+        while let Some((id, (view, history))) = waiting.pop() {
+            let mut next = match history {
+                History::Retained => self.starting_with(id, view),
+                History::Complete => Vec::new(),
+            };
+            next.extend((readers.iter().filter(|it| it.1.contains(&id))).map(|it| it.0));
+            for view in next.into_iter().filter(|view| ids.insert(view.id)) {
+                waiting.push((view.id, (view, self.options(view.id).history)));
+            }
+        }
+        ids
     }
 }
 
