@@ -1,14 +1,16 @@
 """Sequences in which one statement of a transaction, or one step of its commit, could spoil another."""
 
+import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import psycopg
 import pytest
 from psycopg import errors
 
-from support.harness import Cluster, patiently
+from support.harness import Cluster, eventually, patiently
 from support.suspension import suspend
 
 Session = psycopg.Connection[tuple[object, ...]]
@@ -113,3 +115,30 @@ def test_rows_that_are_moved_between_tables_are_always_in_one(cluster: Cluster, 
         while not moves.done():
             assert patiently(lambda: reader.execute("SELECT k FROM t UNION SELECT k FROM kept")).rowcount == 3
         moves.result()
+
+
+def test_a_transaction_may_drop_what_it_has_created(cluster: Cluster, db: Session) -> None:
+    script = """
+        CREATE TABLE scratch (k INT, v TEXT); INSERT INTO scratch SELECT * FROM t;
+        CREATE VIEW plain AS SELECT k FROM t; CREATE OR REPLACE VIEW plain AS SELECT -k AS k FROM t;
+        CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t;
+        CREATE OR REPLACE MATERIALIZED VIEW counted AS SELECT count(v) FROM t;
+        CREATE MATERIALIZED VIEW joined AS SELECT k, kept.v FROM t LEFT JOIN kept USING (k);
+        DROP TABLE t CASCADE; CREATE TABLE t (k BIGINT, v TEXT); INSERT INTO t SELECT * FROM scratch; DROP TABLE scratch"""
+    patiently(lambda: db.execute(script))
+    assert patiently(lambda: cluster.sql("SELECT * FROM t ORDER BY k")) == AT_FIRST
+
+
+def test_a_drop_spares_a_stream_that_took_the_name_during_its_commit(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, ThreadPoolExecutor() as pool:
+        cluster.sql("CREATE STREAM s (k INT); CREATE STREAM other (k INT)")
+        cluster.kill("coordinator-0", signal.SIGSTOP)
+        try:
+            commit = pool.submit(cluster.sql, "CREATE MATERIALIZED VIEW slow AS SELECT k FROM other; DROP STREAM s")
+            eventually(lambda: cluster.sql("SELECT 1 FROM pg_matviews"))
+            cluster.sql("DROP STREAM s; CREATE STREAM s (newer INT)")
+        finally:
+            cluster.kill("coordinator-0", signal.SIGCONT)
+        with pytest.raises(errors.TransactionResolutionUnknown, match="40001: a DROP would now remove"):
+            commit.result()
+        patiently(lambda: cluster.sql("INSERT INTO s (newer) VALUES (1)"))

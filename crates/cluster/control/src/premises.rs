@@ -25,6 +25,9 @@ pub enum Premise {
         views: BTreeSet<ViewId>,
         /// The value of [`ControlState::new_origin`] before the router was asked.
         origin: Option<u64>,
+        /// The ids of all that it may remove, if a transaction has held it.
+        #[serde(default)]
+        at_most: Option<BTreeSet<u64>>,
     },
     /// What kept `view` from being read has done so ever since.
     Stopped {
@@ -91,11 +94,23 @@ impl ControlState {
         command: &Command,
     ) -> Result<(), SqlError> {
         let why = match (premise, command) {
-            (Premise::Rebuildable { views, origin }, Command::Define(sql, _)) => {
+            (
+                Premise::Rebuildable {
+                    views,
+                    origin,
+                    at_most,
+                },
+                Command::Define(sql, _),
+            ) => {
                 let is_checked = |view| views.contains(&view) && *origin == self.new_origin();
                 // A statement that fails anyway gives its own error.
                 let defined = try_definition(&self.catalog, sql).map(|(_, defined)| defined);
                 let defined = defined.unwrap_or_default();
+                let is_allowed = |id| at_most.as_ref().is_none_or(|it| it.contains(id));
+                if !defined.dropped.iter().all(is_allowed) {
+                    let why = "what the statement drops changed while it was logged";
+                    return Err(SqlError::new(OUTDATED, why));
+                }
                 let mut at_risk = self.views_at_risk(&defined);
                 (at_risk.find(|it| !is_checked(it.id))).map(|view| {
                     let name = &view.name;

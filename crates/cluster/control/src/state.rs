@@ -356,7 +356,7 @@ impl ControlState {
     }
 
     fn define(&mut self, sql: &str, author: Option<&Owner>) -> Result<Defined, SqlError> {
-        let (catalog, defined) = try_definition(&self.catalog, sql).inspect_err(|error| {
+        let (catalog, mut defined) = try_definition(&self.catalog, sql).inspect_err(|error| {
             Arc::make_mut(&mut self.catalog).add_broken_view(sql, error);
         })?;
         if let Some(author) = author {
@@ -364,6 +364,7 @@ impl ControlState {
         }
         // The gateway has checked this too, but the name may have meant another view then.
         (defined.unforced.iter()).try_for_each(|view| self.check_rebuildable(view))?;
+        defined.new_ids = Vec::from_iter(self.catalog.last_id + 1..=catalog.last_id);
         let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         let births = Arc::make_mut(&mut self.births);
         births.retain(|stream, _| !defined.dropped.contains(stream));

@@ -71,3 +71,24 @@ fn an_entry_of_an_unknown_kind_is_refused_with_a_reason() {
     let refusal = STORED.decode::<Entry>(&unknown).err().expect("an error");
     assert!(refusal.to_string().contains("a later build"));
 }
+
+#[test]
+fn a_held_drop_has_no_effect_on_a_stream_that_has_taken_the_name() {
+    for is_replaced in [false, true] {
+        let mut state = ControlState::default();
+        define(&mut state, "CREATE STREAM s (k INT)");
+        let premise = Premise::Rebuildable {
+            views: [].into(),
+            origin: state.new_origin(),
+            at_most: Some(state.catalog.streams().map(|it| it.id).collect()),
+        };
+        let entry = premise.guard(200, Command::Define("DROP STREAM s".into(), None));
+        if is_replaced {
+            define(&mut state, "DROP STREAM s");
+            define(&mut state, "CREATE STREAM s (k INT)");
+        }
+        let answer = apply(&mut state, &STORED.encode(&entry)).expect("an answer");
+        assert_eq!(answer.is_err_and(|it| it.code == OUTDATED), is_replaced);
+        assert_eq!(state.catalog.stream("s").is_some(), is_replaced);
+    }
+}

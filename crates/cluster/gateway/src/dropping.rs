@@ -48,6 +48,7 @@ impl Client {
         Ok(Premise::Rebuildable {
             views: checked,
             origin: state.new_origin(),
+            at_most: None,
         })
     }
 

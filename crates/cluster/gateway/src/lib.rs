@@ -43,6 +43,7 @@ mod subscriptions;
 mod summary;
 mod transaction;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -343,14 +344,17 @@ impl Client {
     /// backfilled, and fails if it is suspended instead, or turns out to need trimmed input. A new one
     /// is then dropped again. A replacement returns once it has taken over.
     pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
-        self.define_as(None, sql, &Submission::default()).await
+        self.define_as(None, sql, None, &Submission::default())
+            .await
     }
 
     /// The same for a user who may change only its own views. `None` stands for an administrator.
+    /// A statement that a transaction has held `may_drop` only what has these ids.
     pub async fn define_as(
         &self,
         author: Option<Owner>,
         sql: &str,
+        may_drop: Option<&BTreeSet<u64>>,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
         let mut turn = self.turn_of(author.as_ref()).await?;
@@ -359,12 +363,18 @@ impl Client {
             // Trying it here first keeps mistakes out of the log.
             let state = self.fresh_state().await?;
             let (_, tried) = try_as(author.as_ref(), &state.catalog, &state.owners, sql)?;
+            if let Some(ids) = may_drop {
+                transaction::check_dropped(&state.catalog, &tried, ids)?;
+            }
             // This check may wait long for a router, which is no reason for others to wait.
             let is_turn_given_up = state.views_at_risk(&tried).next().is_some();
             if is_turn_given_up {
                 drop(turn.take());
             }
-            let premise = self.check_droppable(&state, &tried).await?;
+            let mut premise = self.check_droppable(&state, &tried).await?;
+            if let Premise::Rebuildable { at_most, .. } = &mut premise {
+                *at_most = may_drop.map(|_| tried.dropped.iter().copied().collect());
+            }
             if is_turn_given_up {
                 turn = self.turn_of(author.as_ref()).await?;
             }

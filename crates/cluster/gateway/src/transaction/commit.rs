@@ -5,6 +5,7 @@
 //! taken in the transaction's order, after every check that can be made beforehand. Once one has been
 //! taken, the only error is [`OUTCOME_UNKNOWN`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::draft::Definition;
 use super::written::{Place, Written};
-use super::{Changes, Held, unsaved};
+use super::{Changes, Held, UNSAVED, unsaved};
 use crate::ingest::Deletions;
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
@@ -30,6 +31,8 @@ struct Commit<'a> {
     changes: &'a Changes,
     submission: &'a Submission,
     steps_taken: usize,
+    /// The ids of what those steps have created.
+    created: BTreeSet<u64>,
     /// Of the records that are saved, and that reads may not see yet.
     receipt: Option<Receipt>,
 }
@@ -37,7 +40,7 @@ struct Commit<'a> {
 impl Changes {
     /// Runs one definition that is a whole transaction, and so need not be held. Returns its tag.
     pub async fn define_now(&self, sql: &str, submission: &Submission) -> Result<String, SqlError> {
-        let defining = (self.0.client).define_as(self.0.author.clone(), sql, submission);
+        let defining = (self.0.client).define_as(self.0.author.clone(), sql, None, submission);
         Ok(Box::pin(defining).await?.tag)
     }
 
@@ -64,6 +67,7 @@ impl Changes {
             changes: self,
             submission,
             steps_taken: 0,
+            created: BTreeSet::new(),
             receipt: None,
         };
         for step in in_order(definitions, written) {
@@ -124,7 +128,11 @@ impl Commit<'_> {
         self.until_visible().await?;
         match step {
             Step::Define(definition) => {
-                (self.changes.define_now(&definition.sql, self.submission)).await?;
+                let (client, author) = (self.client(), self.changes.0.author.clone());
+                let (sql, may_drop) = (&definition.sql, &definition.dropped | &self.created);
+                let defining = client.define_as(author, sql, Some(&may_drop), self.submission);
+                let defined = Box::pin(defining).await?;
+                self.created.extend(defined.new_ids);
             }
             Step::Save(written) => {
                 let catalog = match written.extent.place.after_definitions {
@@ -186,6 +194,7 @@ impl Commit<'_> {
             return error;
         }
         let (taken, SqlError { code, message, .. }) = (self.steps_taken, error);
+        let message = message.trim_start_matches(UNSAVED);
         let message = format!(
             "the transaction may have taken effect only in part: after {taken} of its definitions \
              and written relations, the next failed with {code}: {message}"

@@ -22,7 +22,7 @@ pub(super) struct Definition {
     pub sql: String,
     /// The ids of what it dropped from the cluster's catalog when its client sent it. It may never
     /// drop anything else, such as a table that has taken the same name since.
-    dropped: BTreeSet<u64>,
+    pub dropped: BTreeSet<u64>,
     /// About the memory of this one and all those before it.
     pub total_bytes: usize,
 }
@@ -139,11 +139,7 @@ impl Changes {
         });
         while let Some(next) = self.definition(tried.definitions)? {
             let defined = Box::pin(self.try_next(state, &mut tried, &next.sql)).await?;
-            if !dropped_from(&tried.base, &defined).is_subset(&next.dropped) {
-                let why =
-                    "a DROP would now remove something that another session has created since";
-                return Err(unsaved(SqlError::new("40001", why)));
-            }
+            check_dropped(&tried.base, &defined, &next.dropped).map_err(unsaved)?;
             self.held()?.tried = Some(tried.clone());
             tokio::task::yield_now().await;
         }
@@ -184,6 +180,19 @@ impl Changes {
         tried.catalog = Arc::new(catalog);
         tried.definitions += 1;
         Ok(defined)
+    }
+}
+
+/// Fails if a definition drops anything from `base` whose id is not `allowed`.
+pub(crate) fn check_dropped(
+    base: &Catalog,
+    defined: &Defined,
+    allowed: &BTreeSet<u64>,
+) -> Result<(), SqlError> {
+    let why = "a DROP would now remove something that another session has created since";
+    match dropped_from(base, defined).is_subset(allowed) {
+        true => Ok(()),
+        false => Err(SqlError::new("40001", why)),
     }
 }
 

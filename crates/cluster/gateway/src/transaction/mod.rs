@@ -23,11 +23,14 @@ use skewproof_serve::Claim;
 use tokio::task::JoinSet;
 
 pub use self::draft::Draft;
+pub(crate) use self::draft::check_dropped;
 use self::draft::{Definition, Tried};
 pub use self::own_rows::{OwnRecord, OwnRows};
 pub use self::writer::Writer;
 use self::written::{Extent, Written};
 use crate::Client;
+
+const UNSAVED: &str = "nothing was saved: ";
 
 /// What one session has changed and not yet committed. Clones share everything.
 #[derive(Clone)]
@@ -177,6 +180,6 @@ impl Held {
 }
 
 fn unsaved(error: SqlError) -> SqlError {
-    let message = format!("nothing was saved: {}", error.message);
+    let message = format!("{UNSAVED}{}", error.message);
     SqlError { message, ..error }
 }

@@ -53,6 +53,9 @@ pub struct Defined {
     pub existing_view: Option<Arc<View>>,
     /// The view that it asks to have resumed, along with that one's inner views.
     pub resumed: Option<Arc<View>>,
+    /// Every id that it gave out. They are known only once it is in the log.
+    #[serde(skip)]
+    pub new_ids: Vec<u64>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
     /// Those views among them that may be dropped only if they could be built again.
