@@ -35,10 +35,10 @@ and a dead checkpoint of a rebuildable view would hold up the healing of a store
 
 ## What remains
 
-These were found by reading, and were not forced.
-
-- A view that is suspended when the store is lost, or before it has been saved again, has no other copy.
-- A view is suspended before its first checkpoint, its range is longer than its retention, and its stream has both trimmed records and one that was dated in the future.
-  Once that record has expired from its shelf, it raises the marks although it is archived, and the view's build is refused.
+- **Forced, and open.** A view is suspended before its first checkpoint, its range is longer than its retention, and its stream has both trimmed records and one that was dated in the future.
+  Once that record has expired from its shelf, it raises the marks, even if it is archived. The view's build is then refused, so it is lost but never wrong.
+  A cure must keep a shelf's records while a view holds their stream, but what a shelf keeps has to follow from the input alone. `test_known_issues_unsaved_range.py` is expected to fail.
+- **Read, and not forced.** A view that is suspended when the store is lost, or before it has been saved again, has no other copy. The manual states that as a limit.
+  A shared view is protected only once the loss of its archive has been accepted.
 
 The tests are `test_starting_late_together.py`, `test_suspension_after_lost_store.py`, `test_clock_jumps.py` and `test_shared_store.py`.
