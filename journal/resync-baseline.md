@@ -45,3 +45,4 @@ We also suspected the undo records of a pinned version, a round that only some c
 
 `a_resync_leaves_the_version_before_it_as_subscriptions_saw_it` forces the order in one cell. `test_subscribers_hear_of_a_resync_that_fits_between_two_versions`
 does so on processes, with a chain of two views. Both fail without the fix.
+The loop that had failed in one run of four was right in 24 runs of 60 rounds, three at a time on two cores.
