@@ -57,6 +57,8 @@ def shortened(directory, witness, restart=True, topic=None):
         _restore_topic(broker, topic) if topic else broker.restore_disk()
         broker.start("--unguarded")
     lost_at = trial.clients.journal.now()
+    for node in rig.nodes:
+        node.command.append("--kafka-durable")  # Otherwise a node does not start on such brokers.
     for node in set(forgetful) - set(kept):
         node.start()
     if restart and kept:
