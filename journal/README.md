@@ -137,6 +137,9 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 ## The code itself
 
 - [Restructuring](restructuring.md): layers, nine crates for the cluster, one timing policy, and one lifecycle for a view.
+- [Splitting the compiler](splitting-the-compiler.md): expressions, compiled queries and the SQL front end as three crates.
+- [Faster tests](faster-tests.md): why tests cannot simply be stacked, and which tests are gone.
+- [An fsync after a power cut](fsync-after-a-power-cut.md): a lost entry that the test's own power cut caused.
 
 ## Bugs
 
