@@ -54,7 +54,7 @@ pub struct Defined {
     /// The view that it asks to have resumed, along with that one's inner views.
     pub resumed: Option<Arc<View>>,
     /// Every id that it gave out. They are known only once it is in the log.
-    #[serde(skip)]
+    #[serde(default)]
     pub new_ids: Vec<u64>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
