@@ -14,7 +14,20 @@ from support.pacing import await_spare_cores
 
 IS_PARALLEL = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
 SHARES_OF_SEEDS = 3
-SLOWEST = "test_missing_workers test_deep_sql test_benchmark_commands test_random_queries test_checkpoints test_damage test_suspended_views test_kafka_lagging_copies".split()
+SLOWEST = [
+    "test_backups",
+    "test_benchmark_commands",
+    "test_checkpoints",
+    "test_damage",
+    "test_kafka_drawn_damage",
+    "test_kafka_elections",
+    "test_kafka_lagging_copies",
+    "test_missing_workers",
+    "test_moved_store",
+    "test_random_queries",
+    "test_shared_store",
+    "test_suspended_views",
+]
 
 # A shell's background job ignores Ctrl-C, and so would every program that a test starts and then interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
