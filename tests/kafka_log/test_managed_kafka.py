@@ -35,6 +35,7 @@ def test_large_records_and_definitions_pass_through_messages_of_one_mebibyte(tmp
     with Cluster(tmp_path, "--kafka-prefix", "small", workers=1, kafka=plain_kafka) as cluster:
         cluster.sql("CREATE STREAM s (t TEXT); CREATE MATERIALIZED VIEW v AS SELECT t, count(*) FROM s GROUP BY t")
         cluster.produce("s", "p", 0, ndjson({"t": text} for text in texts))
+        cluster.await_rows("SELECT count(*) FROM v", [(len(texts),)])
         patiently(lambda: cluster.sql("INSERT INTO s SELECT t FROM v"))
         cluster.sql(f"CREATE MATERIALIZED VIEW found AS SELECT count(*) FROM s WHERE t = '{texts[0]}'")
         cluster.sql(f"CREATE VIEW long AS SELECT length('{'x' * ((1 << 20) - 100)}')")
