@@ -87,6 +87,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Waiting for visibility](waiting-for-visibility.md): how `wait=visible` and `INSERT` know that reads will see their records.
 - [Counting a request's duplicates](counting-duplicates.md): asking the router, since a producer's total cannot tell requests apart.
 - [Holding a transaction's changes](transactions.md): a private catalog, merged reads of tables, and what is refused.
+- [The order of a commit's steps](order-of-a-commit.md): a copy is saved before its original can go, without an atomic commit.
 - [A review of transactions and large numbers](review-of-answers.md): commits that removed rows before they saved the copy, and five other finds.
 - [Kafka without the guard](managed-kafka.md): how nodes know the guard, and entries in messages of 1 MiB.
 - [Kafka](kafka.md): the client, and the guard that holds back a broker with a bad disk.

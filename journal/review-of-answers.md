@@ -44,5 +44,5 @@ Control entries in pieces, deletions at the memory limit, and the large subscrip
 ## What remains
 
 - A commit is not atomic across steps. If one stops with `08007` in `DROP TABLE t; CREATE TABLE t ...; INSERT ...`, the old rows are gone, and the client must send the new ones again.
-- A copy is not saved first if it is in an existing table that is updated or deleted from after the original goes, or if the original is overwritten by `INSERT` and was written to before the copy.
+- Two orders of statements still saved a copy too late. [Ordering by where rows came from](order-of-a-commit.md) cured them.
 - A cursor outlives a `ROLLBACK TO` an earlier savepoint, and gives the rows that it had when it was declared. PostgreSQL closes it.

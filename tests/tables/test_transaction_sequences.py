@@ -80,6 +80,7 @@ def failing_step(cluster: Cluster) -> str:
     [
         ("kept", "INSERT INTO kept SELECT * FROM t; DROP TABLE t; {}; INSERT INTO kept VALUES (9, '9')"),
         ("kept", "INSERT INTO kept SELECT * FROM t; TRUNCATE t; {}; INSERT INTO kept VALUES (9, '9')"),
+        ("kept", "INSERT INTO kept SELECT * FROM t; DROP TABLE t; {}; UPDATE kept SET v = lower(v)"),
         (
             "scratch",
             """CREATE TABLE scratch (k INT, v TEXT); INSERT INTO scratch SELECT * FROM t; DROP TABLE t; {};
@@ -91,7 +92,7 @@ def failing_step(cluster: Cluster) -> str:
                CREATE TABLE t (k BIGINT, v TEXT); INSERT INTO t SELECT * FROM scratch; DROP TABLE scratch""",
         ),
     ],
-    ids=["dropped", "truncated", "changed afterwards", "made again"],
+    ids=["dropped", "truncated", "an old table changed afterwards", "changed afterwards", "made again"],
 )
 def test_a_commit_that_stops_has_saved_the_copy_of_what_it_removed(
     cluster: Cluster, db: Session, failing_step: str, copy: str, script: str
@@ -99,6 +100,41 @@ def test_a_commit_that_stops_has_saved_the_copy_of_what_it_removed(
     with pytest.raises(errors.TransactionResolutionUnknown, match="is suspended"):
         patiently(lambda: db.execute(script.format(failing_step)))
     assert patiently(lambda: cluster.sql(f"SELECT * FROM {copy} WHERE k < 9 ORDER BY k")) == AT_FIRST
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "INSERT INTO kept SELECT * FROM t; TRUNCATE t; {}; UPDATE kept SET v = lower(v)",
+        "INSERT INTO t VALUES (9, 'z'); {}; INSERT INTO kept SELECT * FROM t; INSERT INTO t VALUES (1, 'z')",
+        "CREATE TABLE stage (k INT, v TEXT); INSERT INTO stage SELECT * FROM t; TRUNCATE t; {};"
+        "INSERT INTO kept SELECT * FROM stage; DELETE FROM stage WHERE k < 9",
+    ],
+    ids=["the copy is updated", "the original is overwritten", "through a table that is emptied"],
+)
+def test_a_commit_that_stops_leaves_the_original_or_its_copy(
+    cluster: Cluster, db: Session, failing_step: str, script: str
+) -> None:
+    with pytest.raises(errors.TransactionResolutionUnknown, match="is suspended"):
+        patiently(lambda: db.execute("INSERT INTO dated VALUES (2, 1, 'a');" + script.format(failing_step)))
+    assert set(AT_FIRST) <= set(patiently(lambda: cluster.sql("SELECT * FROM t UNION SELECT * FROM kept")))
+
+
+def test_a_commit_that_has_no_safe_order_saves_nothing(cluster: Cluster, db: Session) -> None:
+    script = """INSERT INTO kept SELECT * FROM t WHERE k = 1; DELETE FROM t WHERE k = 1;
+                INSERT INTO t SELECT * FROM kept WHERE k = 9; DELETE FROM kept WHERE k = 9"""
+    patiently(lambda: db.execute("INSERT INTO kept VALUES (9, 'z')"))
+    with pytest.raises(errors.FeatureNotSupported, match='nothing was saved: moving rows in a circle among "t", "kept"'):
+        patiently(lambda: db.execute(script))
+    assert patiently(lambda: cluster.sql("SELECT * FROM t ORDER BY k")) == AT_FIRST
+    assert patiently(lambda: cluster.sql("SELECT * FROM kept")) == [(9, "z")]
+
+
+def test_rows_may_go_through_a_staging_table_and_back(cluster: Cluster, db: Session) -> None:
+    script = "INSERT INTO kept SELECT * FROM t; TRUNCATE t; INSERT INTO t SELECT k + 1, v FROM kept; TRUNCATE kept"
+    patiently(lambda: db.execute(script))
+    assert patiently(lambda: cluster.sql("SELECT k - 1, v FROM t ORDER BY k")) == AT_FIRST
+    assert patiently(lambda: cluster.sql("SELECT * FROM kept")) == []
 
 
 def test_rows_that_are_moved_between_tables_are_always_in_one(cluster: Cluster, db: Session) -> None:

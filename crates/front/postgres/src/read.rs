@@ -97,11 +97,23 @@ impl Reading {
         settings: &Settings,
         engine: &Engine,
     ) -> Result<ResultSet, SqlError> {
+        self.select_noting(query, settings, engine, |_| {}).await
+    }
+
+    /// The same, but `note` is first shown the plan.
+    pub async fn select_noting(
+        &self,
+        query: &ast::Query,
+        settings: &Settings,
+        engine: &Engine,
+        note: impl FnOnce(&Query),
+    ) -> Result<ResultSet, SqlError> {
         let mut context = Context::new(settings, self.started);
         let plan = (self.bind(&mut context, |context| {
             skewproof_sql::plan_read(context, query)
         }))
         .await??;
+        note(&plan);
         let columns = plan.columns.clone();
         let (rows, _memory) = match plan.as_selection() {
             // Only the engine counts the memory of what it computes.

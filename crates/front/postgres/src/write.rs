@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_gateway::{Changes, Writer};
+use skewproof_query::plan::{Query, Source};
 use skewproof_query::{SqlError, Stream, Type};
 use skewproof_sql::{Write, ast, copy_target, insert_rows};
 
@@ -45,7 +46,7 @@ pub(crate) async fn run(
 ) -> Result<String, SqlError> {
     let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
     let write = Arc::new(Write::new(draft.catalog(), statement)?);
-    let writer = changes.writer(&draft, &write.stream)?;
+    let mut writer = changes.writer(&draft, &write.stream)?;
     Ok(match &write.query {
         None => {
             let (_, batch) = insert_rows(draft.catalog(), statement)?;
@@ -54,7 +55,16 @@ pub(crate) async fn run(
             tag
         }
         Some(query) => {
-            let found = reading.select(query, settings, engine).await?;
+            let note = |plan: &Query| {
+                for source in plan.sources() {
+                    match source {
+                        Source::View(rows) => writer.note_read(&draft, &rows.view),
+                        Source::Aggregation(it) => writer.note_read(&draft, &it.rows.view),
+                        Source::Table(_) => {}
+                    }
+                }
+            };
+            let found = reading.select_noting(query, settings, engine, note).await?;
             let own = write.clone();
             let convert = async move {
                 let found = found;

@@ -2,11 +2,10 @@
 //!
 //! Each definition is one entry of the control log, and all the records for one stream are one entry
 //! of the input log. So each of those *steps* happens wholly or not at all, whatever fails. They are
-//! taken in the transaction's order, after every check that can be made beforehand. Once one has been
+//! taken in the order of `order.rs`, after every check that can be made beforehand. Once one has been
 //! taken, the only error is [`OUTCOME_UNKNOWN`].
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use skewproof_control::timing;
@@ -15,16 +14,10 @@ use skewproof_net::lock;
 use skewproof_query::SqlError;
 use tokio::time::{Instant, sleep};
 
-use super::draft::Definition;
-use super::written::{Place, Written};
+use super::order::{Step, in_order};
 use super::{Changes, Held, UNSAVED, unsaved};
 use crate::ingest::Deletions;
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
-
-enum Step {
-    Define(Arc<Definition>),
-    Save(Written),
-}
 
 /// A commit that is under way.
 struct Commit<'a> {
@@ -70,7 +63,7 @@ impl Changes {
             created: BTreeSet::new(),
             receipt: None,
         };
-        for step in in_order(definitions, written) {
+        for step in Box::pin(in_order(definitions, written)).await? {
             let outcome = Box::pin(commit.take(step)).await;
             outcome.map_err(|error| commit.explain(error))?;
         }
@@ -101,21 +94,6 @@ impl Changes {
         }
         Ok(())
     }
-}
-
-/// A stream's records take the place of the last statement that may have destroyed saved rows, or else
-/// of the first that wrote any. So a copy is saved before its original goes, even if the commit stops there.
-fn in_order(definitions: Vec<Arc<Definition>>, written: Vec<Written>) -> Vec<Step> {
-    let written = written.into_iter().filter(Written::must_be_saved);
-    let saves = written.map(|it| (it.extent.place, Step::Save(it)));
-    let places = (0..).map(|after_definitions| Place {
-        after_definitions,
-        after_writes: usize::MAX,
-    });
-    let defines = places.zip(definitions.into_iter().map(Step::Define));
-    let mut steps = Vec::from_iter(saves.chain(defines));
-    steps.sort_by_key(|(place, _)| *place);
-    steps.into_iter().map(|(_, step)| step).collect()
 }
 
 impl Commit<'_> {

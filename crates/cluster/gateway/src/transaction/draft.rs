@@ -23,6 +23,8 @@ pub(super) struct Definition {
     /// The ids of what it dropped from the cluster's catalog when its client sent it. It may never
     /// drop anything else, such as a table that has taken the same name since.
     pub dropped: BTreeSet<u64>,
+    /// The names of the streams, tables and views that it drops, be they the transaction's own.
+    pub ended: BTreeSet<String>,
     /// About the memory of this one and all those before it.
     pub total_bytes: usize,
 }
@@ -98,6 +100,7 @@ impl Changes {
         let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
         held.definitions.push(Arc::new(Definition {
             dropped: dropped_from(&tried.base, &defined),
+            ended: names_dropped(&before, &defined),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
         }));
@@ -202,4 +205,11 @@ fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
         .chain(base.views().map(|it| it.id))
         .chain(base.plain_views().map(|it| it.id));
     ids.filter(|id| defined.dropped.contains(id)).collect()
+}
+
+fn names_dropped(before: &Catalog, defined: &Defined) -> BTreeSet<String> {
+    let streams = before.streams().map(|it| (it.id, &it.name));
+    let all = streams.chain(before.views().map(|it| (it.id, &it.name)));
+    let dropped = all.filter(|(id, _)| defined.dropped.contains(id));
+    dropped.map(|(_, name)| name.clone()).collect()
 }

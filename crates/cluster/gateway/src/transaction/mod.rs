@@ -9,6 +9,7 @@
 
 mod commit;
 mod draft;
+mod order;
 mod own_rows;
 mod writer;
 mod written;

@@ -2,13 +2,14 @@
 //!
 //! If the statement fails, whoever runs it must roll back, at least to the latest savepoint.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_query::{SqlError, Stream};
+use skewproof_query::{SqlError, Stream, View};
 use skewproof_serve::Account;
 
-use super::written::{Place, Written};
+use super::written::{Place, Source, Written};
 use super::{Changes, Draft, unsaved};
 
 /// The writes of one statement to one stream.
@@ -17,6 +18,8 @@ pub struct Writer {
     stream: Arc<Stream>,
     account: Account,
     place: Place,
+    /// The names of the relations that the statement's rows come from.
+    read: BTreeSet<String>,
 }
 
 impl Changes {
@@ -35,6 +38,7 @@ impl Changes {
         held.writes += 1;
         Ok(Writer {
             place,
+            read: BTreeSet::new(),
             changes: self.clone(),
             stream: stream.clone(),
             account: self.claim(&mut held).account().clone(),
@@ -43,6 +47,22 @@ impl Changes {
 }
 
 impl Writer {
+    /// Notes that the statement reads `view`, so that what it writes is saved before the rows of that
+    /// view, or of anything under it, can go.
+    pub fn note_read(&mut self, draft: &Draft, view: &View) {
+        let mut pending = vec![view];
+        while let Some(view) = pending.pop() {
+            self.read.insert(view.name.clone());
+            for stream in view
+                .streams()
+                .filter(|it| self.read.insert(it.name.clone()))
+            {
+                let source = stream.view().and(draft.catalog().view(&stream.name));
+                pending.extend(source.map(Arc::as_ref));
+            }
+        }
+    }
+
     /// Adds the records of an INSERT or a COPY after those that it has. Nothing is saved yet.
     pub fn add(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
         self.append(batches, false)
@@ -57,6 +77,22 @@ impl Writer {
         let mut held = self.changes.held()?;
         let ended = || SqlError::internal("a statement outlived its transaction");
         let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
+        if batches.iter().any(|it| it.num_rows() > 0) {
+            let has_key = (self.stream.table.as_ref()).is_some_and(|it| !it.key.is_empty());
+            if destroys_rows || has_key {
+                written.extent.last_harm = Some(self.place);
+            }
+            let read_at = self.place;
+            written.copy_from(
+                self.read
+                    .iter()
+                    .cloned()
+                    .map(|name| Source { name, read_at }),
+            );
+        }
+        if written.extent.records == 0 {
+            written.extent.earlier_definitions = self.place.after_definitions;
+        }
         if written.extent.records == 0 || (destroys_rows && !written.is_new) {
             written.extent.place = self.place;
         }

@@ -4,7 +4,7 @@
 //! only the log decides. Until then it has a [provisional one](provisional_id), and the records that
 //! name such a row are folded into one before they are saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BooleanArray, Int64Array, RecordBatch};
@@ -36,6 +36,8 @@ pub(super) struct Written {
     batches: Vec<RecordBatch>,
     /// How many of the last batches are small, and came after the latest savepoint.
     unmerged: usize,
+    /// The other relations whose rows it has been given.
+    pub sources: Vec<Source>,
     pub extent: Extent,
     /// The first few records by their keys, if a statement has read the table.
     pub own_rows: Option<Arc<OwnRows>>,
@@ -47,14 +49,27 @@ pub(super) struct Extent {
     batches: usize,
     pub records: usize,
     pub bytes: usize,
+    sources: usize,
     pub place: Place,
+    /// How many of the transaction's definitions came before the first record.
+    pub earlier_definitions: usize,
+    /// The last statement that may have replaced or deleted a row.
+    pub last_harm: Option<Place>,
     /// Whether a statement has read any of the records.
     pub is_read: bool,
     /// Whether the transaction has dropped the stream since.
     pub is_dropped: bool,
 }
 
-/// The statement in whose place a commit saves all of a stream's records.
+/// A relation that a statement has read in order to write to another.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Source {
+    pub name: String,
+    pub read_at: Place,
+}
+
+/// Where a statement stands in its transaction. Unless a copy must come first, a stream's records are
+/// saved in the place of its last UPDATE, DELETE or TRUNCATE of saved rows, or else of its first write.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     /// How many of the transaction's definitions came before it.
@@ -75,6 +90,7 @@ impl Written {
             is_new,
             batches: Vec::new(),
             unmerged: 0,
+            sources: Vec::new(),
             extent: Extent::default(),
             own_rows: None,
         }
@@ -89,6 +105,41 @@ impl Written {
     /// while hold the only copy of another's rows.
     pub fn must_be_saved(&self) -> bool {
         self.has_records() || self.extent.is_read
+    }
+
+    /// Notes where a statement's rows came from. Between two definitions, only a relation's first read matters.
+    pub fn copy_from(&mut self, sources: impl Iterator<Item = Source>) {
+        for source in sources.filter(|it| it.name != self.stream.name) {
+            let definitions = source.read_at.after_definitions;
+            let mut recent = (self.sources.iter().rev())
+                .take_while(|it| it.read_at.after_definitions == definitions);
+            if !recent.any(|it| it.name == source.name) {
+                self.sources.push(source);
+            }
+        }
+        self.extent.sources = self.sources.len();
+    }
+
+    /// Whether some record puts a row that no later one deletes.
+    pub async fn keeps_a_row(&self) -> Result<bool, SqlError> {
+        let Some(table) = &self.stream.table else {
+            return Ok(true);
+        };
+        let mut deleted = BTreeSet::new();
+        for batch in settle(&self.stream, self.batches.clone())?.iter().rev() {
+            let flags = batch.column(table.deleted_column()).as_boolean();
+            for (row, is_deletion) in flags.iter().enumerate().rev() {
+                let value = |column: &usize| Value::from_array(batch.column(*column), row);
+                let key = Row::from_iter(table.key.iter().map(value));
+                if is_deletion == Some(true) {
+                    deleted.insert(key);
+                } else if key.is_empty() || !deleted.contains(&key) {
+                    return Ok(true);
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(false)
     }
 
     /// Fails if a row is deleted and then put back with no greater version, since it would stay deleted.
@@ -185,6 +236,7 @@ impl Written {
 
     pub fn truncate(&mut self, extent: Extent) {
         self.batches.truncate(extent.batches);
+        self.sources.truncate(extent.sources);
         (self.extent, self.unmerged) = (extent, 0);
         self.own_rows.take_if(|it| it.records > extent.records);
     }
@@ -204,10 +256,14 @@ impl Written {
 
     /// The records to save. None of them has a provisional id, and no batch is empty.
     pub fn into_batches(self) -> Result<Vec<RecordBatch>, SqlError> {
-        match self.stream.table.as_ref().filter(|it| it.key.is_empty()) {
-            Some(table) => fold(self.batches, table.deleted_column()).map_err(SqlError::internal),
-            None => Ok(self.batches),
-        }
+        settle(&self.stream, self.batches)
+    }
+}
+
+fn settle(stream: &Stream, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, SqlError> {
+    match stream.table.as_ref().filter(|it| it.key.is_empty()) {
+        Some(table) => fold(batches, table.deleted_column()).map_err(SqlError::internal),
+        None => Ok(batches),
     }
 }
 
