@@ -16,8 +16,16 @@ Held input, logged filters, cold starts and the undoing of jumps were written at
 | A lost archive, and then a range that none of its records is in | The range was refused for ever, which also kept a suspended one from returning. | The high-water marks already show what is gone, so only streams without marks are refused outright. |
 | A view of a short range is suspended while the clocks are a year ahead, and producers date records by them | At the fall it stopped holding, before any router could say that those records were now in the future. In one run of two the log was trimmed in that moment, and the view could not be built for a year. | It goes on holding until it has been saved again. |
 | An original's last run is short, and a clone of it restarts nine times | The original's reservation gave way, and its views were lost. | [No reservation gives way](cold-starts.md). |
+| A view of a range longer than its retention is suspended before its first checkpoint, and a record from the future expires from its shelf | The record raised the marks even if it was archived, and if it had been trimmed earlier it was gone. The view's build was refused. | While such a view holds a stream, the archive keeps that stream's shelves as the origin had them. |
+| One gateway's clock is days ahead | Its entries' stamps emptied the shelves, which refused new views. | A gateway stamps the cluster's time if its own is over 30 s ahead. |
 
 ## Choices
+
+**Where a held shelf is kept.** Noting which expired records are archived would mend only half: one that was trimmed before the view was created has no other copy.
+Stopping expiry while a view holds would make a partition's state depend on when its router read the control log. The archive already changes together with the origin, and knows what is held. It copies the shelves
+only once something expires from them, so most holders add nothing to the store.
+
+**Two suspicions that stay.** A clone releases a stopped original's checkpoints after 7 days, and a crash loop's reservations can fill a store. Each is the other's cure, and [no test tells a clone from a restart](cold-starts.md).
 
 **Which inner views start again.** Restarting them all is simpler, but editing the threshold above a subquery would then discard the subquery's whole history, which nothing requires.
 Refusing would leave such a view no way to be edited. Views that share no stream cannot disagree about one, so only those that do are tied.
@@ -35,10 +43,7 @@ and a dead checkpoint of a rebuildable view would hold up the healing of a store
 
 ## What remains
 
-- **Forced, and open.** A view is suspended before its first checkpoint, its range is longer than its retention, and its stream has both trimmed records and one that was dated in the future.
-  Once that record has expired from its shelf, it raises the marks, even if it is archived. The view's build is then refused, so it is lost but never wrong.
-  A cure must keep a shelf's records while a view holds their stream, but what a shelf keeps has to follow from the input alone. `test_known_issues_unsaved_range.py` is expected to fail.
 - **Read, and not forced.** A view that is suspended when the store is lost, or before it has been saved again, has no other copy. The manual states that as a limit.
   A shared view is protected only once the loss of its archive has been accepted.
 
-The tests are `test_starting_late_together.py`, `test_suspension_after_lost_store.py`, `test_clock_jumps.py` and `test_shared_store.py`.
+The tests are `test_starting_late_together.py`, `test_suspension_after_lost_store.py`, `test_unsaved_ranges.py`, `test_future_records.py`, `test_clock_jumps.py` and `test_shared_store.py`.

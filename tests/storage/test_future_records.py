@@ -3,8 +3,9 @@
 import psycopg
 import pytest
 
-from support.checkpoints import TRIMMED
-from support.harness import patiently
+from support.checkpoints import QUICK, TRIMMED
+from support.clocks import DAY, clocks  # noqa: F401
+from support.harness import Cluster, ndjson, patiently
 from support.suspension import cluster, trim_the_log  # noqa: F401
 
 Unavailable = psycopg.errors.ObjectNotInPrerequisiteState
@@ -57,3 +58,15 @@ def test_a_longer_range_is_refused_once_the_records_own_time_has_passed_the_rete
     [(now,)] = cluster.sql("SELECT now()")
     with pytest.raises(Unavailable, match="trimmed"):
         create(cluster, "recent", f"{(now - logged).seconds - 2} seconds")
+
+
+def test_one_gateways_fast_clock_gives_up_no_record_from_the_future(tmp_path, clocks):
+    with Cluster(tmp_path, *QUICK, "--gateways", 2, "--no-restart", workers=2) as cluster:
+        cluster.sql(f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM s (k INT, at TIMESTAMPTZ) {TRIMMED}")
+        [(tomorrow,)] = cluster.sql("SELECT now() + INTERVAL '1 day'")
+        cluster.produce("s", "p", 0, ndjson([{"k": 1, "at": tomorrow.isoformat()}]))
+        clocks.shift(time_of_day=2 * DAY)
+        clocks.restart(cluster, "gateway-1")
+        cluster.produce("s", "p", 1, ndjson([{"k": 2, "at": "2001-01-01T00:00:00Z"}]), gateway=1)
+        trim_the_log(cluster)
+        assert create(cluster, "recent") == [(1, 1)]

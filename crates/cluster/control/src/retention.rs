@@ -413,10 +413,12 @@ impl Retention {
             let streams = self.to_archive(point, catalog, &held, now)?;
             Some((point.clone(), streams, held))
         })?;
+        // A view that holds everything may need records from the future that only the old origin has.
+        let has_work = !streams.is_empty() || held.values().any(|after| *after == 0);
         Some(Archiving {
             version: cut.version,
             point,
-            written: (streams.is_empty() && self.archives.is_empty()).then(Vec::new),
+            written: (!has_work && self.archives.is_empty()).then(Vec::new),
             streams,
             held,
             step_bytes: self.step_bytes,

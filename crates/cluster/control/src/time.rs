@@ -102,6 +102,14 @@ impl ControlState {
         self.next_time_micros().saturating_sub(self.time.ahead)
     }
 
+    /// One node's time of day, or the cluster's if the node's is far ahead of that.
+    pub fn believable(&self, own_micros: i64) -> i64 {
+        match own_micros.saturating_sub(self.reading_micros()) > SMALL_JUMP {
+            true => self.reading_micros(),
+            false => own_micros,
+        }
+    }
+
     /// Whether versions are too far ahead of `reading_micros` simply to wait for it.
     pub fn is_far_ahead_of(&self, reading_micros: i64) -> bool {
         self.next_time_micros().saturating_sub(reading_micros) > SMALL_JUMP

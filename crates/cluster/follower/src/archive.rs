@@ -4,6 +4,10 @@
 //! An [`Archive`] is an index of *segments*. A segment is a blob that holds some records of one
 //! stream, without duplicates, packed as input entries. Segments expire oldest first, so what is
 //! archived of a stream always ends at the log's origin, and has no gap.
+//!
+//! A view that is suspended before its first checkpoint must later be offered all that it was first built
+//! from. That includes the records from the future which the origin kept, so the archive takes those over
+//! when the origin gives them up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +18,9 @@ use skewproof_control::{Blob, Version};
 use skewproof_input::{Fresh, Malformed, Producer, Records, Seen, pack};
 use skewproof_query::{Catalog, Row};
 
+use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
+use crate::partition_state::{PartitionState, none_if_absent};
 
 /// A segment under this size is written again with its stream's next records, so that a slow stream
 /// does not leave a blob for every trim.
@@ -32,6 +38,10 @@ pub struct Archive {
     segments: BTreeMap<u64, Vec<Segment>>,
     /// The streams that may have lost records with an index, or an origin, that was damaged beyond repair.
     pub damaged: BTreeSet<u64>,
+    /// For some streams, what an earlier origin kept of the records from the future. Every record of
+    /// those streams since that origin is in a segment.
+    #[serde(deserialize_with = "none_if_absent")]
+    held_ahead: BTreeMap<u64, DatedAhead>,
 }
 
 /// Where some of a stream's records are.
@@ -49,6 +59,33 @@ impl Archive {
     /// The blobs that it refers to.
     pub fn blobs(&self) -> impl Iterator<Item = Blob> {
         self.segments.values().flatten().map(|segment| segment.blob)
+    }
+
+    /// The size of its segments, which is zero only if it has nothing at all to say.
+    pub fn bytes(&self) -> u64 {
+        let notes = (self.damaged.len() + self.held_ahead.len()) as u64;
+        notes.max(self.blobs().map(|blob| blob.bytes()).sum())
+    }
+
+    /// What is kept of those records of `stream` that are dated in the future and are in no segment.
+    pub fn dated_ahead<'a>(&'a self, stream: u64, origin: &'a PartitionState) -> &'a DatedAhead {
+        self.held_ahead.get(&stream).unwrap_or(&origin.dated_ahead)
+    }
+
+    /// Takes over the records from the future that the origin gives up as it moves from `start` to `end`,
+    /// in the streams of which everything is `held`.
+    pub fn hold_dated_ahead(
+        &mut self,
+        held: &BTreeMap<u64, Version>,
+        start: &PartitionState,
+        end: &PartitionState,
+    ) {
+        let (start, end) = (&start.dated_ahead, &end.dated_ahead);
+        for (&stream, _) in held.iter().filter(|(_, after)| **after == 0) {
+            if start.expired.of(stream) != end.expired.of(stream) {
+                (self.held_ahead.entry(stream)).or_insert_with(|| start.of(stream));
+            }
+        }
     }
 
     /// The segments of one stream, oldest first.
@@ -79,6 +116,7 @@ impl Archive {
         let streams = catalog.streams().map(|it| (it.id, it.retention_micros));
         let retentions = BTreeMap::from_iter(streams);
         self.damaged.retain(|id| retentions.contains_key(id));
+        self.held_ahead.retain(|id, _| held.get(id) == Some(&0));
         self.segments.retain(|id, segments| {
             let Some(retention) = retentions.get(id) else {
                 return false;
@@ -99,6 +137,7 @@ impl Archive {
     /// there is no gap.
     pub fn lose(&mut self, stream: u64) {
         self.segments.remove(&stream);
+        self.held_ahead.remove(&stream);
         self.damaged.insert(stream);
     }
 

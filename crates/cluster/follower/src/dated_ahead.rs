@@ -9,6 +9,7 @@
 //! So have the times that are far ahead, which a producer's fast clock must not crowd out.
 //!
 //! What is kept follows from the entries and their stamps, so every reader of a prefix keeps the same.
+//! It therefore cannot wait for a suspended view. The [`Archive`] keeps a copy for those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ const DAY_MICROS: i64 = 86_400_000_000;
 const SHELF_BYTES: usize = 256 << 10;
 
 /// The kept records of all streams. Cloning it is O(1).
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct DatedAhead {
     shelves: Arc<BTreeMap<Place, Shelf>>,
     /// The marks of the records that were kept, and whose own time has passed their retention.
@@ -45,7 +46,7 @@ struct Place {
     is_over_a_day_ahead: bool,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Shelf {
     /// Each record packed as in an archive, by its time and its position among its stream's records.
     records: BTreeMap<(i64, u64), Bytes>,
@@ -136,6 +137,17 @@ impl DatedAhead {
             }
         }
         Ok(())
+    }
+
+    /// What it holds for one stream.
+    pub(crate) fn of(&self, stream: u64) -> Self {
+        let mut only = Self {
+            shelves: self.shelves.clone(),
+            ..Self::default()
+        };
+        Arc::make_mut(&mut only.shelves).retain(|place, _| place.stream == stream);
+        Arc::make_mut(&mut only.expired).set(stream, self.expired.of(stream).cloned());
+        only
     }
 
     /// Frees what it holds for a stream that has been dropped.

@@ -16,7 +16,7 @@ use skewproof_query::{Row, Value, View};
 
 /// For each stream with records in the prefix, the greatest value of each column that could be a
 /// time. Streams without a retention are left out, since their records are never given up.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct HighWaterMarks(BTreeMap<u64, Row>);
 
 impl HighWaterMarks {
@@ -36,11 +36,11 @@ impl HighWaterMarks {
         }
     }
 
-    /// Raises the marks of the streams that have any to those in `other`.
-    pub(crate) fn raise_to(&mut self, other: &Self) {
-        for (stream, marks) in &other.0 {
-            if self.0.contains_key(stream) {
-                self.raise(*stream, marks.iter().cloned());
+    /// Raises the marks of each stream that has any to those that `other` gives for it.
+    pub(crate) fn raise_to<'a>(&mut self, other: impl Fn(u64) -> Option<&'a Row>) {
+        for stream in Vec::from_iter(self.0.keys().copied()) {
+            if let Some(marks) = other(stream) {
+                self.raise(stream, marks.iter().cloned());
             }
         }
     }

@@ -36,7 +36,7 @@ pub struct PartitionState {
 
 /// Checkpoints of earlier releases end without the last fields. Damage cannot be taken for
 /// that, because a blob's checksum is verified before it is decoded.
-fn none_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+pub(crate) fn none_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     rest: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(rest).unwrap_or_default())
@@ -105,7 +105,7 @@ impl PartitionState {
     pub fn marks_of_gone(&self, archive: &Archive) -> HighWaterMarks {
         let mut marks = self.high_water.clone();
         archive.exclude_from(&mut marks);
-        marks.raise_to(&self.dated_ahead.expired);
+        marks.raise_to(|stream| archive.dated_ahead(stream, self).expired.of(stream));
         marks
     }
 

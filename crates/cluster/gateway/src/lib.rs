@@ -174,10 +174,10 @@ impl Client {
         let log = control.log();
         log.prepare(Topic::Input);
         let backlog = Arc::new(Backlog::new(log));
-        let writer = endpoint.clone();
+        let (writer, agreed) = (endpoint.clone(), control.clone());
         let (appender, appending) = Appender::new(backlog.clone(), move || Stamp {
             id: writer.unique(),
-            time_micros: writer.host().wall_micros(),
+            time_micros: agreed.state().believable(writer.host().wall_micros()),
         });
         let (markers, waiting) = mpsc::channel(MAX_WAITING);
         let (confirmations, unconfirmed) = mpsc::channel(MAX_WAITING);

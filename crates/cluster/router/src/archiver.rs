@@ -78,10 +78,12 @@ impl Archiver {
         };
         if let Some(start) = start {
             end = self.end_of_step(start.clone()).await?.unwrap_or(end);
+            if !self.task.held.is_empty() {
+                archive.hold_dated_ahead(&self.task.held, &start, &self.blobs.read(end.1).await?);
+            }
             self.copy(start, end, &mut archive).await?;
         }
-        let bytes = archive.blobs().map(|blob| blob.bytes()).sum::<u64>();
-        let bytes = bytes.max(archive.damaged.len() as u64);
+        let bytes = archive.bytes();
         let written = match old.filter(|(old, _)| *old == archive) {
             Some((_, blob)) => blob,
             None => self.blobs.write(self.task.version, archive).await?,

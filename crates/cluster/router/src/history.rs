@@ -296,7 +296,7 @@ impl History {
             if skips_trimmed && view.inputs().any(outlasts) {
                 continue;
             }
-            let ahead = origin.dated_ahead.among_first(stream, trimmed);
+            let ahead = (archive.dated_ahead(stream, &origin)).among_first(stream, trimmed);
             let ahead = Result::from_iter(ahead.map(Archive::unpack));
             self.carry_entries(ahead.map_err(unreadable)?, era).await?;
         }
