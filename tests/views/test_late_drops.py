@@ -7,8 +7,7 @@ from support.dropping import FAR_AHEAD, FLAGS, RECENT, await_refusal, reroute, u
 from support.harness import PATIENCE, Cluster, patiently
 from support.late_gateways import Relay, catch_up, names
 
-# The name of the command, as MessagePack writes it.
-DISCARD = re.compile(rb"\x81\xa7Discard")
+DISCARD = re.compile(rb"DROP MATERIALIZED VIEW v FORCE")
 
 
 class Discards(Relay):

@@ -1,114 +1,113 @@
-//! Checks that a CREATE, ALTER or DROP statement works before any node acts on it.
+//! Applies a CREATE, ALTER or DROP that a gateway has compiled.
 //!
-//! A definition stays in the log, so one that crashed a node would crash it again at every restart.
-//! Every step that depends only on the definition is therefore run here first, where a panic is
-//! caught and becomes an error. Those steps are parsing, compiling, planning the local join and
-//! choosing the first partitioning.
+//! The entry holds results, and nothing here reads SQL or makes a choice. So a log means the same to
+//! every build, whatever its compiler and its policies.
 //!
-//! A gateway runs the check before it logs a definition, and every node runs it again while reading
-//! the log. The steps are pure functions, so all nodes reach the same result.
+//! # Why the gateway's checks still hold
+//!
+//! The state counts the catalog's changes in its *epoch*. A definition names the epoch that it was
+//! compiled against, and is refused under any other. Its gateway then compiles it again. Names, ids,
+//! owners and quotas are therefore checked against the very catalog that the entry changes.
 
 use std::sync::Arc;
 
-use skewproof_hypercube::{Partitioning, Planner, Routes};
-use skewproof_join::{Program, join_graph};
-use skewproof_query::{Catalog, Defined, SqlError, View, contain, contain_definition};
-use skewproof_sql::Define;
+use serde::{Deserialize, Serialize};
+use skewproof_query::{Catalog, CatalogChange, Defined, SqlError};
 
-/// Every snapshot and layout holds every definition.
-const MAX_DEFINITION_BYTES: usize = 1 << 20;
-/// The number of workers for the trial plan. It is enough to give a plan several axes.
-const TRIAL_WORKERS: usize = 16;
+use crate::{ControlState, Owner, Premise, SharingChange, Turn, ViewId};
 
-/// Applies `sql` to a copy of `catalog`. Returns the new catalog and a description of the change.
-pub fn try_definition(catalog: &Catalog, sql: &str) -> Result<(Catalog, Defined), SqlError> {
-    try_with(catalog, sql, try_view)
+/// The code of the answer to a definition that was compiled against another state. It has had no effect.
+pub const OUTDATED: &str = "40001";
+
+/// All that one statement does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Definition {
+    /// The statement, for people who read the log.
+    pub sql: String,
+    /// The value of [`ControlState::catalog_epoch`] that it was compiled against.
+    pub epoch: u64,
+    /// What else must still be so.
+    pub premise: Option<Premise>,
+    /// The streams, views and options that it adds, changes and removes, with their ids.
+    pub change: CatalogChange,
+    /// Which views it has read from shared views.
+    pub sharing: SharingChange,
+    /// The views that it resumes.
+    pub resumed: Vec<ViewId>,
+    /// The owner of its new views, unless that is an administrator.
+    pub author: Option<Owner>,
+    /// The turn that its gateway wants, should it be outdated.
+    pub turn: Option<Turn>,
 }
 
-/// Runs the steps that depend only on a compiled view.
-pub(crate) fn try_view(view: &Arc<View>) -> Result<(), SqlError> {
-    contain(|| {
-        check_size(postcard::experimental::serialized_size(view).map_err(SqlError::internal)?)?;
-        let graph = join_graph(view);
-        let plan = Planner::new(graph.clone(), Partitioning::SkewAware).guess(TRIAL_WORKERS);
-        drop((Routes::new(&graph, &plan), Program::new(view.clone())));
-        Ok(())
-    })
-}
-
-fn try_with(
-    catalog: &Catalog,
-    sql: &str,
-    try_view: impl Fn(&Arc<View>) -> Result<(), SqlError>,
-) -> Result<(Catalog, Defined), SqlError> {
-    check_size(sql.len())?;
-    contain_definition(|| {
-        let mut next = catalog.clone();
-        let defined = next.apply(sql)?;
-        let replacement = next
-            .replacements()
-            .last()
-            .filter(|_| defined.replacement.is_some());
-        let replacing =
-            (replacement.into_iter()).flat_map(|it| it.views.iter().map(|(_, new)| new));
-        let is_new = |view: &&Arc<View>| catalog.view(&view.name).is_none();
-        (next.views().filter(is_new).chain(replacing)).try_for_each(try_view)?;
-        Ok((next, defined))
-    })
-}
-
-fn check_size(bytes: usize) -> Result<(), SqlError> {
-    if bytes > MAX_DEFINITION_BYTES {
-        let why =
-            format!("this definition takes {bytes} bytes, and the limit is {MAX_DEFINITION_BYTES}");
-        return Err(SqlError::new("54000", why));
+impl Definition {
+    /// That of an administrator's statement, which has taken the catalog of `state` to `next`. It
+    /// has no premise, and shares nothing.
+    pub fn new(state: &ControlState, sql: &str, next: &Catalog, defined: &Defined) -> Self {
+        Self {
+            sql: sql.into(),
+            epoch: state.catalog_epoch,
+            premise: None,
+            change: state.catalog.change_to(next),
+            sharing: SharingChange::default(),
+            resumed: next.resumed_by(defined),
+            author: None,
+            turn: None,
+        }
     }
-    Ok(())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const VIEW: &str = "CREATE MATERIALIZED VIEW v AS SELECT a FROM s";
-
-    fn catalog() -> Catalog {
-        let defined = try_definition(&Catalog::default(), "CREATE STREAM s (a text)");
-        defined.unwrap().0
+impl ControlState {
+    pub(crate) fn define(&mut self, mut definition: Definition) -> Result<(), SqlError> {
+        let turn = definition.turn.take();
+        let answer = self.change_catalog(definition);
+        self.turns.note(turn, answer.is_ok(), self.clock_micros);
+        answer
     }
 
-    #[test]
-    fn a_panic_in_planning_is_the_definitions_error() {
-        let error = try_with(&catalog(), VIEW, |_| panic!("no plan")).unwrap_err();
-        assert_eq!(error, SqlError::internal("internal error: no plan"));
-    }
-
-    #[test]
-    fn a_definition_is_refused_if_its_constants_would_hold_up_every_node() {
-        let any_of = |count, each: fn(usize) -> String| {
-            let conditions = Vec::from_iter((0..count).map(each)).join(" OR ");
-            try_definition(&catalog(), &format!("{VIEW} WHERE {conditions}")).map(drop)
+    fn change_catalog(&mut self, definition: Definition) -> Result<(), SqlError> {
+        if definition.epoch != self.catalog_epoch || !self.can_share(&definition.sharing) {
+            return Err(SqlError::new(OUTDATED, "the catalog has changed meanwhile"));
+        }
+        (definition.premise.iter()).try_for_each(|premise| self.check_premise(premise))?;
+        let inconsistent = || SqlError::internal("the compiled statement is inconsistent");
+        let catalog = self
+            .catalog
+            .changed(definition.change)
+            .ok_or_else(inconsistent)?;
+        let owners = (self.owners).after(definition.author.as_ref(), (&self.catalog, &catalog));
+        let birth = |stream: u64| match stream > self.catalog.last_id {
+            true => self.cuts.back(),
+            false => self.births.get(&stream),
         };
-        let replaced = |n| format!("a = regexp_replace(repeat('ab', 1000000), 'a', '{n}', 'g')");
-        let long = |n| format!("length(a) = length(repeat('{n}', 100000))");
-        let large_pattern = |n| format!("a ~ '(\\w{{200}}{n}){{20}}'");
-        for refused in [
-            any_of(1, replaced),
-            any_of(50, long),
-            any_of(50, large_pattern),
-        ] {
-            assert_eq!(refused.unwrap_err().code, "54001");
+        let births = catalog
+            .streams()
+            .filter_map(|it| Some((it.id, birth(it.id)?.clone())));
+        let mut next = self.clone();
+        (next.births, next.owners) = (Arc::new(births.collect()), Arc::new(owners));
+        (next.catalog, next.catalog_epoch) = (Arc::new(catalog), self.catalog_epoch + 1);
+        next.share(definition.sharing);
+        for view in definition.resumed {
+            next.accept_gap(view);
+            if let Some(provider) = next.provider(view) {
+                next.resume(provider.view.id);
+            }
+            // It may have been suspended while it was leaving a shared view, which still answers for it.
+            next.resume(view);
         }
-        assert_eq!(any_of(2, long), Ok(()));
-        assert_eq!(any_of(200, |n| format!("a ~ '^web-{n}-\\d+$'")), Ok(()));
+        next.review_policies(&self.catalog);
+        if !next.sharing.is_sound(&next.layout) || !next.layout.is_sound(&self.layout) {
+            return Err(inconsistent());
+        }
+        *self = next;
+        Ok(())
     }
 
-    #[test]
-    fn a_definition_is_refused_if_its_text_or_its_compiled_form_is_too_large() {
-        for bytes in [MAX_DEFINITION_BYTES, MAX_DEFINITION_BYTES * 2 / 3] {
-            let sql = format!("{VIEW} WHERE a = '{}'", "x".repeat(bytes));
-            let refusal = try_definition(&catalog(), &sql).map(drop).unwrap_err();
-            assert_eq!(refusal.code, "54000");
-        }
+    /// The command for `sql` in this state.
+    #[cfg(test)]
+    pub(crate) fn compile(&self, sql: &str) -> crate::Command {
+        let mut next = Catalog::clone(&self.catalog);
+        let defined = skewproof_sql::Define::apply(&mut next, sql).expect(sql);
+        crate::Command::Define(Box::new(Definition::new(self, sql, &next, &defined)))
     }
 }

@@ -12,7 +12,7 @@ use skewproof_hash::Seed;
 use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
-    CheckpointChange, ControlState, HistorySource, Keep, LagChange, Loss, Node, Owner, Premise,
+    CheckpointChange, ControlState, Definition, HistorySource, LagChange, Loss, NewKept, Node,
     Purpose, SnapshotPiece, TimeChange, Version, ViewId, WorkerId,
 };
 
@@ -49,13 +49,6 @@ pub enum Entry {
     },
     /// A part of a snapshot that is too large for one entry.
     SnapshotPiece(SnapshotPiece),
-    /// A command that is refused unless its premise holds. [`Premise::guard`] makes one.
-    Conditional {
-        /// What its author has checked.
-        premise: Premise,
-        /// The encoding of the [`Entry::Command`], as it would be logged by itself.
-        entry: bytes::Bytes,
-    },
 }
 
 impl Entry {
@@ -80,8 +73,8 @@ pub enum Command {
     /// log becomes the cluster's hash seed. A node defines nothing before it has read its own, so
     /// the seed is always set before the first definition.
     Seed(Seed),
-    /// A CREATE, ALTER or DROP, with its author unless that is an administrator.
-    Define(String, Option<Owner>),
+    /// A CREATE, ALTER or DROP, as a gateway has compiled it.
+    Define(Box<Definition>),
     /// Keeps all that the state now needs, for the backup that has this command's id. A repeat renews that.
     KeepForBackup,
     /// Lets go of what was kept for the backup that has this command's id.
@@ -97,10 +90,10 @@ pub enum Command {
     /// The versions that the named gateway may still read. This is logged only when the gateway's
     /// heartbeats, which normally carry them, do not reach the leader.
     Hold(Arc<str>, Hold),
-    /// Asks for a view to be kept for an aggregate that is read again and again, or kept for longer.
-    Keep(Keep),
-    /// Drops the view with this id, whose CREATE is being refused, if it is still of no use to anyone.
-    Discard(ViewId),
+    /// Keeps a view for an aggregate that is read again and again.
+    Keep(Box<NewKept>),
+    /// Notes that the kept view with this id is still in use.
+    KeepLonger(ViewId),
     /// A part of a copy of an input partition's duplicate filter.
     LogFilter(crate::FilterPiece),
 }
@@ -188,6 +181,11 @@ pub enum Change {
     Lag(ViewId, LagChange),
     /// Defines the next version.
     Cut(Cut),
+    /// Ends the replacement with this id. Its views take over at the version that this decision has
+    /// just cut, or it is given up for the reason given.
+    EndReplacement(ViewId, Result<(), String>),
+    /// Drops the kept view with this id.
+    DropKept(ViewId),
     /// Completes a checkpoint, or records something about the kept ones.
     Checkpoints(CheckpointChange),
     /// Sets the views whose input is refused for lack of memory, each with the reason.

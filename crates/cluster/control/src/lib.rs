@@ -51,20 +51,21 @@ mod soundness;
 mod state;
 mod time;
 pub mod timing;
+mod turns;
 
 pub use audit::Audit;
 pub use backups::BACKUP_LEASE;
 pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
-pub use definitions::try_definition;
+pub use definitions::{Definition, OUTDATED};
 pub use derived::DerivedRows;
 pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, Position};
 pub use eras::Eras;
 pub use format::{Format, STORED, StoredFormat, Unreadable};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
 pub use holding::Start;
-pub use kept::{Keep, KeptView, is_kept};
+pub use kept::{Keep, KeptView, NewKept, is_kept};
 pub use lag::{Lag, LagChange, ViewState, first_to_suspend};
 pub use layout::{
     Build, CellId, Deployment, Grid, GridId, HistorySource, Layout, Member, Placement, ReplayStart,
@@ -76,12 +77,14 @@ pub use node::{Address, ClusterId, Node, Role};
 pub use owners::{Owner, Owners};
 pub use past_leaders::PastLeader;
 pub use pieces::{Piece, pieces_of};
-pub use premises::{OUTDATED, Premise};
+pub use premises::{Checked, Premise};
 pub use retention::{Archiving, Origin, Retention, StepEnd, TrimPoint};
 pub use rewind::GAP_REASON;
+pub use sharing::{Family, Instance, NewInstance, Provider, SharingChange};
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
 pub use time::{Jump, Time, TimeChange};
+pub use turns::Turn;
 
 /// The number of a cut. Versions start at 1; 0 stands for the empty prefix.
 pub type Version = u64;

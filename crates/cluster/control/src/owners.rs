@@ -1,8 +1,8 @@
 //! Keeps users who are not administrators to their own views, and within their quotas.
 //!
 //! A statement is judged by what it would do to the catalog, and not by its words. So no option,
-//! cascade or later kind of statement can reach another user's view. The check runs when the
-//! statement is read from the log, so two gateways cannot both let the last place in a quota be taken.
+//! cascade or later kind of statement can reach another user's view. A gateway runs the check, and its
+//! entry counts only if the catalog is still the same, so two cannot both take the last place in a quota.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,14 +28,9 @@ pub struct Owner {
 pub struct Owners(BTreeMap<ViewId, Owner>);
 
 fn view_ids(catalog: &Catalog) -> BTreeSet<ViewId> {
-    let broken = catalog.broken_views().map(|view| view.id);
     let views = catalog.views().chain(catalog.pending_views());
     let plain = catalog.plain_views().map(|view| view.id);
-    views
-        .map(|view| view.id)
-        .chain(broken)
-        .chain(plain)
-        .collect()
+    views.map(|view| view.id).chain(plain).collect()
 }
 
 /// For each view that is being built to replace another, the id of that other.

@@ -1,4 +1,4 @@
-//! Commands that take effect only if what their author has checked is still so.
+//! Definitions that take effect only if what their author has checked is still so.
 //!
 //! A gateway knows more than the control state does: what times the trimmed records had, and whether a
 //! view was ever live. But its append may be delayed for any length of time, and cannot be taken back.
@@ -10,24 +10,22 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Defined, SqlError, Stream, View};
 
-use crate::{Command, ControlState, Entry, STORED, ViewId, try_definition};
+use crate::{ControlState, OUTDATED, ViewId};
 
-/// The code of the answer to a command whose premise no longer held. It has had no effect.
-pub const OUTDATED: &str = "40001";
-
-/// What must still be so when a command is applied.
+/// What must still be so when a definition is applied.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Premise {
     /// Of the views that a `DROP` removes without `FORCE`, any that may be the only record of some input
     /// is one that has been checked, and no more input has been given up since.
     Rebuildable {
-        /// The views that a router has found could be built again.
-        views: BTreeSet<ViewId>,
-        /// The value of [`ControlState::new_origin`] before the router was asked.
-        origin: Option<u64>,
-        /// The ids of all that it may remove, if a transaction has held it.
-        #[serde(default)]
-        at_most: Option<BTreeSet<u64>>,
+        /// The views that it names.
+        unforced: BTreeSet<ViewId>,
+        /// Those that go with a stream or a table.
+        cascaded: BTreeSet<ViewId>,
+        /// The ids of all that it drops.
+        dropped: Vec<u64>,
+        /// What the routers have said.
+        checked: Checked,
     },
     /// What kept `view` from being read has done so ever since.
     Stopped {
@@ -38,19 +36,15 @@ pub enum Premise {
         /// That one's [`emptied_at`](crate::Deployment::emptied_at), which changes when it is resumed.
         since: u64,
     },
-    /// A definition passes all the checks that its gateway made.
-    Valid,
 }
 
-impl Premise {
-    /// The entry that runs `command`, which is a definition or a discard, under this premise.
-    pub fn guard(self, id: u64, command: Command) -> Entry {
-        let entry = STORED.encode(&Entry::Command { id, command });
-        Entry::Conditional {
-            premise: self,
-            entry,
-        }
-    }
+/// What the routers have said of the views that a `DROP` removes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Checked {
+    /// The views that a router has found could be built again.
+    pub views: BTreeSet<ViewId>,
+    /// The value of [`ControlState::new_origin`] before the router was asked.
+    pub origin: Option<u64>,
 }
 
 impl ControlState {
@@ -88,37 +82,37 @@ impl ControlState {
             .map(|it| (it.view.id, it.emptied_at))
     }
 
-    pub(crate) fn check_premise(
-        &self,
-        premise: &Premise,
-        command: &Command,
-    ) -> Result<(), SqlError> {
-        let why = match (premise, command) {
-            (
-                Premise::Rebuildable {
-                    views,
-                    origin,
-                    at_most,
-                },
-                Command::Define(sql, _),
-            ) => {
+    /// Fails, as [`OUTDATED`], unless `premise` holds.
+    pub fn check_premise(&self, premise: &Premise) -> Result<(), SqlError> {
+        let why = match premise {
+            Premise::Rebuildable {
+                unforced,
+                cascaded,
+                dropped,
+                checked: Checked { views, origin },
+            } => {
                 let is_checked = |view| views.contains(&view) && *origin == self.new_origin();
-                // A statement that fails anyway gives its own error.
-                let defined = try_definition(&self.catalog, sql).map(|(_, defined)| defined);
-                let defined = defined.unwrap_or_default();
-                let is_allowed = |id| at_most.as_ref().is_none_or(|it| it.contains(id));
-                if !defined.dropped.iter().all(is_allowed) {
-                    let why = "what the statement drops changed while it was logged";
-                    return Err(SqlError::new(OUTDATED, why));
-                }
+                let [unforced, cascaded] = [unforced, cascaded].map(|ids| {
+                    Vec::from_iter(
+                        self.catalog
+                            .views()
+                            .filter(|it| ids.contains(&it.id))
+                            .cloned(),
+                    )
+                });
+                let defined = Defined {
+                    unforced,
+                    cascaded,
+                    dropped: dropped.clone(),
+                    ..Defined::default()
+                };
                 let mut at_risk = self.views_at_risk(&defined);
                 (at_risk.find(|it| !is_checked(it.id))).map(|view| {
                     let name = &view.name;
                     format!("input of view \"{name}\" was trimmed while the statement was logged")
                 })
             }
-            (Premise::Rebuildable { .. } | Premise::Valid, _) => None,
-            (Premise::Stopped { view, cause, since }, _) => {
+            Premise::Stopped { view, cause, since } => {
                 let exists = self.catalog.views().any(|it| it.id == *view);
                 let is_stopped = self.stopping(*view).any(|it| it == (*cause, *since));
                 (exists && !is_stopped)

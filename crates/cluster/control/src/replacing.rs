@@ -3,20 +3,19 @@
 //!
 //! # Why readers see no gap
 //!
-//! A replacement takes effect in the same step as a cut, at a version that all its views can answer.
+//! A replacement takes effect in the same decision as a cut, at a version that all its views can answer.
 //! So each version has one meaning for the name: the old view before that version, and the new one
 //! from it on. The old view's deployment is *retired*, and stays for as long as a reader holds an
-//! earlier version. All of this is a function of the control log.
+//! earlier version.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Replacement, SqlError, Stream, View, quote_identifier};
-use skewproof_sql::EndReplacement;
+use skewproof_query::{SqlError, Stream, View};
 
 use crate::state::push_bounded;
-use crate::{ControlState, Cut, Subject, Version, ViewId, ViewState};
+use crate::{ControlState, Cut, SharingChange, Subject, Version, ViewId};
 
 /// How many outcomes of replacements are remembered, for the statements that wait for them.
 const OUTCOMES_KEPT: usize = 64;
@@ -59,9 +58,8 @@ impl ControlState {
         !is_retired && !crate::is_kept(view) && self.catalog.pending_views().all(|it| it.id != view)
     }
 
-    /// Completes or cancels the replacements that are due at `cut`, which has just been added, and
-    /// drops the retired deployments that nobody can read any more.
-    pub(crate) fn advance_replacements(&mut self, cut: &Cut) {
+    /// Drops the retired deployments that nobody can read any more.
+    pub(crate) fn drop_retired(&mut self, cut: &Cut) {
         let retired = self.replacing.retired.len();
         // Readers would only wait for one that is lagging. Those that were retired with it go too,
         // since they may read it.
@@ -70,72 +68,43 @@ impl ControlState {
         self.replacing.retired.retain(|(_, until)| {
             !abandoned.contains(until) && (*until > cut.settled() || cut.hold.any_within(0, *until))
         });
-        let mut has_changed = self.replacing.retired.len() < retired;
-        let due = (self.catalog.replacements().iter())
-            .find_map(|it| Some((it.clone(), self.verdict(it, cut.version)?)));
-        if let Some((replacement, verdict)) = due {
-            let id = replacement.id();
-            match verdict {
-                Ok(()) => {
-                    let old = replacement
-                        .views
-                        .iter()
-                        .flat_map(|(old, _)| self.providers(*old));
-                    let old = Vec::from_iter(old.map(|it| (it, cut.version - 1)));
-                    self.replacing.retired.extend(old);
-                    Arc::make_mut(&mut self.catalog).complete_replacement(id);
-                }
-                Err(_) => Arc::make_mut(&mut self.catalog).cancel_replacement(id),
-            }
-            push_bounded(
-                &mut self.replacing.outcomes,
-                (id, verdict.err()),
-                OUTCOMES_KEPT,
-            );
-            has_changed = true;
-        }
-        if has_changed {
-            self.share(None);
+        if self.replacing.retired.len() < retired {
+            self.deploy();
         }
     }
 
-    /// Whether `replacement` can take over at `version` or never will, unless that is still open.
-    fn verdict(&self, replacement: &Replacement, version: Version) -> Option<Result<(), String>> {
-        let mut is_ready = true;
-        for (_, view) in &replacement.views {
-            let deployment = self.layout.views.get(&view.id)?;
-            if let Some((source, _)) = self.layout.suspended_source(deployment) {
-                return Some(Err(format!("it reads \"{source}\", which is suspended")));
-            }
-            match self.view_state(deployment) {
-                (ViewState::Suspended, why) => return Some(Err(why.unwrap_or_default().into())),
-                (state, _) => {
-                    is_ready &= state == ViewState::Live && deployment.grid_at(version).is_some()
-                }
-            }
+    pub(crate) fn end_replacement(&mut self, id: ViewId, verdict: Result<(), String>) {
+        let Some(replacement) = self.catalog.replacements().iter().find(|it| it.id() == id) else {
+            return;
+        };
+        if verdict.is_err() {
+            Arc::make_mut(&mut self.catalog).cancel_replacement(id);
+        } else if replacement
+            .views
+            .iter()
+            .all(|(_, new)| self.is_built(new.id))
+        {
+            let old = (replacement.views.iter()).flat_map(|(old, _)| self.providers(*old));
+            let old = Vec::from_iter(old.map(|it| (it, self.head().saturating_sub(1))));
+            self.replacing.retired.extend(old);
+            Arc::make_mut(&mut self.catalog).complete_replacement(id);
+        } else {
+            // Something that was logged just before has taken its cells away.
+            return;
         }
-        is_ready.then_some(Ok(()))
+        self.catalog_epoch += 1;
+        push_bounded(
+            &mut self.replacing.outcomes,
+            (id, verdict.err()),
+            OUTCOMES_KEPT,
+        );
+        self.share(SharingChange::default());
     }
 
     /// Whether the view with this id has cells that answer for the newest version.
     pub fn is_built(&self, view: ViewId) -> bool {
         let grid = self.provider(view).and_then(|it| it.grid_at(self.head()));
         grid.is_some_and(|it| !it.is_interrupted())
-    }
-
-    /// The statement that drops the view with this id, if that view is broken, has failed, is
-    /// suspended or reads one that is, and nobody is replacing it. Ids are never reused, so however
-    /// late this is asked, it cannot name another view.
-    pub(crate) fn removal_of_failed(&self, id: ViewId) -> Option<String> {
-        let has_failed = (self.provider(id))
-            .is_some_and(|it| it.is_stopped() || self.layout.suspended_source(it).is_some());
-        let mut replaced = self.catalog.replacements().iter().flat_map(|it| &it.views);
-        let is_useless = has_failed && replaced.all(|(old, _)| *old != id);
-        let failed = self.catalog.views().find(|it| it.id == id && is_useless);
-        let broken = self.catalog.broken_views().find(|it| it.id == id);
-        let name = (failed.map(|it| &it.name)).or(broken.map(|it| &it.name))?;
-        let name = quote_identifier(name);
-        Some(format!("DROP MATERIALIZED VIEW {name} FORCE"))
     }
 
     /// Whether `view` holds something, and the log no longer starts before its streams did.

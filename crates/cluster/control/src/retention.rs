@@ -521,7 +521,7 @@ mod tests {
         let mut state = ControlState::default();
         let define = |state: &mut ControlState, sql: &str| {
             let view = Arc::make_mut(&mut state.catalog).apply(sql).unwrap().view;
-            state.share(view.as_ref());
+            state.share(Default::default());
             view.map(|view| view.id)
         };
         define(

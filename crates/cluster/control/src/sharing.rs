@@ -1,4 +1,4 @@
-//! Decides which views are read from a shared view, and when they change over.
+//! Records which views are read from a shared view, and changes them over.
 //!
 //! A view's *provider* is the deployment whose cells answer for it. That is its own, unless enough
 //! views have the same [`Template`]. They are then all read from one hidden *shared view*, which
@@ -8,24 +8,15 @@
 //! stays for as long as a reader holds an earlier version, so a change never shows in any answer. If a
 //! shared view fails or is suspended, its views go back to deployments of their own.
 //!
-//! All of this is a function of the control log, and needs no decision of its own.
+//! The gateway that compiles a definition chooses what is shared, and logs a [`SharingChange`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, Selection, Template, Value, View, ViewOptions};
-use skewproof_sql::Share;
+use skewproof_query::{Selection, Template, Value, View, ViewOptions};
 
 use crate::{ControlState, Deployment, Layout, Subject, Version, ViewId};
-
-/// A shared view's id is that of the view whose creation called for it, plus this.
-pub(crate) const SHARED_IDS: ViewId = 1 << 48;
-/// A shared view costs what its template would without the filters. If each view of the template
-/// keeps some input whole anyway, this many of them already cost more.
-const FEWEST_WITH_UNFILTERED_INPUT: usize = 3;
-/// Otherwise each may be far smaller than the shared view, so it takes this many.
-const FEWEST_OTHERWISE: usize = 8;
 
 /// The views that have a template, by their ids.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -33,41 +24,74 @@ pub struct Sharing(BTreeMap<ViewId, Instance>);
 
 /// One view of a template.
 #[derive(Clone, Serialize, Deserialize)]
-struct Instance {
+pub struct Instance {
     /// Equal for the views of one template.
-    family: ViewId,
-    template: Template,
-    constants: Vec<Value>,
+    pub family: ViewId,
+    /// What those views have in common.
+    pub template: Template,
+    /// Its own value for each parameter.
+    pub constants: Vec<Value>,
     /// Each provider that may still be read, after the first version that it answers. Oldest first.
     providers: Vec<(Version, ViewId)>,
     /// The provider to change to, once it can answer.
-    wanted: ViewId,
+    pub wanted: ViewId,
     /// Whether a shared view has failed it, after which it is not shared again.
-    was_failed: bool,
+    pub was_failed: bool,
+}
+
+/// What a definition does to the sharing of views.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SharingChange {
+    /// The views that go back to deployments of their own.
+    pub leaving: Vec<ViewId>,
+    /// The view that it creates, if that has a template.
+    pub new: Option<NewInstance>,
+}
+
+/// A new view of a template.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewInstance {
+    /// Its id.
+    pub view: ViewId,
+    /// Its template.
+    pub family: Family,
+    /// Its value for each parameter.
+    pub constants: Vec<Value>,
+    /// What it is read from.
+    pub provider: Provider,
+}
+
+/// Names a template.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Family {
+    /// That of the view with this id.
+    Of(ViewId),
+    /// One that no view has yet.
+    New(Template),
+}
+
+/// What a new view is read from.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Provider {
+    /// Cells of its own.
+    Own,
+    /// The shared view with this id.
+    Existing(ViewId),
+    /// A new shared view.
+    New {
+        /// Its definition.
+        shared: Arc<View>,
+        /// Its options.
+        options: ViewOptions,
+        /// The earlier views that change over to it.
+        peers: Vec<ViewId>,
+    },
 }
 
 impl Instance {
     fn provider(&self) -> Option<ViewId> {
         self.providers.last().map(|&(_, provider)| provider)
     }
-
-    /// Whether the two have the same constant in every parameter that `shared` does not lift.
-    fn agrees_with(&self, other: &Self, shared: &View) -> bool {
-        let mut pairs = self.constants.iter().zip(&other.constants).enumerate();
-        pairs.all(|(number, (own, other))| own == other || shared.lifted.contains(&number))
-    }
-}
-
-/// For each view that may be read from a shared view, the options which that one must have. A view
-/// that other views read is left out, since only its own cells can give them its changes. So is one
-/// whose input may be trimmed, since it might then never go back to cells of its own. A recent range
-/// does not help: one trimmed record from the future is enough to refuse the view's build.
-fn shared_options(catalog: &Catalog) -> BTreeMap<ViewId, ViewOptions> {
-    let readers = catalog.views().chain(catalog.pending_views());
-    let sources: BTreeSet<_> = readers.flat_map(|view| view.sources()).collect();
-    let is_kept = |view: &View| view.inputs().all(|it| it.stream.retention_micros.is_none());
-    let views = (catalog.views()).filter(|view| !sources.contains(&view.id) && is_kept(view));
-    (views.filter_map(|view| Some((view.id, catalog.options(view.id).shared()?)))).collect()
 }
 
 impl ControlState {
@@ -99,82 +123,66 @@ impl ControlState {
         }
     }
 
-    /// Chooses the providers after a definition, which has created `new` if anything.
-    pub(crate) fn share(&mut self, new: Option<&Arc<View>>) {
-        let catalog = self.catalog.clone();
-        let existing: BTreeSet<_> = catalog.views().map(|view| view.id).collect();
-        let shareable = shared_options(&catalog);
-        let instances = &mut Arc::make_mut(&mut self.sharing).0;
-        instances.retain(|view, _| existing.contains(view));
-        for (&view, instance) in instances
-            .iter_mut()
-            .filter(|(view, it)| it.wanted != **view)
-        {
-            let provided = self.layout.views.get(&instance.wanted).map(|it| it.options);
-            if shareable.get(&view) != provided.as_ref() {
-                instance.wanted = view;
-            }
+    /// Whether `change` is still possible. A shared view may have failed since it was chosen.
+    pub(crate) fn can_share(&self, change: &SharingChange) -> bool {
+        let has_not_failed = |view| self.sharing.0.get(view).is_some_and(|it| !it.was_failed);
+        change.new.as_ref().is_none_or(|new| match &new.provider {
+            Provider::Own => true,
+            Provider::Existing(shared) => self.sharing.0.values().any(|it| it.wanted == *shared),
+            Provider::New { peers, .. } => peers.iter().all(has_not_failed),
+        })
+    }
+
+    /// The views that have a template, by their ids.
+    pub fn instances(&self) -> &BTreeMap<ViewId, Instance> {
+        &self.sharing.0
+    }
+
+    /// Brings the providers into line with a catalog that has just changed.
+    pub(crate) fn share(&mut self, change: SharingChange) {
+        let existing: BTreeSet<_> = self.catalog.views().map(|view| view.id).collect();
+        (Arc::make_mut(&mut self.sharing).0).retain(|view, _| existing.contains(view));
+        for view in change.leaving {
+            self.want(view, &[view]);
         }
-        if let Some(view) = new
-            && let Some((template, constants)) = view.template()
-        {
-            let relative = instances.values().find(|it| it.template == template);
-            let (family, template) =
-                relative.map_or((view.id, template), |it| (it.family, it.template.clone()));
-            let instance = Instance {
-                family,
-                template,
-                constants,
-                providers: Vec::new(),
-                wanted: view.id,
-                was_failed: false,
-            };
-            instances.insert(view.id, instance);
-            self.find_shared_view(view, &shareable);
+        if let Some(new) = change.new {
+            self.add_instance(new);
         }
         self.deploy();
     }
 
-    /// Has a new view read from a shared view that fits it, or from a new one if that pays.
-    fn find_shared_view(
-        &mut self,
-        view: &View,
-        shareable: &BTreeMap<ViewId, ViewOptions>,
-    ) -> Option<()> {
-        let options = *shareable.get(&view.id)?;
-        let new = self.sharing.0.get(&view.id)?;
-        let family = (self.sharing.0.iter()).filter(|(_, it)| it.family == new.family);
-        let fitting = family.clone().find_map(|(&id, relative)| {
-            let shared = self.layout.views.get(&relative.wanted)?;
-            let fits = shared.options == options && relative.agrees_with(new, &shared.view);
-            (relative.wanted != id && fits).then_some(relative.wanted)
-        });
-        if let Some(shared) = fitting {
-            self.want(shared, &[view.id]);
-            return Some(());
-        }
-        let peers: BTreeMap<_, _> = family
-            .filter(|(id, _)| shareable.get(id) == Some(&options))
-            .collect();
-        let differs = |number: &usize| {
-            (peers.values()).any(|peer| peer.constants[*number] != new.constants[*number])
+    fn add_instance(&mut self, new: NewInstance) -> Option<()> {
+        let (family, template) = match new.family {
+            Family::Of(view) => {
+                (self.sharing.0.get(&view)).map(|it| (it.family, it.template.clone()))?
+            }
+            Family::New(template) => (new.view, template),
         };
-        let lifted: Vec<_> = (0..new.constants.len()).filter(differs).collect();
-        let fewest = match new.template.has_unfiltered_input() {
-            true => FEWEST_WITH_UNFILTERED_INPUT,
-            false => FEWEST_OTHERWISE,
+        let wanted = match new.provider {
+            Provider::Own => new.view,
+            Provider::Existing(shared) => shared,
+            Provider::New {
+                shared,
+                options,
+                peers,
+            } => {
+                let id = shared.id;
+                self.want(id, &peers);
+                (self.edit_layout().views).insert(id, Deployment::new(shared, options));
+                id
+            }
         };
-        if peers.len() < fewest || lifted.is_empty() || peers.values().any(|it| it.was_failed) {
-            return None;
-        }
-        let shared = Arc::new(View {
-            id: SHARED_IDS + view.id,
-            name: format!("shared#{}", view.id),
-            ..view.shared(&lifted).ok()?
-        });
-        crate::definitions::try_view(&shared).ok()?;
-        self.want(shared.id, &Vec::from_iter(peers.into_keys().copied()));
-        (self.edit_layout().views).insert(shared.id, Deployment::new(shared, options));
+        let instance = Instance {
+            family,
+            template,
+            constants: new.constants,
+            providers: Vec::new(),
+            wanted,
+            was_failed: false,
+        };
+        Arc::make_mut(&mut self.sharing)
+            .0
+            .insert(new.view, instance);
         Some(())
     }
 
@@ -324,16 +332,18 @@ impl Instance {
 impl Sharing {
     /// Whether every provider is deployed, and reading it cannot index out of bounds.
     pub(crate) fn is_sound(&self, layout: &Layout) -> bool {
+        let mut widths = BTreeMap::new();
         self.0.values().all(|instance| {
             let suits = |provider: &ViewId| {
                 let mut lifted = layout.views.get(provider).map(|it| it.view.lifted.iter());
                 (lifted.as_mut()).is_some_and(|it| it.all(|n| *n < instance.constants.len()))
             };
-            let is_like_family = |it: &Instance| it.constants.len() == instance.constants.len();
             let providers = instance.providers.iter().map(|(_, provider)| provider);
             providers.chain([&instance.wanted]).all(suits)
-                && (self.0.values().find(|it| it.family == instance.family))
-                    .is_some_and(is_like_family)
+                && *widths
+                    .entry(instance.family)
+                    .or_insert(instance.constants.len())
+                    == instance.constants.len()
         })
     }
 }

@@ -23,8 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, Defined, SqlError, View};
-use skewproof_sql::Broken;
+use skewproof_query::{Catalog, SqlError, View};
 
 use crate::checkpoints::Checkpoints;
 use crate::entry::extend_checksum;
@@ -34,10 +33,10 @@ use crate::lifecycle::Event;
 use crate::replacing::Replacing;
 use crate::retention::Retention;
 use crate::sharing::Sharing;
+use crate::turns::Turns;
 use crate::{
     Change, ClusterId, Command, Cut, Decision, Deployment, Entry, Grid, Halt, Hold, Lag, Layout,
-    Mark, Member, Migration, Node, Owner, Owners, Position, Premise, STORED, Time, Version, ViewId,
-    WorkerId, try_definition,
+    Mark, Member, Migration, Node, Owners, Position, Time, Version, ViewId, WorkerId,
 };
 
 /// How many recent definitions and drains are remembered, so that a repeat of one can be
@@ -49,8 +48,8 @@ const ANSWERS_KEPT: usize = 16;
 /// sooner.
 const HOLD_LIFETIME: Version = 256;
 
-/// The result of a [`Command`]. Only a definition returns a value.
-pub type Answer = Result<Option<Defined>, SqlError>;
+/// The result of a [`Command`].
+pub type Answer = Result<(), SqlError>;
 
 /// The state that results from a prefix of the control log. It is cheap to clone, because its large
 /// parts are shared.
@@ -89,8 +88,14 @@ pub struct ControlState {
     pub holds: Arc<BTreeMap<Arc<str>, Hold>>,
     /// The definitions of the streams and views.
     pub catalog: Arc<Catalog>,
+    /// Rises whenever the catalog or its owners change.
+    #[serde(default)]
+    pub catalog_epoch: u64,
+    /// The gateways that are waiting to log a definition.
+    #[serde(default)]
+    pub(crate) turns: Turns,
     /// The newest cut when each stream was created. None of its records comes before that.
-    births: Arc<BTreeMap<u64, Arc<Cut>>>,
+    pub(crate) births: Arc<BTreeMap<u64, Arc<Cut>>>,
     /// Who has created which views.
     pub owners: Arc<Owners>,
     /// Which views are read from shared views.
@@ -210,13 +215,6 @@ impl ControlState {
         }
         match entry {
             Entry::Command { id, command } => return Some((id, self.execute(id, command)?)),
-            Entry::Conditional { premise, entry } => {
-                let Ok(Entry::Command { id, command }) = STORED.decode(&entry) else {
-                    tracing::error!("control entry {offset} holds no command, and does not count");
-                    return None;
-                };
-                return Some((id, self.execute_if(&premise, id, command)?));
-            }
             Entry::Claim { node, follows } if follows == self.chain => {
                 self.retire_leader();
                 self.leader = Some((node, offset));
@@ -272,75 +270,62 @@ impl ControlState {
     /// or `None` if that has been forgotten.
     fn execute(&mut self, id: u64, command: Command) -> Option<Answer> {
         Some(match command {
-            Command::Marker => Ok(None),
+            Command::Marker => Ok(()),
             Command::KeepForBackup => {
                 self.keep_for_backup(id);
-                Ok(None)
+                Ok(())
             }
             Command::EndBackup => {
                 Arc::make_mut(&mut self.backups).remove(&id);
-                Ok(None)
+                Ok(())
             }
             Command::Seed(seed) => {
                 if let Some(seeded) = self.catalog.seeded(seed) {
                     self.catalog = Arc::new(seeded);
+                    self.catalog_epoch += 1;
                 }
-                Ok(None)
+                Ok(())
             }
             Command::Define(..) | Command::Drain(_) if self.executed.contains(&id) => {
                 self.first_answer(id)?
             }
-            Command::Define(sql, author) => {
-                let before = self.catalog.clone();
-                let answer = self.define(&sql, author.as_ref()).map(Some);
-                let owners = self.owners.after(author.as_ref(), (&before, &self.catalog));
-                self.owners = Arc::new(owners);
+            Command::Define(definition) => {
+                let answer = self.define(*definition);
                 self.remember(id, answer)
             }
-            Command::Discard(view) => match self.removal_of_failed(view) {
-                Some(sql) => self.execute(id, Command::Define(sql, None))?,
-                None => Ok(None),
-            },
             Command::Drain(name) => {
-                let answer = self.drain(&name).map(|()| None);
+                let answer = self.drain(&name);
                 self.remember(id, answer)
             }
-            Command::Halt(loss) if loss.lacking.is_other_cluster() && self.is_in_use() => Ok(None),
+            Command::Halt(loss) if loss.lacking.is_other_cluster() && self.is_in_use() => Ok(()),
             Command::Halt(loss) => {
                 self.halted.get_or_insert_default().add(self.mark, loss);
-                Ok(None)
+                Ok(())
             }
             Command::Resume(report) => {
                 self.halted = self.halted.take().and_then(|halt| halt.without(report));
-                Ok(None)
+                Ok(())
             }
-            Command::Keep(request) => {
-                self.keep(request);
-                Ok(None)
+            Command::Keep(new) => {
+                self.keep(*new);
+                Ok(())
+            }
+            Command::KeepLonger(view) => {
+                self.keep_longer(view);
+                Ok(())
             }
             Command::LogFilter(piece) => {
                 Arc::make_mut(&mut self.logged_filters).add(piece);
-                Ok(None)
+                Ok(())
             }
             Command::Hold(gateway, hold) => {
                 let holds = Arc::make_mut(&mut self.holds);
                 if holds.get(&gateway).is_none_or(|old| old.from <= hold.from) {
                     holds.insert(gateway, hold);
                 }
-                Ok(None)
+                Ok(())
             }
         })
-    }
-
-    /// Runs a command, or refuses it for good if its premise does not hold.
-    fn execute_if(&mut self, premise: &Premise, id: u64, command: Command) -> Option<Answer> {
-        if self.executed.contains(&id) {
-            return self.first_answer(id);
-        }
-        match self.check_premise(premise, &command) {
-            Ok(()) => self.execute(id, command),
-            Err(refusal) => Some(self.remember(id, Err(refusal))),
-        }
     }
 
     fn first_answer(&self, id: u64) -> Option<Answer> {
@@ -353,35 +338,6 @@ impl ControlState {
         push_bounded(&mut self.executed, command, COMMANDS_KEPT);
         push_bounded(&mut self.answers, (command, answer.clone()), ANSWERS_KEPT);
         answer
-    }
-
-    fn define(&mut self, sql: &str, author: Option<&Owner>) -> Result<Defined, SqlError> {
-        let (catalog, mut defined) = try_definition(&self.catalog, sql).inspect_err(|error| {
-            Arc::make_mut(&mut self.catalog).add_broken_view(sql, error);
-        })?;
-        if let Some(author) = author {
-            (self.owners).check(author, (&self.catalog, &catalog), &defined)?;
-        }
-        // The gateway has checked this too, but the name may have meant another view then.
-        (defined.unforced.iter()).try_for_each(|view| self.check_rebuildable(view))?;
-        defined.new_ids = Vec::from_iter(self.catalog.last_id + 1..=catalog.last_id);
-        let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
-        let births = Arc::make_mut(&mut self.births);
-        births.retain(|stream, _| !defined.dropped.contains(stream));
-        if let Some((stream, cut)) = defined.stream.as_ref().zip(self.cuts.back()) {
-            births.insert(stream.id, cut.clone());
-        }
-        self.share(defined.view.as_ref());
-        for view in self.catalog.resumed_by(&defined) {
-            self.accept_gap(view);
-            if let Some(provider) = self.provider(view) {
-                self.resume(provider.view.id);
-            }
-            // It may have been suspended while it was leaving a shared view, which still answers for it.
-            self.resume(view);
-        }
-        self.review_policies(&before);
-        Ok(defined)
     }
 
     fn drain(&mut self, name: &str) -> Result<(), SqlError> {
@@ -458,6 +414,8 @@ impl ControlState {
             Change::Lag(view, change) => self.change_lag(view, change),
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
             Change::Cut(cut) => self.cut(cut),
+            Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
+            Change::DropKept(view) => self.drop_kept(view),
             Change::Checkpoints(change) => self.change_checkpoints(change),
             Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),
             Change::HoldingTooMuch(views) => self.holding_too_much = Arc::new(views),
@@ -507,8 +465,7 @@ impl ControlState {
             self.checkpoint_attempt = Some((cut.clone(), self.layout.clone()));
         }
         self.cuts.push_back(cut.clone());
-        self.advance_replacements(&cut);
-        self.review_kept();
+        self.drop_retired(&cut);
         self.forget_killed_backups();
         self.review_gaps();
     }
@@ -536,27 +493,7 @@ pub(crate) fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, boun
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_view_that_cannot_be_applied_keeps_its_name_and_its_id_until_it_is_dropped() {
-        let mut state = ControlState::default();
-        let define = |state: &mut ControlState, id, sql: &str| {
-            state
-                .execute(id, Command::Define(sql.into(), None))
-                .unwrap()
-        };
-        define(&mut state, 1, "CREATE MATERIALIZED VIEW v AS SELECT 'a").unwrap_err();
-        define(&mut state, 2, "CREATE STREAM s (a int)").unwrap();
-        assert_eq!(state.catalog.stream("s").unwrap().id, 2);
-
-        let mut restored: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
-        assert!(restored.is_sound(&ControlState::default()));
-        let view = "CREATE MATERIALIZED VIEW v AS SELECT a FROM s";
-        assert_eq!(define(&mut restored, 3, view).unwrap_err().code, "42P07");
-        assert_eq!(restored.catalog.broken_views().count(), 1);
-        define(&mut restored, 4, "DROP VIEW v").unwrap();
-        define(&mut restored, 5, view).unwrap();
-    }
+    use crate::STORED;
 
     #[test]
     fn the_first_seed_in_the_log_stays_the_clusters() {
@@ -570,10 +507,10 @@ mod tests {
 
     #[test]
     fn a_snapshot_answers_a_repeated_definition_as_the_first_was_answered() {
-        let define = || Command::Define("CREATE STREAM s (a int)".into(), None);
+        let define = || ControlState::default().compile("CREATE STREAM s (a int)");
         let mut state = ControlState::default();
         let first = state.execute(7, define());
-        assert!(matches!(first, Some(Ok(Some(_)))));
+        assert!(matches!(first, Some(Ok(()))));
 
         let mut restored: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
         assert_eq!(restored.execute(7, define()), first);

@@ -317,6 +317,10 @@ pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
 pub const UNDELIVERED_AFTER: Duration = Duration::from_secs(4);
 /// A router that has not found out in this time whether a view could be built again is asked anew.
 pub const REBUILD_CHECK_DEADLINE: Duration = Duration::from_secs(5);
+/// Gateways leave the catalog for at least this long to one whose definition keeps being outdated.
+pub const SHORTEST_TURN: Duration = Duration::from_secs(1);
+/// The same at most.
+pub const LONGEST_TURN: Duration = Duration::from_secs(10);
 /// A `DROP` fails if no router has said so in this time.
 pub const DROP_CHECK_DEADLINE: Duration = Duration::from_secs(30);
 /// The list of connections leaves out a gateway that has not answered in this time.

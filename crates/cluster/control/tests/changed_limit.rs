@@ -11,7 +11,10 @@ fn is_suspended_after(statement: &str, suspension: LagChange) -> bool {
         state.apply(entry, &bytes)
     };
     let define = |state: &mut ControlState, sql: &str| {
-        let (id, command) = (state.mark.offset, Command::Define(sql.into(), None));
+        let (id, command) = (
+            state.mark.offset,
+            skewproof_define::command(state, sql).expect(sql),
+        );
         let answer = append(state, Entry::Command { id, command });
         assert!(matches!(answer, Some((_, Ok(_)))), "{sql}");
     };

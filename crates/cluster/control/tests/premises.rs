@@ -1,4 +1,4 @@
-//! A conditional entry has no effect once its premise has ceased to hold.
+//! A definition has no effect once its premise has ceased to hold.
 
 use skewproof_control::*;
 
@@ -8,7 +8,10 @@ fn apply(state: &mut ControlState, bytes: &[u8]) -> Option<Answer> {
 }
 
 fn define(state: &mut ControlState, sql: &str) {
-    let (id, command) = (state.mark.offset, Command::Define(sql.into(), None));
+    let (id, command) = (
+        state.mark.offset,
+        skewproof_define::command(state, sql).expect(sql),
+    );
     let answer = apply(state, &STORED.encode(&Entry::Command { id, command }));
     assert!(matches!(answer, Some(Ok(_))), "{sql}");
 }
@@ -50,12 +53,17 @@ fn a_discard_has_no_effect_once_its_view_has_been_resumed() {
     for is_resumed in [false, true] {
         let mut state = with_suspended_view();
         let premise = state.stoppage(V).expect("it is suspended");
-        let entry = STORED.encode(&premise.guard(200, Command::Discard(V)));
         define(&mut state, "CREATE STREAM unrelated (k INT)");
         if is_resumed {
             define(&mut state, "ALTER MATERIALIZED VIEW v RESUME");
             suspend(&mut state, V);
         }
+        let (mut definition, _) =
+            skewproof_define::compile(&state, None, "DROP MATERIALIZED VIEW v FORCE")
+                .expect("it exists");
+        definition.premise = Some(premise);
+        let command = Command::Define(Box::new(definition));
+        let entry = STORED.encode(&Entry::Command { id: 200, command });
         // The log may repeat an entry.
         for _ in 0..2 {
             let answer = apply(&mut state, &entry).expect("an answer");
@@ -77,12 +85,8 @@ fn a_held_drop_has_no_effect_on_a_stream_that_has_taken_the_name() {
     for is_replaced in [false, true] {
         let mut state = ControlState::default();
         define(&mut state, "CREATE STREAM s (k INT)");
-        let premise = Premise::Rebuildable {
-            views: [].into(),
-            origin: state.new_origin(),
-            at_most: Some(state.catalog.streams().map(|it| it.id).collect()),
-        };
-        let entry = premise.guard(200, Command::Define("DROP STREAM s".into(), None));
+        let command = skewproof_define::command(&state, "DROP STREAM s").expect("it exists");
+        let entry = Entry::Command { id: 200, command };
         if is_replaced {
             define(&mut state, "DROP STREAM s");
             define(&mut state, "CREATE STREAM s (k INT)");

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use skewproof_control::{STORED, Subject, try_definition};
+use skewproof_control::{STORED, Subject};
+use skewproof_define::try_definition;
 use skewproof_query::{Catalog, Value};
 
 mod before {

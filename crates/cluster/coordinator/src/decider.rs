@@ -15,7 +15,7 @@ use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
 use crate::views::Views;
-use crate::{Policy, checkpoints, cuts, histories, jumps, membership, room, witnesses};
+use crate::{Policy, checkpoints, cuts, endings, histories, jumps, membership, room, witnesses};
 
 pub struct Decider {
     node: Node,
@@ -175,7 +175,9 @@ impl Decider {
             }
             self.last.cut = now;
             changes.extend(self.lag.outrun_again(&self.state, &cut));
+            let endings = endings::changes(&self.state, cut.version);
             changes.push(Change::Cut(cut));
+            changes.extend(endings);
         }
         // A leader that hears no router stays quiet, so that a better connected one can take over.
         let show_life =

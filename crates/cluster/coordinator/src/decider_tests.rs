@@ -112,7 +112,7 @@ fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, Strin
         &format!("CREATE MATERIALIZED VIEW dependent AS {query}"),
     ];
     for (id, sql) in (0..).zip(definitions) {
-        let command = Command::Define(sql.into(), None);
+        let command = skewproof_define::command(&state, sql).expect(sql);
         append(&mut state, Entry::Command { id, command });
     }
     let stuck = state.catalog.view("dependent").expect("it is defined").id;
@@ -176,7 +176,7 @@ fn with_live_view(replicas: u8) -> (ControlState, Decider) {
         format!("CREATE MATERIALIZED VIEW v WITH (replicas = {replicas}) AS SELECT k FROM s");
     let definitions = ["CREATE STREAM s (k INT)", &view];
     for (id, sql) in (0..).zip(definitions) {
-        let command = Command::Define(sql.into(), None);
+        let command = skewproof_define::command(&state, sql).expect(sql);
         append(&mut state, Entry::Command { id, command });
     }
     let mut decider = Decider::new(node(Role::Coordinator), Policy::default(), 1);

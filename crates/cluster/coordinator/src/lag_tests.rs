@@ -26,15 +26,12 @@ fn node(role: Role) -> Node {
 /// One view, and one worker.
 fn cluster() -> ControlState {
     let mut state = ControlState::default();
-    let commands = [
-        Command::Seed(Default::default()),
-        Command::Define("CREATE STREAM s (k INT)".into(), None),
-        Command::Define(
-            "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s".into(),
-            None,
-        ),
+    let definitions = [
+        "CREATE STREAM s (k INT)",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s",
     ];
-    for (id, command) in (0..).zip(commands) {
+    for (id, sql) in (0..).zip(definitions) {
+        let command = skewproof_define::command(&state, sql).expect("it is valid");
         let entry = Entry::Command { id, command };
         let bytes = STORED.encode(&entry);
         state.apply(entry, &bytes);

@@ -21,6 +21,7 @@ mod controller;
 mod cover;
 mod cuts;
 mod decider;
+mod endings;
 mod gauges;
 mod held_input;
 mod histories;

@@ -22,10 +22,9 @@ fn cluster(worker: &Node) -> ControlState {
     };
     let stream = "CREATE STREAM s (k INT, x INT)".to_owned();
     let definitions = std::iter::once(stream).chain((0..9).map(view));
-    let commands = std::iter::once(Command::Seed(Default::default()))
-        .chain(definitions.map(|sql| Command::Define(sql, None)));
     let mut state = ControlState::default();
-    for (id, command) in (0..).zip(commands) {
+    for (id, sql) in (0..).zip(definitions) {
+        let command = skewproof_define::command(&state, &sql).expect("it is valid");
         let entry = Entry::Command { id, command };
         let bytes = STORED.encode(&entry);
         state.apply(entry, &bytes);

@@ -273,7 +273,7 @@ impl Follower {
             self.share();
         }
         if let Some((id, answer)) = answer
-            && (self.catching_up.is_none() || answer.as_ref().is_ok_and(Option::is_some))
+            && (self.catching_up.is_none() || !Arc::ptr_eq(&catalog, &self.state.catalog))
             && let Some(waiting) = lock(&self.control.commands).remove(&id)
         {
             // A caller that has given up needs no answer.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use skewproof_control::{
-    Answer, Command, ControlState, Entry, Lacking, Loss, Position, Premise, STORED, ViewId, timing,
+    Answer, Command, ControlState, Entry, Lacking, Loss, Position, STORED, ViewId, timing,
 };
 use skewproof_log::{Log, LogError, Partition};
 use skewproof_net::{Endpoint, lock};
@@ -100,16 +100,8 @@ impl Control {
     /// Logs `command`, and returns its answer once the follower has applied it. It retries without
     /// a time limit.
     pub async fn command(&self, command: Command) -> Answer {
-        self.command_if(None, command).await
-    }
-
-    /// The same for a command that must be refused if `premise` does not hold by then.
-    pub async fn command_if(&self, premise: Option<Premise>, command: Command) -> Answer {
         let id = self.endpoint.unique();
-        let entry = match premise {
-            Some(premise) => premise.guard(id, command),
-            None => Entry::Command { id, command },
-        };
+        let entry = Entry::Command { id, command };
         let (sender, receiver) = oneshot::channel();
         {
             let mut commands = lock(&self.commands);

@@ -1,13 +1,13 @@
 //! Refuses a `DROP` without `FORCE` if a view that it names could not be built again.
 //!
-//! The control state shows that for most views, and is checked again when the statement is logged. But a
+//! The control state shows that for most views. But a
 //! view of a recent range may need a trimmed record whose time lay in the future, and only routers
 //! read what is known of trimmed records. So one of them is asked before the statement is logged,
 //! and the entry has no effect if more has been trimmed by the time that it arrives.
 
 use std::collections::BTreeSet;
 
-use skewproof_control::{ControlState, Premise, timing};
+use skewproof_control::{Checked, ControlState, Premise, timing};
 use skewproof_net::{Call, Reply};
 use skewproof_query::{Defined, SqlError, View};
 use tokio::time::Instant;
@@ -20,18 +20,26 @@ pub(crate) fn undecided(why: String) -> SqlError {
     unavailable(format!("{why}: add FORCE to drop it all the same"))
 }
 
+/// The premise under which a statement must be logged, if it drops views without `FORCE`.
+pub(crate) fn premise(tried: &Defined, checked: &Checked) -> Option<Premise> {
+    let [unforced, cascaded] = [&tried.unforced, &tried.cascaded]
+        .map(|views| BTreeSet::from_iter(views.iter().map(|it| it.id)));
+    (unforced.len() + cascaded.len() > 0).then(|| Premise::Rebuildable {
+        unforced,
+        cascaded,
+        dropped: tried.dropped.clone(),
+        checked: checked.clone(),
+    })
+}
+
 impl Client {
     /// Fails if a statement, which has been `tried` in `state`, drops a view that may be the only record of
-    /// some input. Otherwise returns the premise under which it must be logged.
+    /// some input. Otherwise returns what was found, for [`premise`].
     pub(crate) async fn check_droppable(
         &self,
         state: &ControlState,
         tried: &Defined,
-    ) -> Result<Premise, SqlError> {
-        // Even one that finds nothing to drop now may find a view when it reaches the log.
-        if !tried.tag.starts_with("DROP") {
-            return Ok(Premise::Valid);
-        }
+    ) -> Result<Checked, SqlError> {
         let (views, mut checked) = (&tried.unforced, BTreeSet::new());
         (views.iter()).try_for_each(|view| state.check_rebuildable(view))?;
         for view in state.views_at_risk(tried) {
@@ -45,7 +53,7 @@ impl Client {
             }
             checked.insert(view.id);
         }
-        Ok(Premise::Rebuildable {
+        Ok(Checked {
             views: checked,
             origin: state.new_origin(),
             at_most: None,

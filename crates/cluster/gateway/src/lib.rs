@@ -21,6 +21,7 @@ mod backlog;
 mod backoff;
 mod connections;
 mod copies;
+mod defining;
 mod dropping;
 mod duplicates;
 mod ends;
@@ -50,16 +51,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 pub use skewproof_control::Owner;
-use skewproof_control::{
-    Command, ControlState, OUTDATED, Owners, Premise, Version, timing, try_definition,
-};
+use skewproof_control::{Command, ControlState, Version, timing};
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, Defined, PlainView, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
-use skewproof_sql::Broken;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -103,6 +101,8 @@ struct Shared {
     pools: Pools,
     /// Held from the trial of a definition by a user who is no administrator until it is in the log.
     owners_turn: tokio::sync::Mutex<()>,
+    /// The same for any definition. An administrator therefore waits for one owner at most.
+    defining: tokio::sync::Mutex<()>,
     connections: Connections,
     appender: Appender,
     backlog: Arc<Backlog>,
@@ -195,6 +195,7 @@ impl Client {
             memory: Arc::default(),
             pools: Pools::new(),
             owners_turn: tokio::sync::Mutex::default(),
+            defining: tokio::sync::Mutex::default(),
             connections: Connections::default(),
             appender,
             backlog,
@@ -304,22 +305,11 @@ impl Client {
         halted(&state).map(|()| state)
     }
 
-    async fn command(&self, command: Command) -> Result<Option<Defined>, SqlError> {
-        self.command_if(None, command).await
-    }
-
-    async fn command_if(
-        &self,
-        premise: Option<Premise>,
-        command: Command,
-    ) -> Result<Option<Defined>, SqlError> {
+    async fn command(&self, command: Command) -> Result<(), SqlError> {
         let unknown = "the control log does not answer, so the statement may yet take effect";
-        timeout(
-            timing::LOG_DEADLINE,
-            self.0.control.command_if(premise, command),
-        )
-        .await
-        .map_err(|_| SqlError::new(OUTCOME_UNKNOWN, unknown))?
+        timeout(timing::LOG_DEADLINE, self.0.control.command(command))
+            .await
+            .map_err(|_| SqlError::new(OUTCOME_UNKNOWN, unknown))?
     }
 
     fn remote<'a>(&'a self, pin: &'a Pin) -> Remote<'a> {
@@ -357,45 +347,7 @@ impl Client {
         may_drop: Option<&BTreeSet<u64>>,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
-        let mut turn = self.turn_of(author.as_ref()).await?;
-        let deadline = Instant::now() + timing::DROP_CHECK_DEADLINE;
-        let answer = loop {
-            // Trying it here first keeps mistakes out of the log.
-            let state = self.fresh_state().await?;
-            let (_, tried) = try_as(author.as_ref(), &state.catalog, &state.owners, sql)?;
-            if let Some(ids) = may_drop {
-                transaction::check_dropped(&state.catalog, &tried, ids)?;
-            }
-            // This check may wait long for a router, which is no reason for others to wait.
-            let is_turn_given_up = state.views_at_risk(&tried).next().is_some();
-            if is_turn_given_up {
-                drop(turn.take());
-            }
-            let mut premise = self.check_droppable(&state, &tried).await?;
-            if let Premise::Rebuildable { at_most, .. } = &mut premise {
-                *at_most = may_drop.map(|_| tried.dropped.iter().copied().collect());
-            }
-            if is_turn_given_up {
-                turn = self.turn_of(author.as_ref()).await?;
-            }
-            self.check_topic(&tried).await?;
-            submission.begin();
-            let command = Command::Define(sql.into(), author.clone());
-            match self.command_if(Some(premise), command).await {
-                Err(refusal) if refusal.code == OUTDATED && Instant::now() > deadline => {
-                    return Err(dropping::undecided(refusal.message));
-                }
-                Err(refusal) if refusal.code == OUTDATED => {}
-                answer => break answer,
-            }
-        };
-        drop(turn);
-        if let (Err(_), Some(broken)) = (&answer, self.catalog().broken_by(sql)) {
-            // A concurrent definition made this one fail in the log, which left a broken view. The
-            // caller gets the error, so the broken view is removed.
-            (self.command(Command::Discard(broken.id)).await).map_err(outcome_unknown)?;
-        }
-        let defined = answer?.unwrap_or_default();
+        let defined = self.log_statement(author.as_ref(), sql, may_drop, submission).await?;
         if let Some(id) = defined.replacement {
             let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
             state.await?.replacement_outcome(id).transpose()?;
@@ -406,30 +358,6 @@ impl Client {
             self.until_name_is_built(view.clone()).await?;
         }
         Ok(defined)
-    }
-
-    /// Owners take turns, since every node compiles each definition and makes no version meanwhile.
-    /// If the log does not answer, all who wait fail together, and not one deadline after another.
-    async fn turn_of(
-        &self,
-        author: Option<&Owner>,
-    ) -> Result<Option<tokio::sync::MutexGuard<'_, ()>>, SqlError> {
-        if author.is_none() {
-            return Ok(None);
-        }
-        let outage = async {
-            loop {
-                tokio::time::sleep(timing::MAX_READ_RETRY_PAUSE).await;
-                if let Err(error) = self.fresh_state().await {
-                    return error;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            turn = self.0.owners_turn.lock() => Ok(Some(turn)),
-            error = outage => Err(error),
-        }
     }
 
     /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop
@@ -482,7 +410,7 @@ impl Client {
                 Some(false) => {}
                 None => return Err(outcome_unknown(refusal)),
             }
-            let discarding = self.command_if(state.stoppage(view.id), Command::Discard(view.id));
+            let discarding = self.discard(view.id, state.stoppage(view.id));
             discarding.await.map_err(outcome_unknown)?;
             if self.catalog().views().any(|it| it.id == view.id) {
                 return Err(outcome_unknown(refusal));
@@ -497,7 +425,7 @@ impl Client {
         // A command that is read while catching up gets no answer.
         self.fresh_state().await?;
         submission.begin();
-        self.command(Command::Drain(worker.into())).await.map(drop)
+        self.command(Command::Drain(worker.into())).await
     }
 
     /// Holds the newest version.
@@ -685,34 +613,4 @@ impl Client {
             why.map_or(Ok(()), Err)
         }
     }
-}
-
-/// Applies a definition to a copy of `catalog`, unless it is wrong or is not for `author` to make.
-fn try_as(
-    author: Option<&Owner>,
-    catalog: &Catalog,
-    owners: &Owners,
-    sql: &str,
-) -> Result<(Catalog, Defined), SqlError> {
-    let (next, tried) = skewproof_query::within_effort(|| try_definition(catalog, sql))?;
-    if let Some(author) = author {
-        owners.check(author, (catalog, &next), &tried)?;
-        check_owned_name(&tried)?;
-    }
-    Ok((next, tried))
-}
-
-/// A new view takes an existing one for its inner view if that has the name and the text. The owner of
-/// that one could then suspend it, or hide its errors.
-fn check_owned_name(defined: &Defined) -> Result<(), SqlError> {
-    if defined
-        .view
-        .as_ref()
-        .is_some_and(|view| view.name.contains('#'))
-    {
-        let why =
-            "permission denied: only an administrator may put # in a materialized view's name";
-        return Err(SqlError::new("42501", why));
-    }
-    Ok(())
 }

@@ -12,7 +12,16 @@ use skewproof_control::ControlState;
 const MAX_DEPTH: usize = u16::MAX as usize;
 
 /// What has changed since format 25, in order. Each step edits the state with [`crate::tree`].
-const STEPS: &[fn(&mut Value) -> Result<()>] = &[forget_lost_workers];
+const STEPS: &[fn(&mut Value) -> Result<()>] = &[forget_lost_workers, forget_failed_definitions];
+
+/// A failed CREATE no longer keeps its name, and nobody waits for an answer across an upgrade.
+fn forget_failed_definitions(state: &mut Value) -> Result<()> {
+    crate::tree::visit(state, "catalog", &mut |it| {
+        drop(crate::tree::take(it, "broken"))
+    });
+    crate::tree::set(state, "answers", Value::Array(Vec::new()));
+    Ok(())
+}
 
 /// What is kept for a suspended view no longer depends on whether workers are missing.
 fn forget_lost_workers(state: &mut Value) -> Result<()> {

@@ -361,7 +361,7 @@ async fn errors(snapshot: &Snapshot) -> Result<Vec<Row>, SqlError> {
 
 async fn views(snapshot: &Snapshot) -> Vec<Row> {
     let (catalog, health) = (snapshot.catalog(), snapshot.views().await);
-    let applied = catalog.views().filter_map(|view| {
+    let rows = catalog.views().filter_map(|view| {
         let (health, options) = (health.get(&view.id)?, catalog.options(view.id));
         let status = health.status;
         let row = [
@@ -387,15 +387,7 @@ async fn views(snapshot: &Snapshot) -> Vec<Row> {
         ];
         Some(row.map(Option::unwrap_or_default).to_vec())
     });
-    let broken = catalog.broken_views().map(|view| {
-        let known = [&*view.name, &view.sql, &view.reason, "suspended"].map(text);
-        Vec::from_iter(
-            known
-                .into_iter()
-                .chain(std::iter::repeat_n(Value::Null, 11)),
-        )
-    });
-    applied.chain(broken).collect()
+    rows.collect()
 }
 
 fn workers(status: &Status) -> Vec<Row> {

@@ -1,8 +1,7 @@
 //! Turns a panic in work on a user's statement into an error.
 //!
 //! A node normally ends at a panic, because a restart is the safe way to repair its state. That is
-//! wrong for parsing and compiling. They change no shared state, a user chooses their input, and a
-//! definition in the log would end the node again at every start.
+//! wrong for parsing and compiling. They change no shared state, and a user chooses their input.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

@@ -1,12 +1,12 @@
 //! Bounds the work of compiling a statement that has not been accepted yet.
 //!
-//! Compiling cannot be cancelled, and every node repeats a definition's as it follows the control
-//! log. Each pass has limits of its own, but those multiply: a term that names an output copies it,
+//! Compiling cannot be cancelled, and a gateway's other definitions wait while it compiles one.
+//! Each pass has limits of its own, but those multiply: a term that names an output copies it,
 //! a list without repeats compares every pair, and a rule binds its query again. So the steps that
 //! all passes share *spend*, and one count covers the statement. A step is a few nanoseconds, or a
 //! few bytes.
 //!
-//! Only [`within_effort`] counts. What is in the log has been accepted, and is applied without it.
+//! Only [`within_effort`] counts.
 
 use std::cell::Cell;
 

@@ -26,7 +26,7 @@ mod view;
 
 pub use aggregation::{Aggregation, GroupedCall};
 pub use captured::SOURCE_PREFIX;
-pub use catalog::{BrokenView, Catalog, Defined, PlainView, Replacement};
+pub use catalog::{Catalog, CatalogChange, Defined, PlainView, Replacement};
 use effort::position_or_push;
 pub use effort::within_effort;
 pub use options::{History, OnError, Priority, Replicas, ViewOptions};
@@ -42,5 +42,5 @@ pub use table::{DELETED, ROW_ID, Table, WITH_ROW_ID};
 pub use topic::{ChangeFormat, Topic};
 pub use union::{Branch, Input};
 pub use view::{
-    Aggregate, Alias, Argument, Function, Lowered, Shape, Variable, VariableInfo, View,
+    Aggregate, Alias, Argument, Function, Lowered, Semantics, Shape, Variable, VariableInfo, View,
 };

@@ -253,6 +253,7 @@ impl View {
         let keys = bindings.iter().enumerate();
         Some(Self {
             lifted: Vec::new(),
+            semantics: crate::Semantics::V1,
             lowered: None,
             id: stream.id + 1,
             name: stream.name.clone(),

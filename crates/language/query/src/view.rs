@@ -54,6 +54,21 @@ pub struct View {
     /// The numbers of the parameters of `sql` that it groups by instead of testing. Only a
     /// [shared](Self::shared) view has any.
     pub lifted: Vec<usize>,
+    /// The rules by which it is run.
+    #[serde(default)]
+    pub semantics: Semantics,
+}
+
+/// The version of what a compiled view means to the engine.
+///
+/// A change to the compiler needs no new one. Add one if the same operators must come to be run
+/// differently for new views than for stored ones. A build cannot decode a version that it does not
+/// know, so it never runs a view by the wrong rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Semantics {
+    /// The first.
+    #[default]
+    V1,
 }
 
 impl View {

@@ -27,7 +27,7 @@ pub mod walk;
 mod write;
 
 pub use bind::{Accepted, AggregateCall, accepted};
-pub use catalog::{Broken, Define, EndReplacement, Rebind, plain_views_in};
+pub use catalog::{Define, Rebind, plain_views_in};
 pub use compile::{Share, Written};
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
 pub use read::{parameter_types, plan_read, plan_selection};

@@ -79,16 +79,6 @@ fn check_spellings(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
     Ok(())
 }
 
-/// The first `count` tokens of `sql`, even if later ones are malformed.
-pub(crate) fn opening(sql: &str, count: usize) -> Source<'_> {
-    let mut tokens = Vec::new();
-    // An error leaves the tokens before it in place.
-    let _ = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    tokens.truncate(count);
-    Source { text: sql, tokens }
-}
-
 /// The statements of `sql` that are not empty.
 pub(crate) fn split(sql: &str) -> Result<Vec<Source<'_>>, SqlError> {
     let mut tokens = Vec::new();

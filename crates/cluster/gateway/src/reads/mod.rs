@@ -22,7 +22,7 @@ mod results;
 use std::sync::{Arc, Mutex};
 
 use futures::FutureExt;
-use skewproof_control::{Command, ControlState, Keep, Version, is_kept, timing};
+use skewproof_control::{ControlState, Keep, Version, is_kept, timing};
 use skewproof_net::lock;
 use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
 use skewproof_serve::{ReadError, is_light, is_scan};
@@ -130,9 +130,9 @@ impl Client {
 
     async fn log_requests(self, mut requests: mpsc::Receiver<Keep>) {
         while let Some(request) = requests.recv().await {
-            if self.0.control.state().would_keep(&request) {
+            if let Some(command) = skewproof_define::keeping(&self.0.control.state(), &request) {
                 // If this fails, the read will come again.
-                let _ = self.command(Command::Keep(request)).await;
+                let _ = self.command(command).await;
             }
         }
     }

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Owners};
+use skewproof_define::try_as;
 use skewproof_query::{Catalog, Defined, SqlError, Stream, View};
-use skewproof_sql::EndReplacement;
 
 use super::{Changes, unsaved};
-use crate::{Marker, Snapshot, try_as};
+use crate::{Marker, Snapshot};
 
 /// About the memory of a compiled definition: so much, and so much more for each byte of its text.
 const DEFINITION_BYTES: usize = 16 << 10;

@@ -1,6 +1,6 @@
 //! The streams and views that exist.
 
-mod broken;
+mod change;
 mod families;
 mod plain;
 mod replace;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-pub use self::broken::BrokenView;
+pub use self::change::CatalogChange;
 pub use self::plain::PlainView;
 pub use self::replace::Replacement;
 use crate::{Stream, View, ViewOptions};
@@ -28,8 +28,6 @@ pub struct Catalog {
     pub plain: BTreeMap<String, Arc<PlainView>>,
     /// By view id.
     pub options: BTreeMap<u64, ViewOptions>,
-    /// By name.
-    pub broken: BTreeMap<String, Arc<BrokenView>>,
     /// Oldest first.
     pub replacements: Vec<Replacement>,
     /// For each name, the ids of the views that have been replaced under it, newest first.
@@ -41,7 +39,7 @@ pub struct Catalog {
 }
 
 /// What a definition changed. `IF [NOT] EXISTS` may have made it change nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Defined {
     /// The command tag for the client, such as `CREATE STREAM`.
     pub tag: String,
@@ -61,9 +59,7 @@ pub struct Defined {
     /// Those views among them that may be dropped only if they could be built again.
     pub unforced: Vec<Arc<View>>,
     /// The views that go with a stream or a table, unless it was forced. They too may be the only record
-    /// of a stream that stays. Old logs have drops that ignore that, so it is checked before logging,
-    /// and is no part of the stored format.
-    #[serde(skip)]
+    /// of a stream that stays.
     pub cascaded: Vec<Arc<View>>,
     /// The id of the [`Replacement`] that it began.
     pub replacement: Option<u64>,

@@ -1,10 +1,14 @@
 //! Views that are being built to take the place of others, and the readers of those others.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Expr, Selection, SqlError, View};
+use crate::{Catalog, Expr, Selection, SqlError, View, ViewOptions};
+
+/// For each name, this many earlier ids are remembered, for readers that are still bound to them.
+const FORMER_IDS_KEPT: usize = 16;
 
 /// New definitions that will take the place of the views with the same names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +51,80 @@ impl Catalog {
     pub fn successor(&self, view: &View) -> Option<&Arc<View>> {
         let was_replaced = self.former_ids.get(&view.name)?.contains(&view.id);
         self.view(&view.name).filter(|_| was_replaced)
+    }
+
+    /// Has the views of the replacement with this id take over their names. That cancels any other
+    /// which no longer fits, or which changes columns under the same plain view as this one, since
+    /// that view has been checked against each alone.
+    pub fn complete_replacement(&mut self, id: u64) {
+        let mut others = std::mem::take(&mut self.replacements);
+        let found = others.extract_if(.., |it| it.id() == id).next();
+        if let Some(replacement) = found {
+            let affected = self.plain_views_affected_by(&replacement);
+            others.retain(|it| self.plain_views_affected_by(it).is_disjoint(&affected));
+            self.replacements = others;
+            if let Some((_, named)) = replacement.views.first() {
+                self.hand_options_down(named);
+            }
+            for (old, view) in replacement.views {
+                let former = self.former_ids.entry(view.name.clone()).or_default();
+                former.insert(0, old);
+                former.truncate(FORMER_IDS_KEPT);
+                self.views.insert(view.name.clone(), view);
+            }
+            others = std::mem::take(&mut self.replacements);
+        }
+        others.retain(|it| self.after_replacement(it).is_some());
+        self.replacements = others;
+        self.forget_dropped();
+    }
+
+    /// Gives up the replacement with this id.
+    pub fn cancel_replacement(&mut self, id: u64) {
+        self.replacements.retain(|it| it.id() != id);
+        self.forget_dropped();
+    }
+
+    /// The ids of the plain views that read a view whose columns `replacement` changes.
+    fn plain_views_affected_by(&self, replacement: &Replacement) -> BTreeSet<u64> {
+        let changed = (replacement.views.iter()).filter(|(_, new)| {
+            self.view(&new.name)
+                .is_none_or(|old| old.columns != new.columns)
+        });
+        let readers = changed
+            .flat_map(|(_, new)| self.plain_views().filter(|it| it.reads.contains(&new.name)));
+        readers.map(|it| it.id).collect()
+    }
+
+    /// Forgets what was kept for views that are gone.
+    pub fn forget_dropped(&mut self) {
+        let views = self.views().chain(self.pending_views());
+        let mut ids = Vec::from_iter(views.map(|view| view.id));
+        ids.sort_unstable();
+        self.options.retain(|id, _| ids.binary_search(id).is_ok());
+        (self.former_ids).retain(|name, _| self.views.contains_key(name));
+    }
+
+    /// Gives the inner views of `view` its options, once it has replaced the view that they were
+    /// made for.
+    fn hand_options_down(&mut self, view: &View) {
+        for inner in Vec::from_iter(self.inner_views(view).map(|inner| inner.id)) {
+            let options = ViewOptions {
+                on_error: self.options(inner).on_error,
+                ..self.options(view.id)
+            };
+            self.set_options(inner, options);
+        }
+    }
+
+    /// Sets the options of the view with this id. If it is being built again because a view that it
+    /// reads is being replaced, its successor gets them too.
+    pub fn set_options(&mut self, view: u64, options: ViewOptions) {
+        let readers = (self.replacements.iter()).flat_map(|it| it.views.iter().skip(1));
+        for (_, successor) in readers.filter(|(old, _)| *old == view) {
+            self.options.insert(successor.id, options);
+        }
+        self.options.insert(view, options);
     }
 
     /// `selection`, rewritten to read the successor of its view, or `None` if that view has none.

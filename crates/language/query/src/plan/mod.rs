@@ -167,9 +167,6 @@ impl Environment for Catalog {
             let message = format!("\"{name}\" is a stream: create a materialized view to read it");
             return Err(SqlError::new("42809", message));
         }
-        if self.broken_views().any(|broken| broken.name == name) {
-            return Err(self.missing(name));
-        }
         if self.view(name).is_some_and(|view| view.ranking().is_some()) {
             let what = format_args!("reading \"{name}\", which ranks rows for another view,");
             return Err(SqlError::unsupported(what));

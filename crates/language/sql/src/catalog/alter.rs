@@ -9,7 +9,7 @@ use std::sync::Arc;
 use sqlparser::ast::SqlOption;
 
 use super::{Catalog, Kind, Steps, wrong_kind};
-use crate::{SqlError, View, ViewOptions, options};
+use crate::{SqlError, View, options};
 
 /// Changes views' options.
 pub(super) trait Alter: Sized {
@@ -21,14 +21,6 @@ pub(super) trait Alter: Sized {
         if_exists: bool,
         settings: Option<Vec<SqlOption>>,
     ) -> Result<Option<Arc<View>>, SqlError>;
-
-    /// Gives the inner views of `view` its options, once it has replaced the view that they were
-    /// made for.
-    fn hand_options_down(&mut self, view: &View);
-
-    /// Sets the options of the view with this id. If it is being built again because a view that it
-    /// reads is being replaced, its successor gets them too.
-    fn set_options(&mut self, view: u64, options: ViewOptions);
 }
 
 impl Alter for Catalog {
@@ -59,23 +51,5 @@ impl Alter for Catalog {
             self.set_options(id, options);
         }
         Ok(None)
-    }
-
-    fn hand_options_down(&mut self, view: &View) {
-        for inner in Vec::from_iter(self.inner_views(view).map(|inner| inner.id)) {
-            let options = ViewOptions {
-                on_error: self.options(inner).on_error,
-                ..self.options(view.id)
-            };
-            self.set_options(inner, options);
-        }
-    }
-
-    fn set_options(&mut self, view: u64, options: ViewOptions) {
-        let readers = (self.replacements.iter()).flat_map(|it| it.views.iter().skip(1));
-        for (_, successor) in readers.filter(|(old, _)| *old == view) {
-            self.options.insert(successor.id, options);
-        }
-        self.options.insert(view, options);
     }
 }

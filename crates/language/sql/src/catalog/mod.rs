@@ -1,7 +1,6 @@
 //! What CREATE, ALTER and DROP do to a [`Catalog`].
 
 mod alter;
-mod broken;
 mod declare;
 mod meaning;
 mod names;
@@ -15,13 +14,11 @@ use std::sync::Arc;
 use sqlparser::ast;
 
 use self::alter::Alter;
-pub use self::broken::Broken;
 pub(crate) use self::names::Names;
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
 use self::rename::Rename;
-pub use self::replace::EndReplacement;
 use self::replace::Replace;
 use crate::compile::{Bound, Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
@@ -105,7 +102,7 @@ impl Define for Catalog {
             }
             Explained::View(name) => Ok(with_inner(
                 self,
-                self.view(name).ok_or_else(|| self.missing(name))?,
+                self.view(name).ok_or_else(|| SqlError::no_relation(name))?,
             )),
             Explained::Query(query) => {
                 if let Ok(select) = syntax::select(query)
@@ -216,7 +213,7 @@ impl Steps for Catalog {
         self.stream(name).ok_or_else(|| match self.view(name) {
             Some(_) => wrong_kind(name, Kind::Stream),
             None if self.plain.contains_key(name) => wrong_kind(name, Kind::Stream),
-            None => self.missing(name),
+            None => SqlError::no_relation(name),
         })
     }
 
@@ -293,7 +290,6 @@ impl Steps for Catalog {
                 self.streams
                     .retain(|_, stream| !doomed.contains(&stream.id));
                 self.views.retain(|_, view| !doomed.contains(&view.id));
-                self.broken.retain(|_, view| !doomed.contains(&view.id));
                 self.plain.retain(|_, view| !doomed.contains(&view.id));
                 defined.dropped = doomed.into_iter().collect();
             }
@@ -402,7 +398,6 @@ impl Steps for Catalog {
         let stream = self.stream(name).map(|stream| (kind(stream), stream.id));
         stream
             .or_else(|| self.view(name).map(|view| (Kind::View, view.id)))
-            .or_else(|| self.broken.get(name).map(|view| (Kind::View, view.id)))
             .or_else(|| self.plain_view(name).map(|view| (Kind::PlainView, view.id)))
     }
 

@@ -10,11 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::meaning::keeps_meaning;
-use super::{Alter, Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
+use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
 use crate::{Column, History, Replacement, SqlError, View};
-
-/// For each name, this many earlier ids are remembered, for readers that are still bound to them.
-const FORMER_IDS_KEPT: usize = 16;
 
 /// Begins replacements.
 pub(super) trait Replace: Sized {
@@ -54,11 +51,7 @@ impl Replace for Catalog {
         let mut replacements = std::mem::take(&mut self.replacements);
         replacements.retain(|it| self.fits(it));
         self.replacements = replacements;
-        let views = self.views().chain(self.pending_views());
-        let mut ids = Vec::from_iter(views.map(|view| view.id));
-        ids.sort_unstable();
-        self.options.retain(|id, _| ids.binary_search(id).is_ok());
-        (self.former_ids).retain(|name, _| self.views.contains_key(name));
+        self.forget_dropped();
     }
 
     fn fits(&self, replacement: &Replacement) -> bool {
@@ -85,7 +78,6 @@ impl Replace for Catalog {
     fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError> {
         let old = match (self.find(name), self.view(name)) {
             (Some((Kind::View, _)), Some(old)) => old.clone(),
-            (Some((Kind::View, _)), None) => return Err(self.missing(name)),
             _ => return Err(wrong_kind(name, Kind::View)),
         };
         let (new, history) = self.try_in_place_of(&old, sql)?;
@@ -176,36 +168,6 @@ impl Replace for Catalog {
             }
         }
         ids
-    }
-}
-
-/// Ends replacements.
-pub trait EndReplacement: Sized {
-    /// Has the views of the replacement with this id take over their names.
-    fn complete_replacement(&mut self, id: u64);
-
-    /// Gives up the replacement with this id.
-    fn cancel_replacement(&mut self, id: u64);
-}
-
-impl EndReplacement for Catalog {
-    fn complete_replacement(&mut self, id: u64) {
-        let replacement = self.replacements.extract_if(.., |it| it.id() == id).next();
-        if let Some((_, named)) = replacement.as_ref().and_then(|it| it.views.first()) {
-            self.hand_options_down(named);
-        }
-        for (old, view) in replacement.into_iter().flat_map(|it| it.views) {
-            let former = self.former_ids.entry(view.name.clone()).or_default();
-            former.insert(0, old);
-            former.truncate(FORMER_IDS_KEPT);
-            self.views.insert(view.name.clone(), view);
-        }
-        self.tidy_replacements();
-    }
-
-    fn cancel_replacement(&mut self, id: u64) {
-        self.replacements.retain(|it| it.id() != id);
-        self.tidy_replacements();
     }
 }
 

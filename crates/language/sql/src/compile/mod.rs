@@ -114,6 +114,7 @@ fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
         columns: items.iter().map(Named::column).collect(),
         shape,
         lifted: Vec::new(),
+        semantics: crate::Semantics::V1,
     };
     for predicate in &timed {
         ranges::add(&mut view, sources, predicate)?;

@@ -1,7 +1,7 @@
 //! Definitions, and the statements around them.
 
 use skewproof_query::{Catalog, Expr, OnError, Selection, SqlError, Type, Value};
-use skewproof_sql::{Define, EndReplacement, Explained, Rebind, Statement, insert_rows, parse};
+use skewproof_sql::{Define, Explained, Rebind, Statement, insert_rows, parse};
 
 const SCHEMA: &str = include_str!("../cases/schema.sql");
 

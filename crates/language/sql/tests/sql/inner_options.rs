@@ -1,7 +1,7 @@
 //! However a view came by its options, its inner views have those that CREATE would have given them.
 
 use skewproof_query::{Catalog, SqlError, ViewOptions};
-use skewproof_sql::{Define, EndReplacement};
+use skewproof_sql::Define;
 
 const QUERY: &str = "SELECT a.k, b.n FROM base a LEFT JOIN base b ON b.k = a.n";
 const BASE: &str = "MATERIALIZED VIEW base AS SELECT k, n FROM s";

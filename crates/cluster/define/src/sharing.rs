@@ -1,0 +1,105 @@
+//! Chooses which views are read from a shared view.
+//!
+//! Only a new view's text is bound. Earlier views are known by the templates that were logged with
+//! them, so one that an earlier compiler read differently is simply of another family.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use skewproof_control::{
+    ControlState, Family, Instance, NewInstance, Provider, SharingChange, ViewId,
+};
+use skewproof_query::{Catalog, Value, View, ViewOptions, contain};
+use skewproof_sql::Share;
+
+use crate::trial::try_view;
+
+/// A shared view's id is that of the view whose creation called for it, plus this.
+const SHARED_IDS: ViewId = 1 << 48;
+/// A shared view costs what its template would without the filters. If each view of the template
+/// keeps some input whole anyway, this many of them already cost more.
+const FEWEST_WITH_UNFILTERED_INPUT: usize = 3;
+/// Otherwise each may be far smaller than the shared view, so it takes this many.
+const FEWEST_OTHERWISE: usize = 8;
+
+/// The change that goes with a definition, which leads to the catalog `next` and creates `new`, if anything.
+pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> SharingChange {
+    let shareable = shared_options(next);
+    let leaving = state.instances().iter().filter(|(view, it)| {
+        it.wanted != **view
+            && shareable.get(view) != state.layout.views.get(&it.wanted).map(|it| &it.options)
+    });
+    let instance = |view: &View| {
+        let (template, constants) = view.template()?;
+        let relative = (state.instances().iter()).find(|(_, it)| it.template == template);
+        let shared =
+            relative.and_then(|(_, it)| find_shared_view(state, &shareable, it, view, &constants));
+        Some(NewInstance {
+            view: view.id,
+            family: relative.map_or(Family::New(template), |(id, _)| Family::Of(*id)),
+            constants,
+            provider: shared.unwrap_or(Provider::Own),
+        })
+    };
+    SharingChange {
+        leaving: leaving.map(|(view, _)| *view).collect(),
+        new: contain(|| Ok(new.and_then(instance))).unwrap_or_default(),
+    }
+}
+
+/// For each view that may be read from a shared view, the options which that one must have. A view
+/// that other views read is left out, since only its own cells can give them its changes. So is one
+/// whose input may be trimmed, since it might then never go back to cells of its own. A recent range
+/// does not help: one trimmed record from the future is enough to refuse the view's build.
+fn shared_options(catalog: &Catalog) -> BTreeMap<ViewId, ViewOptions> {
+    let readers = catalog.views().chain(catalog.pending_views());
+    let sources: BTreeSet<_> = readers.flat_map(|view| view.sources()).collect();
+    let is_kept = |view: &View| view.inputs().all(|it| it.stream.retention_micros.is_none());
+    let views = (catalog.views()).filter(|view| !sources.contains(&view.id) && is_kept(view));
+    (views.filter_map(|view| Some((view.id, catalog.options(view.id).shared()?)))).collect()
+}
+
+/// A shared view that fits the new `view`, of the family of `relative`, or a new one if that pays.
+fn find_shared_view(
+    state: &ControlState,
+    shareable: &BTreeMap<ViewId, ViewOptions>,
+    relative: &Instance,
+    view: &View,
+    constants: &[Value],
+) -> Option<Provider> {
+    let options = *shareable.get(&view.id)?;
+    let differs = |other: &Instance, number: &usize| other.constants[*number] != constants[*number];
+    let family = (state.instances().iter()).filter(|(_, it)| it.family == relative.family);
+    let fitting = family.clone().find_map(|(&id, other)| {
+        let shared = state.layout.views.get(&other.wanted)?;
+        let mut differing = (0..constants.len()).filter(|number| differs(other, number));
+        let fits =
+            shared.options == options && differing.all(|it| shared.view.lifted.contains(&it));
+        (other.wanted != id && fits).then_some(other.wanted)
+    });
+    if let Some(shared) = fitting {
+        return Some(Provider::Existing(shared));
+    }
+    let peers = BTreeMap::from_iter(family.filter(|(id, _)| shareable.get(id) == Some(&options)));
+    let varies = |number: &usize| peers.values().any(|peer| differs(peer, number));
+    let lifted = Vec::from_iter((0..constants.len()).filter(varies));
+    let fewest = match relative.template.has_unfiltered_input() {
+        true => FEWEST_WITH_UNFILTERED_INPUT,
+        false => FEWEST_OTHERWISE,
+    };
+    if peers.len() + 1 < fewest || lifted.is_empty() || peers.values().any(|it| it.was_failed) {
+        return None;
+    }
+    let shared = Arc::new(View {
+        id: SHARED_IDS + view.id,
+        name: format!("shared#{}", view.id),
+        ..view.shared(&lifted).ok()?
+    });
+    try_view(&shared).ok()?;
+    let peers = peers.into_keys().copied().collect();
+    Some(Provider::New {
+        shared,
+        options,
+        peers,
+    })
+}
