@@ -121,6 +121,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 
 ## Running it
 
+- [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
+- [Splitting the compiler](splitting-the-compiler.md): three crates, and one walk of the syntax tree.
 - [A stored format that can change](stored-format.md): fields by name, and replaying an old log with the code that wrote it.
 - [Backups under load](backups.md): a lease on what the state needs, and keeping offsets in a new log.
 - [A review of upgrades and backups](review-of-upgrades-and-backups.md): two backups that succeeded and could not be restored whole, and one that could never be taken.

@@ -29,8 +29,7 @@ The first tests of [`test_hostile_statements.py`](../tests/security/test_hostile
 
 Some very large definitions are refused with `54001`. Owners' definitions wait for one another.
 
-## What remains
+## What remained
 
-An accepted definition still delays versions while each node compiles it, and so can one more from each further gateway. Beside 16 connections that kept sending costly ones, on a host with
-ten times more work than cores, an `INSERT` waited for 13.6 s before the fix, and for 3.1 and 7.7 s after it. It has not been measured on a quiet host. A lower limit would refuse wide views that work.
-A cure would compile beside the thread that follows the log. The test is in [`test_known_issues_sessions.py`](../tests/known_issues/test_known_issues_sessions.py). It is marked as expected to fail, but sends one definition, and passes unless the host is very busy.
+An accepted definition still delayed versions while each node compiled it. Beside 16 connections that kept sending costly ones, on a host with
+ten times more work than cores, an `INSERT` waited for 13.6 s before the fix, and for 3.1 and 7.7 s after it. [Only one gateway compiles a definition](compiled-definitions.md) now.

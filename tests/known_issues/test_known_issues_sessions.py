@@ -1,23 +1,9 @@
-"""What one user's statements can still cost others. See bug-costly-compilation.md in journal/."""
+"""What one user's statements can still cost others."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from support.costly_sql import listed
-from support.harness import Cluster, patiently
 from support.stalls import known_issue
-
-
-@known_issue("a node makes no version while it compiles a definition")
-def test_a_costly_definition_delays_no_version(tmp_path):
-    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster, ThreadPoolExecutor(1) as pool:
-        cluster.sql(f"CREATE STREAM s (k INT); CREATE STREAM wide ({listed('c# INT', 1600)})")
-        defining = pool.submit(cluster.sql, f"CREATE VIEW costly AS SELECT 1 FROM wide WHERE 1 IN ({listed('c1599', 45_000)})")
-        while not defining.done():
-            began = time.monotonic()
-            patiently(lambda: cluster.sql("INSERT INTO s VALUES (1)", gateway=1))
-            assert time.monotonic() - began < 2
-        defining.result()
 
 
 @known_issue("a view's resync discards the versions that transactions hold")

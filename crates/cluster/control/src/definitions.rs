@@ -12,15 +12,24 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, CatalogChange, Defined, SqlError};
+use skewproof_query::{CatalogChange, SqlError};
 
-use crate::{ControlState, Owner, Premise, SharingChange, Turn, ViewId};
+use crate::{Command, ControlState, OwnerEdits, Premise, SharingChange, Turn, ViewId};
 
 /// The code of the answer to a definition that was compiled against another state. It has had no effect.
 pub const OUTDATED: &str = "40001";
 
+/// Statements that one gateway logs together. Either all of them take effect, or none does.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Definitions {
+    /// Each was compiled against the result of the one before.
+    pub statements: Vec<Definition>,
+    /// The turn that their gateway wants, should they be outdated.
+    pub turn: Option<Turn>,
+}
+
 /// All that one statement does.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Definition {
     /// The statement, for people who read the log.
     pub sql: String,
@@ -34,80 +43,80 @@ pub struct Definition {
     pub sharing: SharingChange,
     /// The views that it resumes.
     pub resumed: Vec<ViewId>,
-    /// The owner of its new views, unless that is an administrator.
-    pub author: Option<Owner>,
-    /// The turn that its gateway wants, should it be outdated.
-    pub turn: Option<Turn>,
+    /// Who owns the views that it creates.
+    pub owners: OwnerEdits,
 }
 
-impl Definition {
-    /// That of an administrator's statement, which has taken the catalog of `state` to `next`. It
-    /// has no premise, and shares nothing.
-    pub fn new(state: &ControlState, sql: &str, next: &Catalog, defined: &Defined) -> Self {
-        Self {
-            sql: sql.into(),
-            epoch: state.catalog_epoch,
-            premise: None,
-            change: state.catalog.change_to(next),
-            sharing: SharingChange::default(),
-            resumed: next.resumed_by(defined),
-            author: None,
+impl From<Definition> for Command {
+    fn from(definition: Definition) -> Self {
+        Self::Define(Definitions {
+            statements: vec![definition],
             turn: None,
-        }
+        })
     }
+}
+
+fn inconsistent() -> SqlError {
+    SqlError::internal("the compiled statement is inconsistent")
 }
 
 impl ControlState {
-    pub(crate) fn define(&mut self, mut definition: Definition) -> Result<(), SqlError> {
-        let turn = definition.turn.take();
-        let answer = self.change_catalog(definition);
-        self.turns.note(turn, answer.is_ok(), self.clock_micros);
+    pub(crate) fn define(&mut self, definitions: Definitions) -> Result<(), SqlError> {
+        let answer = (self.defined(definitions.statements)).map(|next| *self = next);
+        (self.turns).note(definitions.turn, answer.is_ok(), self.clock_micros);
         answer
     }
 
-    fn change_catalog(&mut self, definition: Definition) -> Result<(), SqlError> {
+    /// The state that these definitions would lead to.
+    pub fn defined(&self, definitions: Vec<Definition>) -> Result<Self, SqlError> {
+        let mut next = self.clone();
+        (definitions.into_iter()).try_for_each(|it| next.change_catalog(it))?;
+        let is_sound = next.sharing.is_sound(&next.layout) && next.layout.is_sound(&self.layout);
+        is_sound.then_some(next).ok_or_else(inconsistent)
+    }
+
+    /// Applies one definition, without a check of the resulting layout. An error changes nothing.
+    pub fn change_catalog(&mut self, definition: Definition) -> Result<(), SqlError> {
         if definition.epoch != self.catalog_epoch || !self.can_share(&definition.sharing) {
             return Err(SqlError::new(OUTDATED, "the catalog has changed meanwhile"));
         }
         (definition.premise.iter()).try_for_each(|premise| self.check_premise(premise))?;
-        let inconsistent = || SqlError::internal("the compiled statement is inconsistent");
-        let catalog = self
-            .catalog
-            .changed(definition.change)
-            .ok_or_else(inconsistent)?;
-        let owners = (self.owners).after(definition.author.as_ref(), (&self.catalog, &catalog));
-        let birth = |stream: u64| match stream > self.catalog.last_id {
-            true => self.cuts.back(),
-            false => self.births.get(&stream),
-        };
-        let births = catalog
-            .streams()
-            .filter_map(|it| Some((it.id, birth(it.id)?.clone())));
-        let mut next = self.clone();
-        (next.births, next.owners) = (Arc::new(births.collect()), Arc::new(owners));
-        (next.catalog, next.catalog_epoch) = (Arc::new(catalog), self.catalog_epoch + 1);
-        next.share(definition.sharing);
+        let catalog = (self.catalog.changed(definition.change)).ok_or_else(inconsistent)?;
+        let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
+        self.catalog_epoch += 1;
+        if !before.streams.ptr_eq(&self.catalog.streams) {
+            let birth = |stream: u64| match stream > before.last_id {
+                true => self.cuts.back(),
+                false => self.births.get(&stream),
+            };
+            let streams = self.catalog.streams();
+            let births = streams.filter_map(|it| Some((it.id, birth(it.id)?.clone())));
+            self.births = Arc::new(births.collect());
+        }
+        Arc::make_mut(&mut self.owners).edit(definition.owners);
+        self.share(definition.sharing);
         for view in definition.resumed {
-            next.accept_gap(view);
-            if let Some(provider) = next.provider(view) {
-                next.resume(provider.view.id);
+            self.accept_gap(view);
+            if let Some(provider) = self.provider(view) {
+                self.resume(provider.view.id);
             }
             // It may have been suspended while it was leaving a shared view, which still answers for it.
-            next.resume(view);
+            self.resume(view);
         }
-        next.review_policies(&self.catalog);
-        if !next.sharing.is_sound(&next.layout) || !next.layout.is_sound(&self.layout) {
-            return Err(inconsistent());
-        }
-        *self = next;
+        self.review_policies(&before);
         Ok(())
     }
 
     /// The command for `sql` in this state.
     #[cfg(test)]
-    pub(crate) fn compile(&self, sql: &str) -> crate::Command {
-        let mut next = Catalog::clone(&self.catalog);
+    pub(crate) fn compile(&self, sql: &str) -> Command {
+        let mut next = (*self.catalog).clone();
         let defined = skewproof_sql::Define::apply(&mut next, sql).expect(sql);
-        crate::Command::Define(Box::new(Definition::new(self, sql, &next, &defined)))
+        Command::from(Definition {
+            epoch: self.catalog_epoch,
+            change: self.catalog.change_to(&next),
+            resumed: next.resumed_by(&defined),
+            ..Definition::default()
+        })
     }
 }

@@ -12,7 +12,7 @@ use skewproof_hash::Seed;
 use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{
-    CheckpointChange, ControlState, Definition, HistorySource, LagChange, Loss, NewKept, Node,
+    CheckpointChange, ControlState, Definitions, HistorySource, LagChange, Loss, NewKept, Node,
     Purpose, SnapshotPiece, TimeChange, Version, ViewId, WorkerId,
 };
 
@@ -73,8 +73,8 @@ pub enum Command {
     /// log becomes the cluster's hash seed. A node defines nothing before it has read its own, so
     /// the seed is always set before the first definition.
     Seed(Seed),
-    /// A CREATE, ALTER or DROP, as a gateway has compiled it.
-    Define(Box<Definition>),
+    /// CREATE, ALTER and DROP statements, as a gateway has compiled them.
+    Define(Definitions),
     /// Keeps all that the state now needs, for the backup that has this command's id. A repeat renews that.
     KeepForBackup,
     /// Lets go of what was kept for the backup that has this command's id.

@@ -49,7 +49,7 @@ pub struct Member {
 }
 
 /// A view and its cells.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Deployment {
     /// The view's definition.
     pub view: Arc<View>,
@@ -78,7 +78,7 @@ pub struct Deployment {
 /// A grid may keep cells of the previous grid, at the same indexes. If it has a different plan, it
 /// *repartitions* those cells in place. They lose no row, and they add the rows that they gain as
 /// part of version `from`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Grid {
     /// The grid's id, which also identifies the build that creates it.
     pub id: GridId,
@@ -117,7 +117,7 @@ pub struct Placement {
 }
 
 /// A grid whose new cells are waiting for their history.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     /// The grid that will take over.
     pub grid: Grid,
@@ -136,7 +136,7 @@ pub struct Build {
 ///
 /// If its node fails during a recovery, another node takes it over and delivers it from the start
 /// (see the `transfer` crate's `loader.rs`). Any other build is aborted.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum HistorySource {
     /// A cell of the serving grid.
     Cell(CellIndex),
@@ -170,7 +170,7 @@ pub enum HistorySource {
 }
 
 /// Where a replay starts.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum ReplayStart {
     /// At the point where the view's streams were created. No earlier entry holds any of their
     /// records. This is unrelated to [`Grid::born`], at which a replay ends.

@@ -58,7 +58,7 @@ pub use backups::BACKUP_LEASE;
 pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
-pub use definitions::{Definition, OUTDATED};
+pub use definitions::{Definition, Definitions, OUTDATED};
 pub use derived::DerivedRows;
 pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, Position};
 pub use eras::Eras;
@@ -74,7 +74,7 @@ pub use layout::{
 pub use lifecycle::{Lifecycle, Purpose};
 pub use logged_filters::{FilterPiece, LoggedFilter, LoggedFilters};
 pub use node::{Address, ClusterId, Node, Role};
-pub use owners::{Owner, Owners};
+pub use owners::{Owner, OwnerEdits, Owners};
 pub use past_leaders::PastLeader;
 pub use pieces::{Piece, pieces_of};
 pub use premises::{Checked, Premise};

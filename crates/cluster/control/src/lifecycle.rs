@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::Build;
 
 /// The state of one view.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub enum Lifecycle {
     /// The view is defined, and has no cells.
     #[default]

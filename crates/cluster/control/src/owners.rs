@@ -4,11 +4,12 @@
 //! cascade or later kind of statement can reach another user's view. A gateway runs the check, and its
 //! entry counts only if the catalog is still the same, so two cannot both take the last place in a quota.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, Defined, History, PlainView, SqlError};
+use skewproof_query::{Catalog, CatalogChange, Defined, History, SqlError};
 
 use crate::ViewId;
 
@@ -25,13 +26,10 @@ pub struct Owner {
 
 /// The owner of each view that an administrator did not create.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Owners(BTreeMap<ViewId, Owner>);
+pub struct Owners(OrdMap<ViewId, Owner>);
 
-fn view_ids(catalog: &Catalog) -> BTreeSet<ViewId> {
-    let views = catalog.views().chain(catalog.pending_views());
-    let plain = catalog.plain_views().map(|view| view.id);
-    views.map(|view| view.id).chain(plain).collect()
-}
+/// Views, each with its new owner. `None` stands for an administrator, or for a view that is gone.
+pub type OwnerEdits = BTreeMap<ViewId, Option<Owner>>;
 
 /// For each view that is being built to replace another, the id of that other.
 fn predecessors(catalog: &Catalog) -> BTreeMap<ViewId, ViewId> {
@@ -55,41 +53,36 @@ impl Owners {
         &self,
         author: &Owner,
         (old, new): (&Catalog, &Catalog),
-        defined: &Defined,
+        (change, defined): (&CatalogChange, &Defined),
     ) -> Result<(), SqlError> {
-        if !old.streams().eq(new.streams()) {
+        if change.changes_streams() {
             return Err(denied(
                 "only an administrator may change streams and tables",
             ));
         }
         let is_own = |view: ViewId| self.of(view).is_some_and(|it| it.name == author.name);
-        let (before, after) = (view_ids(old), view_ids(new));
-        let mut replaced = predecessors(new);
-        replaced.retain(|successor, _| !before.contains(successor));
-        let is_kept =
-            |it: &Arc<PlainView>| new.plain_view(&it.name).is_some_and(|now| now.id == it.id);
-        let renamed =
-            BTreeSet::from_iter(old.plain_views().filter(|it| !is_kept(it)).map(|it| it.id));
-        let resumed = new.resumed_by(defined);
-        let is_changed = |view: &ViewId| {
-            !after.contains(view)
-                || renamed.contains(view)
-                || replaced.values().any(|it| it == view)
-                || old.options(*view) != new.options(*view)
-                || resumed.contains(view)
-        };
-        if !(before.iter().filter(|it| is_changed(it))).all(|view| is_own(*view)) {
+        let is_new = |view: ViewId| view > old.last_id;
+        let (before, after) = (change.views_in(old), change.views_in(new));
+        let gone = (before.iter()).filter(|(id, name)| after.get(id) != Some(name));
+        let replaced = predecessors(new).into_iter().filter(|(it, _)| is_new(*it));
+        let changed = Vec::from_iter(
+            (gone.map(|(id, _)| *id))
+                .chain(replaced.map(|(_, old)| old))
+                .chain(change.changed_options().filter(|id| !is_new(*id)))
+                .chain(new.resumed_by(defined)),
+        );
+        if !changed.iter().copied().all(is_own) {
             return Err(denied("this would change a view that another user owns"));
         }
-        let is_critical = |view: &ViewId| new.options(*view).is_critical();
-        let mut touched = (after.iter()).filter(|view| !before.contains(view) || is_changed(view));
-        if touched.any(is_critical) {
+        let created = after.keys().copied().filter(|id| is_new(*id));
+        let mut touched = changed.iter().copied().chain(created.clone());
+        if touched.any(|view| new.options(view).is_critical()) {
             return Err(denied("only an administrator may have a view be critical"));
         }
         let is_complete = |catalog: &Catalog, id| catalog.options(id).history == History::Complete;
         let holding = new.views().chain(new.pending_views()).find(|view| {
-            let was_allowed = before.contains(&view.id) && is_complete(old, view.id);
-            !was_allowed && is_complete(new, view.id) && view.could_hold_input()
+            let asks = is_new(view.id) || changed.contains(&view.id) && !is_complete(old, view.id);
+            asks && is_complete(new, view.id) && view.could_hold_input()
         });
         if let Some(view) = holding {
             return Err(denied(format_args!(
@@ -98,10 +91,10 @@ impl Owners {
                 view.name
             )));
         }
-        let owned = (after.iter()).filter(|view| !before.contains(view) || is_own(**view));
-        let creates =
-            defined.view.is_some() || new.plain_views().count() > old.plain_views().count();
-        if creates && owned.count() > author.max_views as usize {
+        let dropped = before.keys().filter(|id| !after.contains_key(id)).count();
+        let owned = || self.0.values().filter(|it| it.name == author.name).count();
+        let creates = defined.view.is_some() || new.plain.len() > old.plain.len();
+        if creates && owned() + created.count() - dropped > author.max_views as usize {
             let (name, limit) = (&author.name, author.max_views);
             let why = format!("user \"{name}\" has reached its limit of {limit} views");
             return Err(SqlError::new("53400", why));
@@ -109,18 +102,42 @@ impl Owners {
         Ok(())
     }
 
-    /// The owners once a definition by `author` has taken the catalog from `old` to `new`. The author's
-    /// quota may have changed, so it replaces the earlier one. A view keeps its owner when it is replaced.
-    pub fn after(&self, author: Option<&Owner>, (old, new): (&Catalog, &Catalog)) -> Self {
-        let (before, predecessors) = (view_ids(old), predecessors(new));
-        let owner = |view: ViewId| {
-            let heir_of = predecessors.get(&view).copied().unwrap_or(view);
-            let owner = match self.of(heir_of) {
-                Some(owner) => author.filter(|it| it.name == owner.name).unwrap_or(owner),
-                None => author.filter(|_| !before.contains(&heir_of))?,
+    /// What a definition by `author` does to the owners, as it takes the catalog from `old` to `new`. The
+    /// author's quota may have changed, so it replaces the earlier one. A view keeps its owner when it
+    /// is replaced.
+    pub fn edits(
+        &self,
+        author: Option<&Owner>,
+        (old, new): (&Catalog, &Catalog),
+        change: &CatalogChange,
+    ) -> OwnerEdits {
+        let (before, after) = (change.views_in(old), change.views_in(new));
+        let mut edits = OwnerEdits::new();
+        if let Some(author) = author {
+            let outdated =
+                (self.0.iter()).filter(|(_, it)| it.name == author.name && *it != author);
+            edits.extend(outdated.map(|(view, _)| (*view, Some(author.clone()))));
+        }
+        let predecessors = predecessors(new);
+        for &view in after.keys().filter(|id| **id > old.last_id) {
+            let owner = match predecessors.get(&view) {
+                Some(old) if !edits.contains_key(old) => self.of(*old),
+                _ => author,
             };
-            Some((view, owner.clone()))
-        };
-        Self(view_ids(new).into_iter().filter_map(owner).collect())
+            edits.extend(owner.map(|owner| (view, Some(owner.clone()))));
+        }
+        let gone = (before.keys()).filter(|id| !after.contains_key(id) && self.0.contains_key(id));
+        edits.extend(gone.map(|view| (*view, None)));
+        edits
+    }
+
+    /// Makes those changes.
+    pub fn edit(&mut self, edits: OwnerEdits) {
+        for (view, owner) in edits {
+            match owner {
+                Some(owner) => self.0.insert(view, owner),
+                None => self.0.remove(&view),
+            };
+        }
     }
 }

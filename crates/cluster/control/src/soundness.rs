@@ -64,15 +64,21 @@ impl Layout {
                 && (known.views.get(id)).map_or_else(|| view.is_sound(), |old| old.view == *view)
                 && deployment.has_sound_grids()
         };
-        let mut owners = BTreeMap::new();
-        let mut cells = self.views.iter().flat_map(|(view, deployment)| {
-            let cells = deployment.all_grids().flat_map(Grid::copies);
-            cells.map(move |(_, cell)| (cell.id, view))
-        });
+        let mut earlier = known.views.iter().peekable();
+        let changed = Vec::from_iter(self.views.iter().filter(|view| {
+            while earlier.next_if(|(id, _)| *id < view.0).is_some() {}
+            earlier.peek() != Some(view)
+        }));
+        fn cells(it: &Deployment) -> impl Iterator<Item = (u64, u64)> {
+            let cells = it.all_grids().flat_map(Grid::copies);
+            cells.map(|(_, cell)| (cell.id, it.view.id))
+        }
+        let owners = BTreeMap::from_iter(changed.iter().flat_map(|(_, it)| cells(it)));
+        let has_one_owner = |(cell, view)| owners.get(&cell).is_none_or(|it| *it == view);
         self.epoch < COUNTER_LIMIT
-            && cells.all(|(cell, view)| *owners.entry(cell).or_insert(view) == view)
+            && (owners.is_empty() || self.views.values().flat_map(cells).all(has_one_owner))
             && (self.workers.values()).all(|member| member.joined < COUNTER_LIMIT)
-            && self.views.iter().all(is_sound)
+            && changed.into_iter().all(is_sound)
     }
 }
 

@@ -290,7 +290,7 @@ impl ControlState {
                 self.first_answer(id)?
             }
             Command::Define(definition) => {
-                let answer = self.define(*definition);
+                let answer = self.define(definition);
                 self.remember(id, answer)
             }
             Command::Drain(name) => {

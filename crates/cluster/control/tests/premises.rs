@@ -62,7 +62,7 @@ fn a_discard_has_no_effect_once_its_view_has_been_resumed() {
             skewproof_define::compile(&state, None, "DROP MATERIALIZED VIEW v FORCE")
                 .expect("it exists");
         definition.premise = Some(premise);
-        let command = Command::Define(Box::new(definition));
+        let command = Command::from(definition);
         let entry = STORED.encode(&Entry::Command { id: 200, command });
         // The log may repeat an entry.
         for _ in 0..2 {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use skewproof_control::{STORED, Subject};
+use skewproof_control::{Command, ControlState, Definition, Definitions, Entry, STORED, Subject};
 use skewproof_define::try_definition;
 use skewproof_query::{Catalog, Value};
 
@@ -69,4 +69,87 @@ fn the_deepest_view_is_read_back_on_an_ordinary_threads_stack() {
     assert!(define(300).is_none());
     let (catalog, _) = (90..300).rev().find_map(define).unwrap();
     assert!(STORED.decode::<Catalog>(&STORED.encode(&catalog)).unwrap() == catalog);
+}
+
+fn replayed(log: &[bytes::Bytes]) -> ControlState {
+    let mut state = ControlState::default();
+    for bytes in log {
+        let answer = state.apply(STORED.decode(bytes).expect("an entry"), bytes);
+        assert!(matches!(answer, Some((_, Ok(())))));
+    }
+    state
+}
+
+/// The log of a build that compiles as this one does, except for `differently`.
+fn log_of(
+    statements: &[String],
+    differently: impl Fn(&ControlState, &mut Definition),
+) -> Vec<bytes::Bytes> {
+    let mut log = Vec::new();
+    for (id, sql) in (1..).zip(statements) {
+        let state = replayed(&log);
+        let (mut definition, _) = skewproof_define::compile(&state, None, sql).expect(sql);
+        differently(&state, &mut definition);
+        let command = definition.into();
+        log.push(STORED.encode(&Entry::Command { id, command }));
+    }
+    log
+}
+
+#[test]
+fn a_view_stays_as_another_compiler_made_it() {
+    let view = |query| format!("CREATE MATERIALIZED VIEW v AS {query}");
+    let statements = ["CREATE STREAM s (k INT)".into(), view("SELECT k FROM s")];
+    // This build would make inner views of the first text, and would refuse the second.
+    for text in [
+        "SELECT k FROM s ORDER BY k LIMIT 3",
+        "FROM s |> GRAMMAR OF 2030",
+    ] {
+        let log = log_of(&statements, |state, definition| {
+            let mut next = state.catalog.changed(definition.change.clone()).unwrap();
+            if let Some(compiled) = next.views.get_mut("v") {
+                definition.sql = view(text);
+                std::sync::Arc::make_mut(compiled).sql = view(text);
+            }
+            definition.change = state.catalog.change_to(&next);
+        });
+        let state = replayed(&log);
+        assert_eq!(Vec::from_iter(state.layout.views.keys()), [&2]);
+        assert_eq!(state.layout.views[&2].view.sql, view(text));
+        let snapshot: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
+        assert!(snapshot.is_sound(&ControlState::default()));
+    }
+}
+
+#[test]
+fn views_are_shared_as_the_log_says_whatever_this_build_would_choose() {
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT count(*) FROM s WHERE k = {n}");
+    let mut statements = vec!["CREATE STREAM s (k INT)".to_owned()];
+    statements.extend((0..12).map(view));
+    let has_shared_view = |log: Vec<_>| {
+        let state = replayed(&log);
+        (state.layout.views.keys()).any(|id| *id > state.catalog.last_id)
+    };
+    assert!(has_shared_view(log_of(&statements, |_, _| {})));
+    let never_shares = |_: &ControlState, it: &mut Definition| it.sharing = Default::default();
+    assert!(!has_shared_view(log_of(&statements, never_shares)));
+}
+
+#[test]
+fn a_batch_of_definitions_takes_effect_whole_or_not_at_all() {
+    let state = ControlState::default();
+    let compile = |state: &_, sql: &str| skewproof_define::compile(state, None, sql).unwrap().0;
+    let first = compile(&state, "CREATE STREAM a (k INT)");
+    let rival = compile(&state, "CREATE STREAM b (k INT)");
+    let second = compile(
+        &state.defined(vec![first.clone()]).unwrap(),
+        &rival.sql.clone(),
+    );
+    for (second, streams) in [(second, 2), (rival, 0)] {
+        let (statements, turn) = (vec![first.clone(), second], None);
+        let command = Command::Define(Definitions { statements, turn });
+        let mut state = state.clone();
+        state.apply(Entry::Command { id: 1, command }, b"an entry");
+        assert_eq!(state.catalog.streams().count(), streams);
+    }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, Checkpoint, CheckpointChange, Command, ControlState, Decision, Entry, Member, Node,
-    Position, Role, STORED, ViewCheckpoint, ViewId, timing,
+    Change, Checkpoint, CheckpointChange, ControlState, Decision, Entry, Member, Node, Position,
+    Role, STORED, ViewCheckpoint, ViewId, timing,
 };
 use skewproof_hypercube::{StoredCell, StoredRows};
 use skewproof_join::join_graph;

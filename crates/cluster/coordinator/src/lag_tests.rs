@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, Command, ControlState, Entry, Lag, LagChange, Member, Node, Role, STORED, Version,
-    timing,
+    Change, ControlState, Entry, Lag, LagChange, Member, Node, Role, STORED, Version, timing,
 };
 use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 

@@ -57,7 +57,7 @@ mod width;
 mod witnesses;
 mod writers;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -172,7 +172,7 @@ pub async fn run(
         control,
         jobs: Jobs::default(),
         awaiting: None,
-        encoded_layout: Bytes::new(),
+        encoded_layout: OnceCell::new(),
         snapshots: Snapshots::default(),
         has_input: Rc::default(),
     };
@@ -216,8 +216,8 @@ struct Coordinator {
     next_link_tests: Duration,
     /// Until when to wait for the last entry to be read back.
     awaiting: Option<Duration>,
-    /// The newest layout, encoded.
-    encoded_layout: Bytes,
+    /// The newest layout, encoded once some worker needs all of it.
+    encoded_layout: OnceCell<Bytes>,
     snapshots: Snapshots,
     /// Whether the input has been seen to reach the newest cut, since this node started or was halted.
     has_input: Rc<Cell<bool>>,
@@ -324,7 +324,7 @@ impl Coordinator {
                 self.endpoint.invite(&node);
                 self.endpoint
                     .host()
-                    .send(&node.address, self.encoded_layout.clone());
+                    .send(&node.address, self.whole_layout().clone());
             }
         }
     }
@@ -354,9 +354,7 @@ impl Coordinator {
             }
         }
         if old.layout.epoch != state.layout.epoch {
-            self.encoded_layout = self
-                .endpoint
-                .encode_notice(Notice::Layout(state.layout.clone()));
+            self.encoded_layout.take();
             if leads {
                 self.send_layout(&old.layout, &state.layout);
             }
@@ -376,20 +374,17 @@ impl Coordinator {
         }
     }
 
+    fn whole_layout(&self) -> &Bytes {
+        let notice = || Notice::Layout(self.decider.state.layout.clone());
+        (self.encoded_layout).get_or_init(|| self.endpoint.encode_notice(notice()))
+    }
+
     /// Sends each member what has changed, or the whole of `new` if it has only just joined.
     fn send_layout(&self, old: &Layout, new: &Layout) {
         let patch =
             Patch::between(old, new).map(|it| self.endpoint.encode_notice(Notice::Patch(it)));
-        let (whole, patch) = (
-            &self.encoded_layout,
-            patch.as_ref().unwrap_or(&self.encoded_layout),
-        );
-        tracing::debug!(
-            new.epoch,
-            whole = whole.len(),
-            patch = patch.len(),
-            "a layout"
-        );
+        let patch = patch.as_ref().unwrap_or_else(|_| self.whole_layout());
+        tracing::debug!(new.epoch, patch = patch.len(), "a layout");
         for (id, member) in &new.workers {
             // A copy of the log lists its original's workers, which know their coordinators only by
             // address. A member of this cluster is sent the layout once it is heard.
@@ -399,7 +394,7 @@ impl Coordinator {
             let news = if old.workers.contains_key(id) {
                 patch
             } else {
-                whole
+                self.whole_layout()
             };
             self.endpoint
                 .host()

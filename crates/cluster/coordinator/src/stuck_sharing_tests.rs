@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, Command, ControlState, Entry, LagChange, Member, Node, Role, STORED, timing,
+    Change, ControlState, Entry, LagChange, Member, Node, Role, STORED, timing,
 };
 use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 

@@ -14,19 +14,28 @@ pub use kept::keeping;
 pub use trial::try_definition;
 
 /// Applies a definition to a copy of `catalog`, unless it is wrong or is not for `author` to make.
-/// `None` stands for an administrator.
+/// `None` stands for an administrator. The definition has no epoch or premise, and shares nothing.
 pub fn try_as(
     author: Option<&Owner>,
     catalog: &Catalog,
     owners: &Owners,
     sql: &str,
-) -> Result<(Catalog, Defined), SqlError> {
-    let (next, tried) = within_effort(|| try_definition(catalog, sql))?;
+) -> Result<(Catalog, Definition, Defined), SqlError> {
+    let (next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
+    let change = catalog.change_to(&next);
     if let Some(author) = author {
-        owners.check(author, (catalog, &next), &tried)?;
-        check_owned_name(&tried)?;
+        owners.check(author, (catalog, &next), (&change, &defined))?;
+        check_owned_name(&defined)?;
     }
-    Ok((next, tried))
+    defined.new_ids = Vec::from_iter(catalog.last_id + 1..=next.last_id);
+    let definition = Definition {
+        sql: sql.into(),
+        owners: owners.edits(author, (catalog, &next), &change),
+        resumed: next.resumed_by(&defined),
+        change,
+        ..Definition::default()
+    };
+    Ok((next, definition, defined))
 }
 
 /// What `sql` would do in `state`, for the log and for its author. The caller adds any premise.
@@ -35,19 +44,15 @@ pub fn compile(
     author: Option<&Owner>,
     sql: &str,
 ) -> Result<(Definition, Defined), SqlError> {
-    let (next, mut defined) = try_as(author, &state.catalog, &state.owners, sql)?;
-    defined.new_ids = Vec::from_iter(state.catalog.last_id + 1..=next.last_id);
-    let definition = Definition {
-        sharing: sharing::choose(state, &next, defined.view.as_deref()),
-        author: author.cloned(),
-        ..Definition::new(state, sql, &next, &defined)
-    };
+    let (next, mut definition, defined) = try_as(author, &state.catalog, &state.owners, sql)?;
+    definition.epoch = state.catalog_epoch;
+    definition.sharing = sharing::choose(state, &next, defined.view.as_deref());
     Ok((definition, defined))
 }
 
 /// The command for an administrator's `sql`, with no premise.
 pub fn command(state: &ControlState, sql: &str) -> Result<Command, SqlError> {
-    Ok(Command::Define(Box::new(compile(state, None, sql)?.0)))
+    Ok(compile(state, None, sql)?.0.into())
 }
 
 /// A new view takes an existing one for its inner view if that has the name and the text. The owner of

@@ -31,6 +31,7 @@
 //!    computes matches neither.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use anyhow::Context;
 use skewproof_control::{

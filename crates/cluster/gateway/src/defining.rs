@@ -1,24 +1,111 @@
-//! Compiles a statement and logs the result, again and again until no other has come in between.
-//!
-//! A gateway has one definition on its way at a time, since a second would be outdated by the first.
-//! Gateways race each other, and one that has lost twice asks for a [`Turn`].
+//! Runs a CREATE, ALTER or DROP: compiles it, has the result logged, and waits for its views.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
 
-use skewproof_control::{
-    Checked, Command, ControlState, Definition, OUTDATED, Owner, Premise, Turn, ViewId, timing,
-};
+use skewproof_control::{Checked, ControlState, Owner, Premise, ViewId, timing};
 use skewproof_define::compile;
-use skewproof_query::{Defined, SqlError, quote_identifier};
-use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep, timeout};
+use skewproof_query::{Defined, SqlError, View, quote_identifier};
+use tokio::time::Instant;
 
-use crate::{Client, Submission, dropping, transaction};
+use crate::submission::outcome_unknown;
+use crate::{Client, Submission, dropping, halted, readable, transaction};
 
 impl Client {
+    /// Runs one CREATE, ALTER or DROP. For a new or resumed view, returns once it has been
+    /// backfilled, and fails if it is suspended instead, or turns out to need trimmed input. A new one
+    /// is then dropped again. A replacement returns once it has taken over.
+    pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
+        self.define_as(None, sql, None, &Submission::default())
+            .await
+    }
+
+    /// The same for a user who may change only its own views. `None` stands for an administrator.
+    /// A statement that a transaction has held `may_drop` only what has these ids.
+    pub async fn define_as(
+        &self,
+        author: Option<Owner>,
+        sql: &str,
+        may_drop: Option<&BTreeSet<u64>>,
+        submission: &Submission,
+    ) -> Result<Defined, SqlError> {
+        let defined = self
+            .log_statement(author.as_ref(), sql, may_drop, submission)
+            .await?;
+        if let Some(id) = defined.replacement {
+            let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
+            state.await?.replacement_outcome(id).transpose()?;
+        }
+        if let Some(view) = defined.view.as_ref().or(defined.resumed.as_ref()) {
+            self.until_built(view, defined.view.is_some()).await?;
+        } else if let Some(view) = &defined.existing_view {
+            self.until_name_is_built(view.clone()).await?;
+        }
+        Ok(defined)
+    }
+
+    /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop
+    /// it, and another may then take its name.
+    async fn until_name_is_built(&self, mut view: Arc<View>) -> Result<(), SqlError> {
+        loop {
+            self.until_built(&view, false).await?;
+            match self.catalog().view(&view.name) {
+                Some(named) if named.id == view.id => return Ok(()),
+                Some(named) => view = named.clone(),
+                None => {
+                    let message =
+                        format!("view \"{}\" was dropped before it could be read", view.name);
+                    return Err(SqlError::new("55000", message));
+                }
+            }
+        }
+    }
+
+    /// Waits, for a definition that is in the log, until the state satisfies `holds`.
+    async fn until_logged(
+        &self,
+        holds: impl Fn(&ControlState) -> bool,
+    ) -> Result<Arc<ControlState>, SqlError> {
+        self.fresh_state().await.map_err(outcome_unknown)?;
+        let has_ended = |state: &ControlState| state.halted.is_some() || holds(state);
+        let state = self.0.control.until(has_ended).await;
+        halted(&state).map_err(outcome_unknown)?;
+        Ok(state)
+    }
+
+    /// Waits until `view` can be read, or fails with the reason why it will not be. If the caller has
+    /// just created it and nobody can have read it, it is dropped again, or else the error says that
+    /// the outcome is unknown.
+    async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
+        let settled = |state: &ControlState| {
+            let has_stopped = state
+                .provider(view.id)
+                .is_none_or(|d| d.is_stopped() || state.layout.suspended_source(d).is_some());
+            has_stopped || state.is_built(view.id)
+        };
+        let state = self.until_logged(settled).await?;
+        let (Some(_), Err(mut refusal)) = (state.provider(view.id), readable(&state, view)) else {
+            return Ok(());
+        };
+        if is_new {
+            // A gateway that has stalled sees only the newest state, and may have missed the success.
+            match self.0.control.has_been_built(view.id) {
+                Some(true) => return Ok(()),
+                Some(false) => {}
+                None => return Err(outcome_unknown(refusal)),
+            }
+            let discarding = self.discard(view.id, state.stoppage(view.id));
+            discarding.await.map_err(outcome_unknown)?;
+            if self.catalog().views().any(|it| it.id == view.id) {
+                return Err(outcome_unknown(refusal));
+            }
+            refusal.message += " (so it has not been created)";
+        }
+        Err(refusal)
+    }
+
     /// Returns once `sql` has changed the catalog.
-    pub(crate) async fn log_statement(
+    async fn log_statement(
         &self,
         author: Option<&Owner>,
         sql: &str,
@@ -28,7 +115,6 @@ impl Client {
         let (mut is_stream_checked, mut checked, mut deadline) = (false, Checked::default(), None);
         loop {
             self.fresh_state().await?;
-            let turn = self.turn_of(author).await?;
             let attempt = |state: &ControlState| {
                 let (mut definition, defined) = compile(state, author, sql)?;
                 if let Some(ids) = may_drop {
@@ -46,12 +132,11 @@ impl Client {
                     droppable.is_ok() && (is_stream_checked || defined.stream.is_none());
                 Ok((is_checked.then_some(definition), (is_checked, defined)))
             };
-            let (is_logged, defined) = self.log_definition(submission, attempt).await?;
+            let (is_logged, defined) = self.log_definition(author, submission, attempt).await?;
             if is_logged {
                 return Ok(defined);
             }
-            // These checks may wait long for a router or for Kafka, which is no reason for others to wait.
-            drop(turn);
+            // These checks may wait long for a router or for Kafka, so they are made outside a batch.
             deadline.get_or_insert(Instant::now() + timing::DROP_CHECK_DEADLINE);
             checked = self
                 .check_droppable(&self.0.control.state(), &defined)
@@ -63,11 +148,7 @@ impl Client {
 
     /// Drops the view with this id, whose CREATE is being refused, if `stoppage` still holds and nobody
     /// is replacing it. Ids are never reused, so however late this comes, it cannot drop another view.
-    pub(crate) async fn discard(
-        &self,
-        id: ViewId,
-        stoppage: Option<Premise>,
-    ) -> Result<(), SqlError> {
+    async fn discard(&self, id: ViewId, stoppage: Option<Premise>) -> Result<(), SqlError> {
         let Some(stoppage) = stoppage else {
             return Ok(());
         };
@@ -86,73 +167,7 @@ impl Client {
             definition.premise = Some(stoppage.clone());
             Ok((Some(definition), ()))
         };
-        self.log_definition(&Submission::default(), attempt).await
-    }
-
-    /// Logs what `attempt` makes of the newest state, until that takes effect or is nothing.
-    async fn log_definition<T>(
-        &self,
-        submission: &Submission,
-        attempt: impl Fn(&ControlState) -> Result<(Option<Definition>, T), SqlError>,
-    ) -> Result<T, SqlError> {
-        let _defining = self.lock_unless_outage(&self.0.defining).await?;
-        let (control, gateway) = (&self.0.control, &self.0.endpoint.node().name);
-        let mut last_took: Option<Duration> = None;
-        loop {
-            // Turns end by the cluster's clock, which stands still while there is no leader.
-            let _ = timeout(
-                timing::LOG_DEADLINE,
-                control.until(|it| it.is_turn_of(gateway)),
-            )
-            .await;
-            let (state, started) = (control.state(), Instant::now());
-            crate::halted(&state)?;
-            let (definition, outcome) = attempt(&state)?;
-            let Some(mut definition) = definition else {
-                return Ok(outcome);
-            };
-            definition.turn = last_took.map(|took| Turn {
-                gateway: gateway.clone(),
-                micros: (timing::SHORTEST_TURN + 2 * took)
-                    .min(timing::LONGEST_TURN)
-                    .as_micros() as i64,
-            });
-            submission.begin();
-            match self.command(Command::Define(Box::new(definition))).await {
-                Err(refusal) if refusal.code == OUTDATED => last_took = Some(started.elapsed()),
-                answer => return answer.map(|()| outcome),
-            }
-        }
-    }
-
-    /// Owners take turns among themselves first, so that many of them cannot keep an administrator waiting.
-    pub(crate) async fn turn_of(
-        &self,
-        author: Option<&Owner>,
-    ) -> Result<Option<MutexGuard<'_, ()>>, SqlError> {
-        match author {
-            Some(_) => self.lock_unless_outage(&self.0.owners_turn).await.map(Some),
-            None => Ok(None),
-        }
-    }
-
-    /// If the log does not answer, all who wait fail together, and not one deadline after another.
-    async fn lock_unless_outage<'a>(
-        &self,
-        lock: &'a Mutex<()>,
-    ) -> Result<MutexGuard<'a, ()>, SqlError> {
-        let outage = async {
-            loop {
-                sleep(timing::MAX_READ_RETRY_PAUSE).await;
-                if let Err(error) = self.fresh_state().await {
-                    return error;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            guard = lock.lock() => Ok(guard),
-            error = outage => Err(error),
-        }
+        self.log_definition(None, &Submission::default(), attempt)
+            .await
     }
 }

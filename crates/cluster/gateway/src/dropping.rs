@@ -56,7 +56,6 @@ impl Client {
         Ok(Checked {
             views: checked,
             origin: state.new_origin(),
-            at_most: None,
         })
     }
 

@@ -19,6 +19,7 @@
 
 mod backlog;
 mod backoff;
+mod batches;
 mod connections;
 mod copies;
 mod defining;
@@ -44,7 +45,6 @@ mod subscriptions;
 mod summary;
 mod transaction;
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -56,7 +56,7 @@ use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
-use skewproof_query::{Catalog, Defined, PlainView, Row, Selection, SqlError, View};
+use skewproof_query::{Catalog, PlainView, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -76,7 +76,6 @@ use crate::remote::Remote;
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
-use crate::submission::outcome_unknown;
 pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
@@ -99,10 +98,7 @@ struct Shared {
     slow_readers: Arc<Backlogs>,
     memory: Arc<memory::Pool>,
     pools: Pools,
-    /// Held from the trial of a definition by a user who is no administrator until it is in the log.
-    owners_turn: tokio::sync::Mutex<()>,
-    /// The same for any definition. An administrator therefore waits for one owner at most.
-    defining: tokio::sync::Mutex<()>,
+    batches: batches::Batches,
     connections: Connections,
     appender: Appender,
     backlog: Arc<Backlog>,
@@ -194,8 +190,7 @@ impl Client {
             slow_readers: Arc::default(),
             memory: Arc::default(),
             pools: Pools::new(),
-            owners_turn: tokio::sync::Mutex::default(),
-            defining: tokio::sync::Mutex::default(),
+            batches: batches::Batches::default(),
             connections: Connections::default(),
             appender,
             backlog,
@@ -214,6 +209,7 @@ impl Client {
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
             appending.map(Ok).boxed(),
+            client.clone().log_batches().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
@@ -328,96 +324,6 @@ impl Client {
     /// The streams and views, with every definition that has returned on any gateway.
     pub async fn fresh_catalog(&self) -> Result<Arc<Catalog>, SqlError> {
         Ok(self.fresh_state().await?.catalog.clone())
-    }
-
-    /// Runs one CREATE, ALTER or DROP. For a new or resumed view, returns once it has been
-    /// backfilled, and fails if it is suspended instead, or turns out to need trimmed input. A new one
-    /// is then dropped again. A replacement returns once it has taken over.
-    pub async fn define(&self, sql: &str) -> Result<Defined, SqlError> {
-        self.define_as(None, sql, None, &Submission::default())
-            .await
-    }
-
-    /// The same for a user who may change only its own views. `None` stands for an administrator.
-    /// A statement that a transaction has held `may_drop` only what has these ids.
-    pub async fn define_as(
-        &self,
-        author: Option<Owner>,
-        sql: &str,
-        may_drop: Option<&BTreeSet<u64>>,
-        submission: &Submission,
-    ) -> Result<Defined, SqlError> {
-        let defined = self.log_statement(author.as_ref(), sql, may_drop, submission).await?;
-        if let Some(id) = defined.replacement {
-            let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
-            state.await?.replacement_outcome(id).transpose()?;
-        }
-        if let Some(view) = defined.view.as_ref().or(defined.resumed.as_ref()) {
-            self.until_built(view, defined.view.is_some()).await?;
-        } else if let Some(view) = &defined.existing_view {
-            self.until_name_is_built(view.clone()).await?;
-        }
-        Ok(defined)
-    }
-
-    /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop
-    /// it, and another may then take its name.
-    async fn until_name_is_built(&self, mut view: Arc<View>) -> Result<(), SqlError> {
-        loop {
-            self.until_built(&view, false).await?;
-            match self.catalog().view(&view.name) {
-                Some(named) if named.id == view.id => return Ok(()),
-                Some(named) => view = named.clone(),
-                None => {
-                    let message =
-                        format!("view \"{}\" was dropped before it could be read", view.name);
-                    return Err(SqlError::new("55000", message));
-                }
-            }
-        }
-    }
-
-    /// Waits, for a definition that is in the log, until the state satisfies `holds`.
-    async fn until_logged(
-        &self,
-        holds: impl Fn(&ControlState) -> bool,
-    ) -> Result<Arc<ControlState>, SqlError> {
-        self.fresh_state().await.map_err(outcome_unknown)?;
-        let has_ended = |state: &ControlState| state.halted.is_some() || holds(state);
-        let state = self.0.control.until(has_ended).await;
-        halted(&state).map_err(outcome_unknown)?;
-        Ok(state)
-    }
-
-    /// Waits until `view` can be read, or fails with the reason why it will not be. If the caller has
-    /// just created it and nobody can have read it, it is dropped again, or else the error says that
-    /// the outcome is unknown.
-    async fn until_built(&self, view: &View, is_new: bool) -> Result<(), SqlError> {
-        let settled = |state: &ControlState| {
-            let has_stopped = state
-                .provider(view.id)
-                .is_none_or(|d| d.is_stopped() || state.layout.suspended_source(d).is_some());
-            has_stopped || state.is_built(view.id)
-        };
-        let state = self.until_logged(settled).await?;
-        let (Some(_), Err(mut refusal)) = (state.provider(view.id), readable(&state, view)) else {
-            return Ok(());
-        };
-        if is_new {
-            // A gateway that has stalled sees only the newest state, and may have missed the success.
-            match self.0.control.has_been_built(view.id) {
-                Some(true) => return Ok(()),
-                Some(false) => {}
-                None => return Err(outcome_unknown(refusal)),
-            }
-            let discarding = self.discard(view.id, state.stoppage(view.id));
-            discarding.await.map_err(outcome_unknown)?;
-            if self.catalog().views().any(|it| it.id == view.id) {
-                return Err(outcome_unknown(refusal));
-            }
-            refusal.message += " (so it has not been created)";
-        }
-        Err(refusal)
     }
 
     /// Starts moving all cells off a worker. `skewproof.nodes` shows it as `drained` when that is done.

@@ -2,13 +2,14 @@
 //!
 //! Every worker needs each new layout before it can apply the next version, and a layout lists
 //! every worker. If layouts were sent whole, the leader's traffic for one change would grow with
-//! the square of the number of workers.
+//! the square of the number of workers. A layout also lists every view, so a patch leaves out those
+//! that have not changed, and neither end encodes them.
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skewproof_control::{Layout, Unreadable};
+use skewproof_control::{Layout, ViewId};
 
 use crate::message::MESSAGES;
 
@@ -19,15 +20,41 @@ const MAX_LAYOUT_BYTES: u64 = 64 << 20;
 pub struct Patch {
     /// The earlier layout's epoch.
     since: u64,
-    epoch: u64,
-    /// The later layout's encoding, compressed with the earlier one's as the dictionary.
+    /// Its [`outline`].
+    outline: u64,
+    /// The views that have been added, changed or removed.
+    views: Vec<ViewId>,
+    /// The later layout's [`part`], compressed with the earlier one's as the dictionary.
     bytes: Bytes,
+}
+
+/// The encoding of `layout` with no other views than these.
+fn part(layout: &Layout, views: &[ViewId]) -> Bytes {
+    let views = (views.iter()).filter_map(|id| Some((*id, layout.views.get(id)?.clone())));
+    MESSAGES.encode(&Layout {
+        epoch: layout.epoch,
+        workers: layout.workers.clone(),
+        assignment: layout.assignment.clone(),
+        views: views.collect(),
+    })
+}
+
+/// A checksum of a layout's views and grids. A copy of the log may have another layout under the same epoch.
+fn outline(layout: &Layout) -> u64 {
+    let numbers = layout.views.iter().flat_map(|(id, view)| {
+        let grids = view.all_grids();
+        (grids.flat_map(|it| [it.id, it.born, it.from, it.until])).chain([*id, view.emptied_at])
+    });
+    numbers.fold(0, |sum, it| (sum ^ it).wrapping_mul(0x100_0000_01b3))
 }
 
 impl Patch {
     /// The patch that turns `old` into `new`.
     pub fn between(old: &Layout, new: &Layout) -> io::Result<Self> {
-        let (known, news) = (MESSAGES.encode(old), MESSAGES.encode(new));
+        let changed = (new.views.iter()).filter(|(id, it)| old.views.get(id) != Some(it));
+        let gone = old.views.keys().filter(|id| !new.views.contains_key(id));
+        let views = Vec::from_iter(changed.map(|(id, _)| id).chain(gone).copied());
+        let (known, news) = (part(old, &views), part(new, &views));
         let level = zstd::DEFAULT_COMPRESSION_LEVEL;
         let mut encoder = zstd::Encoder::with_ref_prefix(Vec::new(), level, &known)?;
         encoder.include_checksum(true)?;
@@ -35,49 +62,58 @@ impl Patch {
         encoder.write_all(&news)?;
         Ok(Self {
             since: old.epoch,
-            epoch: new.epoch,
+            outline: outline(old),
+            views,
             bytes: encoder.finish()?.into(),
         })
     }
 }
 
-/// The newest layout that a worker has received, still encoded. Applying a patch is cheap and
-/// decoding a layout is not, so a worker that has fallen behind applies many patches and decodes
-/// only once.
-pub struct Patched {
-    epoch: u64,
-    bytes: Bytes,
-}
+/// The newest layout that a worker has received. Applying a patch is cheap and adopting a layout is
+/// not, so a worker that has fallen behind applies many patches and adopts only the result.
+pub struct Patched(Layout);
 
 impl Patched {
     /// Starts from a whole layout.
     pub fn new(layout: &Layout) -> Self {
-        Self {
-            epoch: layout.epoch,
-            bytes: MESSAGES.encode(layout),
-        }
+        Self(layout.clone())
     }
 
     /// The epoch of the layout after all the patches so far.
     pub fn epoch(&self) -> u64 {
-        self.epoch
+        self.0.epoch
     }
 
     /// Applies `patch`, unless it is based on a different layout. In that case the worker's
     /// heartbeats show an old epoch, and a coordinator sends it the whole layout.
     pub fn apply(&mut self, patch: &Patch) -> io::Result<()> {
-        if patch.since == self.epoch {
-            let mut bytes = Vec::with_capacity(self.bytes.len());
-            let decoder = zstd::Decoder::with_ref_prefix(&patch.bytes[..], &self.bytes)?;
-            decoder.take(MAX_LAYOUT_BYTES).read_to_end(&mut bytes)?;
-            (self.epoch, self.bytes) = (patch.epoch, bytes.into());
+        if patch.since != self.epoch() {
+            return Ok(());
+        } else if patch.outline != outline(&self.0) {
+            return Err(io::Error::other("it is for another layout of this number"));
         }
+        let (known, mut bytes) = (part(&self.0, &patch.views), Vec::new());
+        let decoder = zstd::Decoder::with_ref_prefix(&patch.bytes[..], &known)?;
+        decoder.take(MAX_LAYOUT_BYTES).read_to_end(&mut bytes)?;
+        let mut news: Layout = MESSAGES.decode(&bytes).map_err(io::Error::other)?;
+        let mut views = std::mem::take(&mut self.0.views);
+        for id in &patch.views {
+            let (old, new) = (views.remove(id), news.views.remove(id));
+            if let Some(mut new) = new {
+                // Later comparisons of the two definitions then need only their addresses.
+                if let Some(old) = old.filter(|old| old.view == new.view) {
+                    new.view = old.view;
+                }
+                views.insert(*id, new);
+            }
+        }
+        self.0 = Layout { views, ..news };
         Ok(())
     }
 
-    /// Decodes the layout. The caller must still validate it.
-    pub fn decode(&self) -> Result<Layout, Unreadable> {
-        MESSAGES.decode(&self.bytes)
+    /// The layout. The caller must still validate it.
+    pub fn layout(&self) -> Layout {
+        self.0.clone()
     }
 }
 
@@ -111,10 +147,7 @@ mod tests {
         assert!(patch.bytes.len() < 200, "{} bytes", patch.bytes.len());
         let mut patched = Patched::new(&old);
         patched.apply(&patch).unwrap();
-        assert_eq!(
-            MESSAGES.encode(&patched.decode().unwrap()),
-            MESSAGES.encode(&new)
-        );
+        assert_eq!(MESSAGES.encode(&patched.layout()), MESSAGES.encode(&new));
         assert!(Patched::new(&layout_of(1..1001)).apply(&patch).is_err());
     }
 }

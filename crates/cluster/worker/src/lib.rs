@@ -239,7 +239,7 @@ impl Worker {
         let is_next = |layout: &Layout| {
             layout.epoch == epoch && epoch > self.layout.epoch && layout.is_sound(&self.layout)
         };
-        match self.patched.decode().ok().filter(is_next) {
+        match Some(self.patched.layout()).filter(is_next) {
             Some(layout) => self.adopt(Arc::new(layout)),
             None => self.patched = Patched::new(&self.layout),
         }

@@ -167,7 +167,8 @@ impl Changes {
     ) -> Result<Defined, SqlError> {
         let (client, author) = (&self.0.client, self.0.author.as_ref());
         let turn = client.turn_of(author).await?;
-        let (mut catalog, mut defined) = try_as(author, &tried.catalog, &tried.owners, sql)?;
+        let (mut catalog, definition, mut defined) =
+            crate::batches::aside(|| try_as(author, &tried.catalog, &tried.owners, sql))?;
         drop(turn);
         // A view that has never been built is the only record of nothing.
         let built = dropped_from(&tried.base, &defined);
@@ -175,7 +176,7 @@ impl Changes {
         defined.cascaded.retain(|view| built.contains(&view.id));
         client.check_droppable(state, &defined).await?;
         client.check_topic(&defined).await?;
-        tried.owners = Arc::new(tried.owners.after(author, (&tried.catalog, &catalog)));
+        Arc::make_mut(&mut tried.owners).edit(definition.owners);
         if let Some(replacement) = defined.replacement {
             catalog.complete_replacement(replacement);
         }

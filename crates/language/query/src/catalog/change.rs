@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, PlainView, Replacement, Stream, View, ViewOptions};
@@ -23,6 +24,31 @@ pub struct CatalogChange {
     replacements: Edits<u64, Replacement>,
     former_ids: Edits<String, Vec<u64>>,
     last_id: u64,
+}
+
+impl CatalogChange {
+    /// Whether it adds, alters or drops a stream or a table.
+    pub fn changes_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    /// The ids of the views whose options it sets or removes.
+    pub fn changed_options(&self) -> impl Iterator<Item = u64> {
+        self.options.keys().copied()
+    }
+
+    /// The ids and names of the views that it touches, as they are in the `catalog` before it or the
+    /// one after. Plain views count, and so do those that wait to replace others.
+    pub fn views_in<'a>(&self, catalog: &'a Catalog) -> BTreeMap<u64, &'a str> {
+        let named = self.views.keys().filter_map(|name| catalog.view(name));
+        let pending = (catalog.replacements.iter())
+            .filter(|it| self.replacements.contains_key(&it.id()))
+            .flat_map(|it| it.views.iter().map(|(_, view)| view));
+        let plain = self.plain.keys().filter_map(|it| catalog.plain_view(it));
+        (named.chain(pending).map(|it| (it.id, it.name.as_str())))
+            .chain(plain.map(|it| (it.id, it.name.as_str())))
+            .collect()
+    }
 }
 
 impl Catalog {
@@ -47,7 +73,7 @@ impl Catalog {
             views: edited(&self.views, change.views),
             plain: edited(&self.plain, change.plain),
             options: edited(&self.options, change.options),
-            replacements: replacements.into_values().collect(),
+            replacements: replacements.values().cloned().collect(),
             former_ids: edited(&self.former_ids, change.former_ids),
             last_id: change.last_id,
             seed: self.seed,
@@ -55,12 +81,16 @@ impl Catalog {
         (next.last_id >= self.last_id && next.is_sound(self)).then_some(next)
     }
 
-    fn replacements_by_id(&self) -> BTreeMap<u64, Replacement> {
-        BTreeMap::from_iter(self.replacements.iter().map(|it| (it.id(), it.clone())))
+    fn replacements_by_id(&self) -> OrdMap<u64, Replacement> {
+        OrdMap::from_iter(self.replacements.iter().map(|it| (it.id(), it.clone())))
     }
 }
 
-fn edits<K: Ord + Clone, V: Eq + Clone>(old: &BTreeMap<K, V>, new: &BTreeMap<K, V>) -> Edits<K, V> {
+/// `OrdMap::diff` would not do: in imbl 6.1 it passes over the first entry after a shared leaf.
+fn edits<K: Ord + Clone, V: Eq + Clone>(old: &OrdMap<K, V>, new: &OrdMap<K, V>) -> Edits<K, V> {
+    if old.ptr_eq(new) {
+        return Edits::new();
+    }
     let (mut edits, mut old) = (Edits::new(), old.iter().peekable());
     for (key, value) in new {
         while let Some((gone, _)) = old.next_if(|(it, _)| *it < key) {
@@ -74,7 +104,7 @@ fn edits<K: Ord + Clone, V: Eq + Clone>(old: &BTreeMap<K, V>, new: &BTreeMap<K, 
     edits
 }
 
-fn edited<K: Ord + Clone, V: Clone>(old: &BTreeMap<K, V>, edits: Edits<K, V>) -> BTreeMap<K, V> {
+fn edited<K: Ord + Clone, V: Clone>(old: &OrdMap<K, V>, edits: Edits<K, V>) -> OrdMap<K, V> {
     let mut new = old.clone();
     for (key, value) in edits {
         match value {

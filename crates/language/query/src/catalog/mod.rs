@@ -5,9 +5,10 @@ mod families;
 mod plain;
 mod replace;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
@@ -17,21 +18,21 @@ pub use self::replace::Replacement;
 use crate::{Stream, View, ViewOptions};
 
 /// Streams and views by name. They share one namespace and one sequence of ids. A table is a stream
-/// and a view of the same name.
+/// and a view of the same name. A clone shares all that it does not change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     /// By name.
-    pub streams: BTreeMap<String, Arc<Stream>>,
+    pub streams: OrdMap<String, Arc<Stream>>,
     /// By name.
-    pub views: BTreeMap<String, Arc<View>>,
+    pub views: OrdMap<String, Arc<View>>,
     /// By name.
-    pub plain: BTreeMap<String, Arc<PlainView>>,
+    pub plain: OrdMap<String, Arc<PlainView>>,
     /// By view id.
-    pub options: BTreeMap<u64, ViewOptions>,
+    pub options: OrdMap<u64, ViewOptions>,
     /// Oldest first.
     pub replacements: Vec<Replacement>,
     /// For each name, the ids of the views that have been replaced under it, newest first.
-    pub former_ids: BTreeMap<String, Vec<u64>>,
+    pub former_ids: OrdMap<String, Vec<u64>>,
     /// The greatest id that has been given out.
     pub last_id: u64,
     /// Set once, before the first definition.
@@ -52,7 +53,6 @@ pub struct Defined {
     /// The view that it asks to have resumed, along with that one's inner views.
     pub resumed: Option<Arc<View>>,
     /// Every id that it gave out. They are known only once it is in the log.
-    #[serde(default)]
     pub new_ids: Vec<u64>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
@@ -133,6 +133,13 @@ impl Catalog {
         direct.chain(self.plain_dependencies())
     }
 
+    /// Removes the streams and views that have these ids, whatever reads them.
+    pub fn remove(&mut self, ids: &BTreeSet<u64>) {
+        retain(&mut self.streams, |_, it| !ids.contains(&it.id));
+        retain(&mut self.views, |_, it| !ids.contains(&it.id));
+        retain(&mut self.plain, |_, it| !ids.contains(&it.id));
+    }
+
     /// A catalog of `streams`, whose next definition gets `id`.
     pub fn before<'a>(id: u64, streams: impl IntoIterator<Item = &'a Arc<Stream>>) -> Self {
         let named = |stream: &Arc<Stream>| (stream.name.clone(), stream.clone());
@@ -141,5 +148,11 @@ impl Catalog {
             last_id: id.saturating_sub(1),
             ..Self::default()
         }
+    }
+}
+
+fn retain<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, keeps: impl Fn(&K, &V) -> bool) {
+    for (key, _) in map.clone().iter().filter(|(key, it)| !keeps(key, it)) {
+        map.remove(key);
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::retain;
 use crate::{Catalog, Expr, Selection, SqlError, View, ViewOptions};
 
 /// For each name, this many earlier ids are remembered, for readers that are still bound to them.
@@ -101,8 +102,10 @@ impl Catalog {
         let views = self.views().chain(self.pending_views());
         let mut ids = Vec::from_iter(views.map(|view| view.id));
         ids.sort_unstable();
-        self.options.retain(|id, _| ids.binary_search(id).is_ok());
-        (self.former_ids).retain(|name, _| self.views.contains_key(name));
+        retain(&mut self.options, |id, _| ids.binary_search(id).is_ok());
+        retain(&mut self.former_ids, |name, _| {
+            self.views.contains_key(name)
+        });
     }
 
     /// Gives the inner views of `view` its options, once it has replaced the view that they were

@@ -287,14 +287,13 @@ impl Steps for Catalog {
                 let unforced = self.views().filter(|it| !force && doomed.contains(&it.id));
                 (defined.unforced, defined.cascaded) =
                     unforced.cloned().partition(|_| kind.is_view());
-                self.streams
-                    .retain(|_, stream| !doomed.contains(&stream.id));
-                self.views.retain(|_, view| !doomed.contains(&view.id));
-                self.plain.retain(|_, view| !doomed.contains(&view.id));
+                self.remove(&doomed);
                 defined.dropped = doomed.into_iter().collect();
             }
         }
-        self.tidy_replacements();
+        if !defined.dropped.is_empty() || !self.replacements.is_empty() {
+            self.tidy_replacements();
+        }
         Ok(defined)
     }
 

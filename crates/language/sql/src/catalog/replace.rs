@@ -86,7 +86,7 @@ impl Replace for Catalog {
         dependents.retain(|view| view.id != old.id && ids.contains(&view.id));
         dependents.sort_unstable_by_key(|view| view.id);
         // None of them is left for the new definition to read, which would make a cycle.
-        staged.views.retain(|_, view| !ids.contains(&view.id));
+        staged.remove(&ids);
         let mut defined = staged.create_view_from(sql, true)?;
         let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
         // The statement has just made its own inner views again.
@@ -144,7 +144,7 @@ impl Replace for Catalog {
 
     fn try_in_place_of(&self, old: &View, sql: &str) -> Result<(Arc<View>, History), SqlError> {
         let mut trial = self.clone();
-        (trial.views).retain(|name, _| *name != old.name && !old.inner_views().contains(name));
+        trial.remove(&(self.inner_views(old).map(|it| it.id).chain([old.id])).collect());
         // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
         let new = (trial.create_view_from(sql, true)?.view)
             .filter(|new| trial.inner_definitions(new) == self.inner_definitions(old));

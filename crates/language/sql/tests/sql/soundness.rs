@@ -36,14 +36,14 @@ fn a_catalog_is_unsound_without_a_source_or_with_a_repeated_id() {
         |it| it.streams.clear(),
         |it| it.last_id -= 1,
         |it| {
-            it.views
-                .values_mut()
-                .for_each(|view| Arc::make_mut(view).id -= 1)
+            for name in it.views.clone().keys() {
+                Arc::make_mut(&mut it.views[name]).id -= 1;
+            }
         },
         |it| {
-            it.streams
-                .values_mut()
-                .for_each(|stream| Arc::make_mut(stream).columns.swap(0, 1))
+            for name in it.streams.clone().keys() {
+                Arc::make_mut(&mut it.streams[name]).columns.swap(0, 1);
+            }
         },
     ];
     for damage in damages {
