@@ -146,14 +146,32 @@ def varint(number):
     return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
-def write_into_the_log(cluster, number, sql):
-    """Appends an order to define `sql`, as a gateway would but with no trial. The number of the
-    entry's format and the names in it are copied from the order that created the stream."""
-    saved = b"".join(path.read_bytes() for path in (cluster.directory / "log").glob("control-0/*"))
-    order = rb"(.\x81\xa7Command\x82\xa2id).{1,9}(\xa7command\x81\xa6Define\x92).{1,3}CREATE STREAM source"
-    head, kind = re.search(order, saved, re.DOTALL).groups()
-    text, no_owner = b"\xdb" + struct.pack(">I", len(sql)) + sql.encode(), b"\xc0"
-    entry = head + bytes([number]) + kind + text + no_owner
+def packed(value):
+    """In MessagePack."""
+    match value:
+        case None:
+            return b"\xc0"
+        case int():
+            return b"\xce" + struct.pack(">I", value)
+        case str():
+            return b"\xdb" + struct.pack(">I", len(value)) + value.encode()
+        case list():
+            return bytes([0x90 + len(value)]) + b"".join(map(packed, value))
+    return bytes([0x80 + len(value)]) + b"".join(packed(key) + packed(item) for key, item in value.items())
+
+
+def write_into_the_log(cluster, number, sql, streams):
+    """Appends a definition with the text `sql` and these edits to the streams, as a gateway would but with no trial. The number
+    of the entry's format, the epoch and the last id follow from the last definition in the log."""
+    saved = b"".join(path.read_bytes() for path in sorted((cluster.directory / "log").glob("control-0/*")))
+    head = re.search(rb"(.)\x81\xa7Command\x82\xa2id", saved, re.DOTALL)[1]
+    epoch = re.findall(rb"epoch(?:\xce\0\0\0)?(.).{1,5}premise", saved, re.DOTALL)[-1][0] + 1
+    last_id = re.findall(rb"last_id(?:\xce\0\0\0)?(.).{1,5}sharing", saved, re.DOTALL)[-1][0] + 1
+    plain = {"id": last_id, "name": f"p{number}", "sql": sql, "columns": [], "reads": []}
+    change = {name: {} for name in ("views", "options", "replacements", "former_ids")}
+    change |= {"streams": streams, "plain": {f"p{number}": plain}, "last_id": last_id}
+    definition = {"sql": sql, "epoch": epoch, "premise": None, "change": change, "sharing": {}}
+    entry = head + packed({"Command": {"id": number, "command": {"Define": {"statements": [definition]}}}})
     append_to_control = b"\0\0\0" + varint(len(entry)) + varint(zlib.crc32(entry))
     append_to_control += struct.pack("<I", zlib.crc32(append_to_control))
     host, port = cluster.nodes("log")[0]["address"].rsplit(":", 1)
@@ -163,19 +181,20 @@ def write_into_the_log(cluster, number, sql):
             replies.read(struct.unpack("<H", replies.read(2))[0])
 
 
-def test_a_definition_that_fails_in_the_log_is_named_and_can_be_dropped(tmp_path):
-    poisons = {
-        "chained": ("SELECT i FROM source ORDER BY 1" + " OPERATOR(].,) 1" * 60_000, "too complex"),
-        "huge": ("SELECT '" + "x" * 2_000_000 + "' FROM source", "the limit is"),
-        "nested": ("SELECT " + "INTERVAL " * 100_000 + "'1' FROM source", "too complex"),
-        "orphan": ("SELECT i FROM missing", "does not exist"),
-        "unclosed": ("SELECT 'a FROM source", "syntax error"),
-    }
+def test_no_text_in_the_log_ends_a_node_and_an_inconsistent_definition_has_no_effect(tmp_path):
+    poisons = [
+        "SELECT i FROM source ORDER BY 1" + " OPERATOR(].,) 1" * 60_000,
+        "SELECT '" + "x" * 2_000_000 + "' FROM source",
+        "SELECT " + "INTERVAL " * 100_000 + "'1' FROM source",
+        "SELECT i FROM missing",
+        "SELECT 'a FROM source",
+        "(" * 100_000,
+    ]
     with Cluster(tmp_path, "--no-restart", workers=2) as cluster:
         create_tables(cluster)
-        for number, (name, (query, _)) in enumerate(poisons.items()):
-            write_into_the_log(cluster, number, f"CREATE MATERIALIZED VIEW {name} AS {query}")
-        write_into_the_log(cluster, 100, "CREATE STREAM " + "(" * 100_000)
+        for number, query in enumerate(poisons):
+            write_into_the_log(cluster, number, f"CREATE VIEW p{number} AS {query}", {})
+        write_into_the_log(cluster, 100, "DROP STREAM source", {"source": None})
         patiently(lambda: cluster.sql("INSERT INTO source VALUES (2)"))
         assert_no_node_has_died(cluster)
         cluster.crash()
@@ -183,13 +202,11 @@ def test_a_definition_that_fails_in_the_log_is_named_and_can_be_dropped(tmp_path
 
         cluster.produce("source", "p", 0, json.dumps({"i": 3}).encode())
         cluster.await_rows("SELECT i FROM one ORDER BY i", [(1,), (2,), (3,)])
-        reasons = dict(cluster.sql("SELECT view, reason FROM skewproof.views"))
-        assert reasons.keys() == {"one", *poisons} and reasons["one"] is None
-        for name, (_, reason) in poisons.items():
-            assert reason in reasons[name]
-            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=reason):
-                cluster.sql(f"SELECT * FROM {name}")
-            cluster.sql(f"DROP MATERIALIZED VIEW {name}")
+        assert sorted(cluster.sql("SELECT viewname FROM pg_views WHERE viewname LIKE 'p_'")) == [(f"p{n}",) for n in range(len(poisons))]
+        for number in range(len(poisons)):
+            with pytest.raises(psycopg.DatabaseError):
+                cluster.sql(f"SELECT * FROM p{number}")
+            cluster.sql(f"DROP VIEW p{number}")
         assert cluster.sql("SELECT view FROM skewproof.views") == [("one",)]
         cluster.sql("CREATE MATERIALIZED VIEW orphan AS SELECT count(*) FROM source")
         assert patiently(lambda: cluster.sql("SELECT * FROM orphan")) == [(3,)]

@@ -30,6 +30,7 @@ pub struct Definitions {
 
 /// All that one statement does.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Definition {
     /// The statement, for people who read the log.
     pub sql: String,

@@ -92,9 +92,10 @@ impl Owners {
             )));
         }
         let dropped = before.keys().filter(|id| !after.contains_key(id)).count();
-        let owned = || self.0.values().filter(|it| it.name == author.name).count();
+        let views = old.views().chain(old.pending_views()).map(|it| it.id);
+        let owned = (views.chain(old.plain_views().map(|it| it.id))).filter(|id| is_own(*id));
         let creates = defined.view.is_some() || new.plain.len() > old.plain.len();
-        if creates && owned() + created.count() - dropped > author.max_views as usize {
+        if creates && owned.count() + created.count() - dropped > author.max_views as usize {
             let (name, limit) = (&author.name, author.max_views);
             let why = format!("user \"{name}\" has reached its limit of {limit} views");
             return Err(SqlError::new("53400", why));

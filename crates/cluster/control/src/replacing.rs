@@ -77,6 +77,7 @@ impl ControlState {
         let Some(replacement) = self.catalog.replacements().iter().find(|it| it.id() == id) else {
             return;
         };
+        let before = self.catalog.clone();
         if verdict.is_err() {
             Arc::make_mut(&mut self.catalog).cancel_replacement(id);
         } else if replacement
@@ -92,6 +93,9 @@ impl ControlState {
             // Something that was logged just before has taken its cells away.
             return;
         }
+        let change = before.change_to(&self.catalog);
+        let gone = self.owners.edits(None, (&before, &self.catalog), &change);
+        Arc::make_mut(&mut self.owners).edit(gone);
         self.catalog_epoch += 1;
         push_bounded(
             &mut self.replacing.outcomes,

@@ -41,6 +41,7 @@ pub struct Instance {
 
 /// What a definition does to the sharing of views.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SharingChange {
     /// The views that go back to deployments of their own.
     pub leaving: Vec<ViewId>,

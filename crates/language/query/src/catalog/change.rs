@@ -15,6 +15,7 @@ type Edits<K, V> = BTreeMap<K, Option<V>>;
 
 /// The edits to each field of a [`Catalog`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct CatalogChange {
     streams: Edits<String, Arc<Stream>>,
     views: Edits<String, Arc<View>>,
