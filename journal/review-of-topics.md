@@ -43,15 +43,10 @@ The earlier documents did say that the scales must be equal, so the reject break
 
 ## What remains
 
-`ALTER TABLE` copies again what the topic still holds. Suppose that a key has moved, and that retention or compaction has dropped its later change but not its earlier one. The earlier is then applied again, with no reject.
-A compacted topic that has grown comes to this for every moved key that is deleted. A new table would have those rows too, but here a table that was right becomes wrong. Make such a table again from a new snapshot, in a new topic.
-
-Starting from the first rejected offsets would make it rarer, but not end it, and would leave values that a wrong option gave. A cure needs each key's partition, deleted keys included.
+`ALTER TABLE` could bring back the older row of a moved key, and a change that was over 8,192 offsets late could win. [Both have since been mended](forgotten-changes.md).
 
 With an LSN as the version column, a second reading raises each partition's versions by itself, so a moved key's older change can win even if nothing was dropped. That one is rejected by name.
 One counter for all partitions would cure it, but two gateways that copy at once could then give different versions.
-
-A moved key can also lose to its older change if a producer retries that for longer than 8,192 further messages take, or if a run of messages before it is dated too late. Neither was forced.
 
 ## Tried or read, with no find
 

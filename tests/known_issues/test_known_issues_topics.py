@@ -1,11 +1,8 @@
 """Faults with topics' offsets that are not cured yet. Each test states what should hold."""
 
-import time
-
 import pytest
 from confluent_kafka import Producer
 
-from support.followed_topics import Changes
 from support.harness import Cluster, eventually
 from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, own_kafka  # noqa: F401
 from support.stalls import known_issue
@@ -31,19 +28,3 @@ def test_a_batch_that_is_too_large_to_expand_stops_no_other(tmp_path, kafka):
         state = lambda: cluster.sql("SELECT source_state FROM skewproof.streams WHERE stream = 's'")
         eventually(lambda: state() == [("failing",)] or cluster.sql(COUNTS) == [(1, 1, 1)])
         assert cluster.sql(COUNTS) == [(1, 1, 1)]
-
-
-@known_issue("a second reading cannot tell that a key's later change has left another partition")
-def test_altering_a_table_brings_back_no_row_whose_deletion_the_topic_has_dropped(tmp_path, kafka):
-    """See journal/review-of-topics.md."""
-    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
-    topic.send([(1, {"v": 0})], partition=1, timestamp=now - 2)
-    topic.send([(1, None)], partition=0, timestamp=now - 1)
-    with Cluster(tmp_path, workers=1) as cluster:
-        table = topic.table(cluster, "id INT PRIMARY KEY, v INT, at TIMESTAMP")
-        topic.await_copied(cluster, table)
-        topic.delete_before(1)
-        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
-        topic.send([(2, {"at": 1})], partition=1)
-        cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
-        assert cluster.sql(f"SELECT id FROM {table}") == [(2,)]

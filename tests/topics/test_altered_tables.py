@@ -1,10 +1,12 @@
 """ALTER TABLE adds a declaration to a table that follows a topic, which then reads the topic again."""
 
+import time
+
 import psycopg
 import pytest
 
 from support.followed_topics import Changes
-from support.harness import Cluster
+from support.harness import PATIENCE, Cluster
 
 COLUMNS = "id INT PRIMARY KEY, at TIMESTAMP, __source_lsn BIGINT"
 
@@ -99,3 +101,55 @@ def test_a_first_declaration_is_taken_for_a_key_and_with_a_version(cluster, kafk
     topic.await_copied(cluster, table)
     cluster.sql(f"ALTER TABLE {table} SET (epoch = 'ms')")
     cluster.await_rows(f"SELECT id::text FROM {table}", [("1970-01-01 00:00:01",)])
+
+
+def test_altering_a_table_brings_back_no_row_whose_deletion_the_topic_has_dropped(tmp_path, kafka):
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    topic.send([(1, {"v": 0})], partition=1, timestamp=now - 2)
+    topic.send([(1, None)], partition=0, timestamp=now - 1)
+    with Cluster(tmp_path, workers=1) as cluster:
+        table = topic.table(cluster, "id INT PRIMARY KEY, v INT, at TIMESTAMP")
+        topic.await_copied(cluster, table)
+        topic.delete_before(1)
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+        topic.send([(2, {"at": 1})], partition=1)
+        cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
+        assert cluster.sql(f"SELECT id FROM {table}") == [(2,)]
+        cluster.await_rows(f"SELECT kafka_partition FROM {table}_rejected WHERE error LIKE '%key_partition%'", [(1,)])
+
+
+def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_move(cluster, kafka):
+    """An aborted transaction leaves the same hole as compaction does."""
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    topic.send([(0, {"at": None})], timestamp=now - 4)
+    topic.send([(1, {"at": 1}), (3, {"at": 1})], partition=1, timestamp=now - 3)
+    aborting = topic.new_producer({"transactional.id": topic.name})
+    aborting.init_transactions(PATIENCE)
+    aborting.begin_transaction()
+    topic.write([None], producer=aborting, key=lambda _: "1")
+    aborting.abort_transaction(PATIENCE)
+    topic.written += 2
+    topic.send([(2, {"at": 1})], timestamp=now - 1)
+    table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP")
+    topic.await_copied(cluster, table)
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+    cluster.await_rows(f"SELECT id FROM {table} ORDER BY id", [(0,), (2,)])
+    cluster.await_rows(f"SELECT count(*) FROM {table}_rejected WHERE error LIKE '%key_partition%'", [(2,)])
+    cluster.sql(f"ALTER TABLE {table} SET (key_partition = 'fixed')")
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(4,)])
+
+
+@pytest.mark.parametrize("partitioner", ["murmur2", "consistent", "fnv1a"])
+def test_a_topic_that_a_stock_partitioner_wrote_is_applied_again_whatever_it_has_dropped(cluster, kafka, partitioner):
+    topic, start = Changes(kafka, partitions=3), int(time.time() * 1000) - 10_000
+    producer = topic.new_producer({"partitioner": partitioner})
+    for key in range(1000):
+        producer.produce(topic.name, '{"at": 1}', str(key**3), timestamp=start + key)
+    assert producer.flush(PATIENCE) == 0
+    topic.written = 1000
+    table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP")
+    topic.await_copied(cluster, table)
+    topic.delete_before(100)
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(900,)])
+    assert cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE error LIKE '%key_partition%'") == []

@@ -10,11 +10,16 @@ from support.harness import Cluster
 
 TIME = {"field": "v", "type": "int64", "name": "org.apache.kafka.connect.data.Timestamp"}
 WRAPPED = {"schema": {"type": "struct", "fields": [TIME]}, "payload": {"v": 1500}}
+PAYLOAD = {"schema": {"type": "struct", "fields": [{"field": "payload", "type": "string"}]}, "payload": {"payload": "a"}}
 # The column, more options, the value, and the column's values as text. None stands for a reject.
 CASES = {
     "a registry's prefix": ("v INT", "", b'\0\0\0\0\n{"v": 1}', ["1"]),
     "an envelope": ("v TIMESTAMP", "", WRAPPED, ["1970-01-01 00:00:01.5"]),
     "an envelope that is wanted": ("payload JSONB", "", WRAPPED, ['{"v": 1500}']),
+    "a payload in an envelope": ("payload TEXT, v INT", "", PAYLOAD, ["a"]),
+    "a payload that may be either": ("payload JSONB", "", PAYLOAD, None),
+    "the inner payload": ("payload JSONB", ", envelope = 'connect'", PAYLOAD, ['"a"']),
+    "the outer payload": ("payload JSONB", ", envelope = 'none'", PAYLOAD, ['{"payload": "a"}']),
     "a quoted integer": ("v BIGINT", "", {"v": "9007199254740993"}, ["9007199254740993"]),
     "a quoted fraction": ("v BIGINT", "", {"v": "1.5"}, None),
     "a time with a unit": ("v TIMESTAMP", ", epoch = 's'", {"v": 1790000000.5}, ["2026-09-21 14:13:20.5"]),

@@ -165,3 +165,18 @@ def test_a_key_that_moves_long_after_the_copier_started_loses_no_change(cluster,
     topic.write([event("u", 499, 1, 20_100), event("c", -2, 0, 20_101)], partition=1)
     cluster.await_rows(f"SELECT min(id) FROM {table}", [(-2,)])
     assert cluster.sql(f"SELECT v FROM {table} WHERE id = 499") == [(1,)] or cluster.sql(f"SELECT 1 FROM {table}_rejected")
+
+
+@pytest.mark.parametrize("is_dropped", [False, True], ids=["held", "dropped"])
+def test_an_older_change_loses_however_many_offsets_late_it_is(cluster, kafka, is_dropped):
+    topic, start = Changes(kafka, partitions=2), int(time.time() * 1000) - 100_000
+    topic.send([(key, {"v": 1}) for key in range(30_000)], timestamp=start + 1)
+    table = topic.table(cluster, COLUMNS)
+    topic.await_copied(cluster, table)
+    if is_dropped:
+        topic.delete_before(100)
+    topic.send([(1, {"v": 0}), (-1, {"v": 0})], partition=1, timestamp=start)
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT sum(v), min(id) FROM {table}") == [(30_000, 0 if is_dropped else -1)]
+    why, count = ("key_partition", 2) if is_dropped else ("offset 1 of partition 0", 1)
+    cluster.await_rows(f"SELECT error LIKE '%{why}%' FROM {table}_rejected", [(True,)] * count)

@@ -40,10 +40,10 @@ use crate::lookups::Lookups;
 use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
 use crate::recent::Recent;
-use crate::sequence::Sequence;
+use crate::sequence::{Floor, Sequence};
 use crate::stretch::Stretch;
 use crate::topics::{Access, BROKER_TIMEOUT};
-use crate::{Share, Topics, rows};
+use crate::{Share, Topics, reread, rows};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -85,6 +85,14 @@ impl Running {
 enum Ended {
     StoppedOrChanged,
     StartedTooLate,
+}
+
+/// What an attempt goes on from.
+struct Start {
+    progress: Vec<Progress>,
+    /// The reading's [floor](reread), and whether that has yet to be saved.
+    floor_millis: u64,
+    is_floor_new: bool,
 }
 
 struct Stop(mpsc::Receiver<()>);
@@ -194,10 +202,12 @@ impl Copier {
         if let Some(partition) = left_out.first().filter(|_| self.is_in_order()) {
             bail!("partition {partition} has no leader");
         }
-        let progress = self.progress(description)?;
+        let mut lag = Lag::connect(access, description.partitions)?;
+        let Some(start) = self.start_of(access, description, &mut lag, stop)? else {
+            return Ok(Ended::StoppedOrChanged);
+        };
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let saved = &watch::Sender::default();
-        let mut lag = Lag::connect(access, description.partitions)?;
         std::thread::scope(|scope| {
             let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
             let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {
@@ -210,7 +220,7 @@ impl Copier {
                 (access, readers),
                 &mut lookups,
                 description,
-                &progress,
+                &start,
                 distance,
             )?;
             saved.send_replace(gathering.starts());
@@ -239,6 +249,36 @@ impl Copier {
             };
             self.copy(feed, lookups, gathering, may_save, saved, stop)
         })
+    }
+
+    /// `None` if the copier is stopped while it looks for a new reading's floor.
+    fn start_of(
+        &self,
+        access: Access,
+        topic: &Description,
+        lag: &mut Lag,
+        stop: &Stop,
+    ) -> Result<Option<Start>> {
+        let (mut progress, mut found) = (self.progress(topic)?, None);
+        if reread::known_floor(access, topic, &progress).is_none() {
+            let mut measured = Instant::now();
+            found = reread::find_floor(access, topic, &progress, |starts| {
+                if measured.elapsed() > MEASURING_INTERVAL {
+                    let ours = starts.iter().filter(|it| self.holds(*it.0));
+                    let ours = Saved::from_iter(ours.map(|(at, offset)| (*at, *offset)));
+                    self.report(lag.measure(|| ours.clone()));
+                    measured = Instant::now();
+                }
+                !stop.comes_within(Duration::ZERO)
+            })?;
+            progress = self.progress(topic)?;
+        }
+        let known = reread::known_floor(access, topic, &progress);
+        Ok(known.or(found).map(|floor_millis| Start {
+            progress,
+            floor_millis,
+            is_floor_new: known.is_none(),
+        }))
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
@@ -346,22 +386,34 @@ impl Copier {
         (access, readers): (Access<'a>, &'a Readers),
         lookups: &mut Lookups,
         topic: &Description,
-        progress: &[Progress],
+        from: &Start,
         distance: u64,
     ) -> Result<(Gathering, Feed<'a>)> {
+        let (progress, rereads) = (&from.progress[..], self.topic.rereads);
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
         let mut likely = BTreeMap::new();
         let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
         let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
         let is_merged = self.is_in_order() && held.len() > 1;
-        let recent = is_merged.then(|| Recent::new(held.len()));
+        let (times, may_move) = (
+            distance / overlap::STEP,
+            !self.topic.spelling.has_fixed_keys,
+        );
+        let mut recent = is_merged.then(|| Recent::new(held.len(), times, may_move));
+        let copied = reread::pasts(progress, topic.id, rereads.into()..u32::from(rereads) + 1);
         let depth = recent.as_ref().map_or(0, |it| it.depth as u64);
         let distance = distance.saturating_add(depth);
         for (&partition, offsets) in &held {
-            let rereads = self.topic.rereads;
-            let stretch = Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
+            let mut stretch =
+                Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
+            stretch.new_floor = from.is_floor_new.then_some(from.floor_millis);
             starts.insert(partition, start);
+            if let Some((recent, past)) = recent.as_mut().zip(copied.get(&partition))
+                && past.first < start
+            {
+                recent.start_after(partition, past.latest_millis, offsets.start < start);
+            }
             likely.extend((stretch.history.likely_lookups(start)).map(|it| (partition, it)));
             partitions.insert(partition, Partition::new(stretch, overlap));
         }
@@ -371,10 +423,19 @@ impl Copier {
                 .entry(partition)
                 .and_modify(|it| it.known = known);
         }
-        let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent);
+        let floor = Floor {
+            millis: from.floor_millis,
+            pasts: reread::pasts(progress, topic.id, 0..rereads.into()),
+        };
+        let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent, floor);
         let gathering = Gathering::new(partitions, sequence);
         let feed = match is_merged {
-            true => Feed::merged(reading, access, &gathering.starts(), depth)?,
+            true => Feed::merged(
+                reading,
+                access,
+                &gathering.starts(),
+                Recent::usual_depth(held.len()) as u64,
+            )?,
             false => Feed::as_fetched(reading),
         };
         Ok((gathering, feed))

@@ -110,6 +110,10 @@ impl Gathering {
 
     pub fn has_started_too_late(&self) -> bool {
         (self.partitions.values()).any(|it| it.overlap == Overlap::TooShort)
+            || self
+                .sequence
+                .as_ref()
+                .is_some_and(Sequence::needs_more_history)
     }
 
     /// Whether no partition has been rewritten among the messages that have been gathered from it.

@@ -134,6 +134,7 @@ impl History {
                 TopicNote::Position
                 | TopicNote::Notices
                 | TopicNote::HighestVersion
+                | TopicNote::Floor(_)
                 | TopicNote::Several(_) => {}
             }
         }
@@ -358,7 +359,7 @@ impl History {
 }
 
 /// The offset in a [`TopicNote::Last`], and a test for its checksum.
-fn unpack_last(last: u64) -> (u64, impl Fn(u32) -> bool) {
+pub fn unpack_last(last: u64) -> (u64, impl Fn(u32) -> bool) {
     let matches = move |checksum: u32| (checksum ^ last as u32) & LAST_CHECKSUM_MASK == 0;
     (last >> LAST_CHECKSUM_BITS, matches)
 }

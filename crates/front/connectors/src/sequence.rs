@@ -5,11 +5,11 @@
 //! partition has overtaken it. A copier that starts reads those messages again, or finds them in its
 //! notes, so none depends on when it started.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_input::{Progress, TopicPlace};
-use skewproof_query::Stream;
+use skewproof_query::{MessageKey, Stream};
 
 use crate::changes::{Change, Changes, Deletion};
 use crate::describe::Description;
@@ -17,6 +17,7 @@ use crate::feed::Fetched;
 use crate::lsn::LsnOrder;
 use crate::message::Message;
 use crate::recent::{Origin, Recent, Succession};
+use crate::reread::{BELOW_THE_FLOOR, Past};
 
 pub struct Sequence {
     changes: Changes,
@@ -24,6 +25,16 @@ pub struct Sequence {
     deletions: BTreeMap<i32, Option<Deletion>>,
     order: LsnOrder,
     recent: Option<Recent>,
+    floor: Floor,
+    /// The partitions whose last new message was below the floor.
+    passing_over: BTreeSet<i32>,
+}
+
+/// The messages that a [second reading](crate::reread) must not apply.
+pub struct Floor {
+    pub millis: u64,
+    /// What the earlier readings have copied.
+    pub pasts: BTreeMap<i32, Past>,
 }
 
 impl Sequence {
@@ -34,12 +45,15 @@ impl Sequence {
         saved: &[Progress],
         highest_lsn: u64,
         recent: Option<Recent>,
+        floor: Floor,
     ) -> Option<Self> {
         Some(Self {
             changes: Changes::new(stream)?,
             deletions: BTreeMap::new(),
             order: LsnOrder::resume(topic.id, saved, highest_lsn),
             recent,
+            floor,
+            passing_over: BTreeSet::new(),
         })
     }
 
@@ -47,14 +61,29 @@ impl Sequence {
         self.recent.iter_mut().for_each(Recent::forget_the_oldest);
     }
 
+    pub fn needs_more_history(&self) -> bool {
+        self.recent.as_ref().is_some_and(|it| it.is_too_shallow)
+    }
+
     /// Takes note of a message that has been copied already.
     pub fn pass_over(&mut self, fetched: &Fetched) {
-        let _copied = self.follow(fetched);
+        let _copied = self.follow(fetched, false);
     }
 
     /// A new message's record, unless it changes nothing.
     pub fn read(&mut self, place: TopicPlace, fetched: &Fetched) -> Option<Message> {
-        let message = match self.follow(fetched).transpose()? {
+        let (partition, it) = (fetched.partition, fetched.fingerprint);
+        let is_below = it.millis < self.floor.millis
+            && (self.floor.pasts.get(&partition)).is_some_and(|past| it.offset < past.end);
+        let mut followed = self.follow(fetched, !is_below);
+        if !is_below {
+            self.passing_over.remove(&partition);
+        } else if self.passing_over.insert(partition) {
+            followed = Err(BELOW_THE_FLOOR.into());
+        } else {
+            return None;
+        }
+        let message = match followed.transpose()? {
             Err(why) => Message::bad(place, fetched.millis, why),
             Ok((mut change, has_moved)) => {
                 let stream = self.changes.stream();
@@ -72,7 +101,17 @@ impl Sequence {
     }
 
     /// A message's change, and whether its key has moved.
-    fn follow<'a>(&mut self, fetched: &'a Fetched) -> Result<Option<(Change<'a>, bool)>, String> {
+    fn follow<'a>(
+        &mut self,
+        fetched: &'a Fetched,
+        is_new: bool,
+    ) -> Result<Option<(Change<'a>, bool)>, String> {
+        if let Some(placement) = self.recent.as_mut().and_then(|it| it.placement.as_mut()) {
+            let has_keys = (self.changes.stream().topic.iter())
+                .all(|it| it.spelling.message_key != Some(MessageKey::Other));
+            let key = fetched.raw().key.filter(|_| has_keys);
+            placement.note(key, fetched.partition, fetched.fingerprint.millis);
+        }
         let deletion = self.deletions.entry(fetched.partition).or_default();
         let Some(change) = self.changes.read_after(fetched.raw(), deletion)? else {
             return Ok(None);
@@ -83,7 +122,8 @@ impl Sequence {
             millis: fetched.fingerprint.millis,
             lsn: change.lsn,
         };
-        let note = |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin));
+        let note =
+            |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin, is_new));
         match self.recent.as_mut().and_then(note) {
             Some(Succession::Outdated(why)) => Err(why),
             succession => Ok(Some((change, succession == Some(Succession::Moved)))),

@@ -28,6 +28,11 @@ use crate::message::{Message, RECORD_BITS};
 /// Each reading of a topic numbers its messages in its own block of this many generations.
 const GENERATIONS_OF_A_READING: u32 = 1 << 16;
 
+/// The first generation of the reading that follows so many others.
+pub fn first_generation(rereads: u16) -> u32 {
+    u32::from(rereads) * GENERATIONS_OF_A_READING
+}
+
 /// What has been fetched from one partition and not yet saved.
 pub struct Stretch {
     topic: u128,
@@ -36,6 +41,8 @@ pub struct Stretch {
     base: u32,
     /// The generations of earlier readings whose numbers have yet to be taken.
     unclosed: BTreeSet<u32>,
+    /// The reading's [floor](crate::reread), if that has yet to be saved.
+    pub new_floor: Option<u64>,
     pub history: History,
     /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
     /// been fetched.
@@ -71,7 +78,7 @@ impl Stretch {
         saved: &[Progress],
         first: u64,
     ) -> Result<Self> {
-        let base = u32::from(rereads) * GENERATIONS_OF_A_READING;
+        let base = first_generation(rereads);
         let ours = saved.iter().filter_map(|it| {
             let (id, index, note) = match &it.producer {
                 Producer::Topic { id, partition } => (*id, *partition, TopicNote::Generation(0)),
@@ -104,6 +111,7 @@ impl Stretch {
             partition,
             base,
             unclosed: earlier.filter(is_open).collect(),
+            new_floor: None,
             history,
             taken: position,
             position,
@@ -211,6 +219,7 @@ impl Stretch {
         let mut notes = self.history.take_notes();
         notes.insert(TopicNote::Position, self.position.number());
         notes.extend(highest_version.map(|it| (TopicNote::HighestVersion, it)));
+        notes.extend((self.new_floor.take()).map(|it| (TopicNote::Floor(0), it + 1)));
         let notes = Vec::from_iter(
             notes
                 .into_iter()
@@ -307,7 +316,7 @@ impl Stretch {
 
 fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
     match note {
-        TopicNote::Generation(generation) => Some(generation),
+        TopicNote::Generation(generation) | TopicNote::Floor(generation) => Some(generation),
         TopicNote::First(span, _)
         | TopicNote::Last(span)
         | TopicNote::Latest(span)

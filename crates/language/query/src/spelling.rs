@@ -19,6 +19,10 @@ pub struct Spelling {
     pub has_whole_rows: bool,
     /// `nulls = 'exact'`: a null never stands for an array, or for a part of one.
     pub has_exact_nulls: bool,
+    /// `key_partition = 'fixed'`: all the changes of a key are in one partition.
+    pub has_fixed_keys: bool,
+    /// `envelope`: whether a stream's `{"schema": ..., "payload": ...}` is Kafka Connect's, or a record.
+    pub is_enveloped: Option<bool>,
 }
 
 /// The units in which times are counted from 1970.

@@ -8,13 +8,14 @@ use crate::{
 };
 
 /// These are also the options that `ALTER TABLE` can change.
-pub(crate) const OPTIONS: [&str; 6] = [
+pub(crate) const OPTIONS: [&str; 7] = [
     "format",
     "epoch",
     "decimals",
     "message_key",
     "replica_identity",
     "nulls",
+    "key_partition",
 ];
 const FORMATS: [(&str, ChangeFormat); 4] = [
     ("debezium", ChangeFormat::Debezium),
@@ -47,15 +48,25 @@ pub(crate) fn take(
         message_key: take_choice(options, "message_key", &KEYS)?,
         has_whole_rows: take_choice(options, "replica_identity", &[("full", ())])?.is_some(),
         has_exact_nulls: take_choice(options, "nulls", &[("exact", ())])?.is_some(),
+        has_fixed_keys: take_choice(options, "key_partition", &[("fixed", ())])?.is_some(),
+        is_enveloped: None,
     };
     Ok((take_choice(options, "format", &FORMATS)?, spelling))
 }
 
-/// The only one of them that a stream takes.
-pub(crate) fn take_epoch(
+/// The same for a stream.
+pub(crate) fn take_for_stream(
     options: &mut Vec<SqlOption>,
     columns: &[Column],
-) -> Result<Epoch, SqlError> {
+) -> Result<Spelling, SqlError> {
+    Ok(Spelling {
+        epoch: take_epoch(options, columns)?,
+        is_enveloped: take_choice(options, "envelope", &[("connect", true), ("none", false)])?,
+        ..Spelling::default()
+    })
+}
+
+fn take_epoch(options: &mut Vec<SqlOption>, columns: &[Column]) -> Result<Epoch, SqlError> {
     take_string(options, "epoch")?.map_or(Ok(Epoch::default()), |it| epoch(&it, columns))
 }
 

@@ -34,7 +34,7 @@ impl TopicOptions {
     ) -> Result<Self, SqlError> {
         let mut taken = Self::take(options)?;
         if taken.is_given() {
-            taken.spelling.epoch = spelling::take_epoch(options, columns)?;
+            taken.spelling = spelling::take_for_stream(options, columns)?;
         }
         Ok(taken)
     }

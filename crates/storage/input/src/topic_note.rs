@@ -54,6 +54,9 @@ pub enum TopicNote {
     HighestVersion,
     /// Numbers the records of the span's messages that have several, by the offset and then the index.
     Several(Span),
+    /// For the reading that starts with this generation, one more than the timestamp below which it
+    /// applies no change a second time.
+    Floor(u32),
 }
 
 /// Presents all the notes and generations of a partition as the one producer that users know.

@@ -249,10 +249,7 @@ pub fn without_prefix(bytes: &[u8]) -> &[u8] {
 fn wraps_a_row(schema: Option<&str>, payload: &str, columns: &[Column]) -> Result<bool, String> {
     let has = |name: &str| position(columns, name).is_some();
     if let Some(schema) = schema {
-        let is_struct = |it: Object| it.get("type").is_some_and(|ty| ty.get() == "\"struct\"");
-        return Ok(
-            !(has("schema") || has("payload")) || object(schema.as_bytes()).is_some_and(is_struct)
-        );
+        return Ok(!(has("schema") || has("payload")) || is_struct(schema));
     } else if !(has("schema") && has("payload")) {
         return Ok(true);
     }
@@ -261,4 +258,10 @@ fn wraps_a_row(schema: Option<&str>, payload: &str, columns: &[Column]) -> Resul
         true => Err(ROW_OR_WRAPPER.into()),
         false => Ok(false),
     }
+}
+
+/// Whether this is Kafka Connect's schema of a row.
+pub fn is_struct(schema: &str) -> bool {
+    object(schema.as_bytes())
+        .is_some_and(|it| it.get("type").is_some_and(|ty| ty.get() == "\"struct\""))
 }

@@ -7,12 +7,14 @@ use std::borrow::Cow;
 use serde_json::value::RawValue;
 use skewproof_query::{Epoch, Stream};
 
-use super::envelopes::{Object, object, position, without_prefix, wrapped};
+use super::envelopes::{Object, is_struct, object, position, without_prefix, wrapped};
 use super::schema::{Fields, Schemas};
 use super::values::{Reader, Writer};
 use crate::message::RECORD_BITS;
 
 const MAX_RECORDS: usize = 1 << RECORD_BITS;
+const RECORD_OR_ENVELOPE: &str = "the value may be a record, or Kafka Connect's envelope around one; make \
+    the stream with envelope = 'none' or envelope = 'connect'";
 
 /// Reads the messages for a stream.
 #[derive(Default)]
@@ -41,10 +43,13 @@ impl Records {
             .get(1..)
             .unwrap_or_default()
             .trim_ascii_start();
-        // A stream that has such a column wants the envelope itself.
+        let is_enveloped = stream
+            .topic
+            .as_ref()
+            .and_then(|it| it.spelling.is_enveloped);
         let may_be_wrapped = (first_name.starts_with(b"\"schema\"")
             || first_name.starts_with(b"\"payload\""))
-            && ["schema", "payload"].map(|it| position(&stream.columns, it)) == [None; 2];
+            && is_enveloped != Some(false);
         let Some(mut row) = (has_epoch || may_be_wrapped)
             .then(|| object(json))
             .flatten()
@@ -52,13 +57,36 @@ impl Records {
             return Ok(json.into());
         };
         let mut schema = None;
-        if let Some((its_schema, payload)) = wrapped(&row).filter(|_| may_be_wrapped) {
+        if let Some((its_schema, payload)) = wrapped(&row).filter(|_| may_be_wrapped)
+            && (is_enveloped.is_some() || is_envelope(stream, its_schema, payload)?)
+        {
             row = object(payload.as_bytes()).ok_or("expected an object as the payload")?;
             schema = its_schema;
         }
         Ok(convert(stream, &row, &*self.0.fields(schema)?)?
             .into_bytes()
             .into())
+    }
+}
+
+/// Whether an object with just these two fields is an envelope, and not itself a record of the stream.
+fn is_envelope(stream: &Stream, schema: Option<&str>, payload: &str) -> Result<bool, String> {
+    let has = |name: &str| position(&stream.columns, name).is_some();
+    let own = ["schema", "payload"]
+        .into_iter()
+        .filter(|it| has(it))
+        .count();
+    if own == 0 {
+        return Ok(true);
+    }
+    let fills_a_column = object(payload.as_bytes()).is_some_and(|it| it.keys().any(|it| has(it)));
+    match (
+        fills_a_column,
+        schema.is_some_and(is_struct) && own < stream.columns.len(),
+    ) {
+        (false, _) => Ok(false),
+        (true, true) => Ok(true),
+        (true, false) => Err(RECORD_OR_ENVELOPE.into()),
     }
 }
 
