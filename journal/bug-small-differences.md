@@ -24,5 +24,18 @@ We first blamed the common type, which was wrong too. PostgreSQL shows the left 
 We had that rule, but took `DECIMAL(5, 2)` to need none.
 
 Comparing exact types would mend this case and break another: `k + 0` has a fixed scale here, and no declared one there.
-So [a column is traced](../crates/language/sql/src/bind/using.rs) to a table, a stream or a cast. A constant and a union's column count as computed, as they did before.
-A view that is rewritten for an outer join or a subquery always shows the left. Those can differ from PostgreSQL in trailing zeros, and never in value.
+Our first fix traced a column to a table, a stream or a cast. That missed constants, unions and `coalesce`, and a view with an outer join or a subquery always showed the left.
+
+## `VARCHAR`, and one fix for both
+
+`'a '::varchar = 'a'::char(3)` is true in PostgreSQL, which compares the two as `CHAR`s. Here it was false, since a `VARCHAR` was a `TEXT`.
+The cause is that of the `USING` fault: PostgreSQL's type says something that changes no value, and ours did not keep it.
+
+| Option | Verdict |
+|---|---|
+| New variants of `Type` | Rejected. Every match on a text or a decimal in the join, the codecs and the wire protocol would have had to treat two types as one. |
+| More tracing | Rejected. A folded constant has nothing to trace. |
+| A mark beside the type, on each term, name and column | Chosen. Only the binder reads [`Declared`](../crates/language/expr/src/types.rs), and the tracing is deleted. |
+
+An upgrade [binds the stored statements](../crates/language/sql/src/declarations.rs) to find the marks of old columns. A stored view keeps its plan, so one that compares a `VARCHAR` with a `CHAR` must be created again.
+[`test_declared_types.py`](../tests/sql/test_declared_types.py) compares each way of passing a mark on with PostgreSQL 15, in a read and in a view.

@@ -19,18 +19,7 @@ def test_the_zone_that_a_driver_sends_is_used(cluster, monkeypatch):
         assert connection.execute("SELECT '2024-01-01 23:30+00'::timestamptz::date::text").fetchall() == [("2024-01-02",)]
 
 
-@known_issue("a VARCHAR is a TEXT")
-def test_a_varchar_is_compared_with_a_char_without_its_trailing_spaces(cluster):
-    assert cluster.sql("SELECT 'a '::varchar = 'a'::char(3)") == [(True,)]
-
-
 @known_issue("a view's rows have one zero")
 def test_an_outer_join_keeps_the_sign_of_zero(tables):
     tables.sql("CREATE MATERIALIZED VIEW signs AS SELECT atan2(f, -1) < 0 FROM t LEFT JOIN d USING (k)")
     assert tables.sql("SELECT * FROM signs") == [(True,)]
-
-
-@known_issue("a constant and a union do not remember a declared precision")
-@pytest.mark.parametrize("right", ["SELECT 0::decimal(5, 2) AS k", "SELECT k FROM d UNION SELECT k FROM d"])
-def test_a_using_column_has_postgresqls_scale(tables, right):
-    assert tables.sql(f"SELECT k::text FROM t JOIN ({right}) AS e USING (k)") == [("0",)]

@@ -16,6 +16,7 @@
 //! prints is then changed as data (`migration.rs`).
 
 mod counts;
+mod declarations;
 mod exporter;
 mod migration;
 pub mod tree;

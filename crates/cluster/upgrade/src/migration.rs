@@ -35,6 +35,7 @@ pub fn from_format_25(export: &[u8]) -> Result<ControlState> {
     STEPS.iter().try_for_each(|step| step(&mut tree))?;
     // This reads views as today's type, so it comes after every step.
     crate::counts::widen(&mut tree)?;
+    crate::declarations::restore(&mut tree)?;
     let state: ControlState =
         decode(&tree).context("this build cannot convert the cluster's state")?;
     ensure!(

@@ -45,6 +45,7 @@ fn stream() -> Stream {
         name: name.into(),
         ty,
         nullable: name != "id",
+        declared: skewproof_query::Declared::Nothing,
     });
     Stream {
         id: 1,

@@ -231,6 +231,7 @@ impl SystemTable {
             name: name.into(),
             ty,
             nullable: true,
+            declared: skewproof_query::Declared::Nothing,
         };
         self.columns.iter().map(column).collect()
     }

@@ -28,5 +28,5 @@ pub use expr::{
 pub use interval::Interval;
 pub use numeric::{MAX_PRECISION, Numeric};
 pub use order::SortKey;
-pub use types::{Column, Element, Type};
+pub use types::{Column, Declared, Element, Type};
 pub use value::{Row, Value};

@@ -317,6 +317,22 @@ pub struct Column {
     pub ty: Type,
     /// Whether it may hold NULL.
     pub nullable: bool,
+    /// What else its type says in PostgreSQL.
+    #[serde(default)]
+    pub declared: Declared,
+}
+
+/// A part of a PostgreSQL type that changes no value, and so is no part of [`Type`]. Only the binder
+/// reads it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Declared {
+    /// There is none.
+    #[default]
+    Nothing,
+    /// A text, or each text of an array, is a VARCHAR. Beside a CHAR it is compared as one.
+    Varchar,
+    /// A decimal's precision was written, and not worked out from an expression.
+    Precision,
 }
 
 impl Column {

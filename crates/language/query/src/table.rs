@@ -96,6 +96,7 @@ impl Table {
             name: name.to_owned(),
             ty,
             nullable: true,
+            declared: crate::Declared::Nothing,
         };
         let row_id = self.key.is_empty().then(|| extra(ROW_ID, Type::BigInt));
         Vec::from_iter(
@@ -217,6 +218,7 @@ impl View {
                 name: ROW_ID.to_owned(),
                 ty: Type::BigInt,
                 nullable: false,
+                declared: crate::Declared::Nothing,
             });
         }
 

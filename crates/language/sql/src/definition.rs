@@ -213,6 +213,7 @@ fn column(written: &ast::ColumnDef) -> Result<Column, SqlError> {
         name: syntax::name(&written.name),
         ty,
         nullable,
+        declared: syntax::declared(&written.data_type),
     })
 }
 

@@ -6,6 +6,7 @@
 mod bind;
 mod catalog;
 mod compile;
+mod declarations;
 mod definition;
 mod dialect;
 mod effort;
@@ -29,6 +30,7 @@ mod write;
 pub use bind::{Accepted, AggregateCall, accepted};
 pub use catalog::{Define, Rebind, plain_views_in};
 pub use compile::{Share, Written};
+pub use declarations::restore_declarations;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
 pub use read::{parameter_types, plan_read, plan_selection};
 pub use sqlparser::ast;

@@ -12,7 +12,7 @@ pub(crate) use self::sets::{
 };
 use crate::MAX_PRECISION;
 use crate::plan::DATABASE;
-use crate::{Element, Expr, SortKey, SqlError, Type, Value};
+use crate::{Declared, Element, Expr, SortKey, SqlError, Type, Value};
 
 /// Folds an identifier to lower case unless it is quoted.
 pub fn name(ident: &ast::Ident) -> String {
@@ -133,6 +133,21 @@ pub(crate) fn data_type(written: &DataType) -> Result<Type, SqlError> {
         }
         other => return Err(SqlError::unsupported(format_args!("type {other}"))),
     })
+}
+
+/// What [`data_type`] leaves out.
+pub(crate) fn declared(written: &DataType) -> Declared {
+    match written {
+        DataType::Varchar(_) | DataType::CharacterVarying(_) => Declared::Varchar,
+        DataType::Custom(name, _)
+            if name_in("pg_catalog", name).is_ok_and(|it| it == "varchar") =>
+        {
+            Declared::Varchar
+        }
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => declared(element),
+        _ if matches!(data_type(written), Ok(Type::Decimal { .. })) => Declared::Precision,
+        _ => Declared::Nothing,
+    }
 }
 
 /// The `n` of VARCHAR(n).

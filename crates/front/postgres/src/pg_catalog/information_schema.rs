@@ -71,7 +71,9 @@ fn identity(relation: &RelationInfo) -> Entry {
 
 fn columns(objects: &Objects) -> Vec<Entry> {
     let entries = objects.columns().map(|(relation, column, position)| {
-        let Column { name, ty, nullable } = column;
+        let Column {
+            name, ty, nullable, ..
+        } = column;
         let data_type = ty.element().map_or(ty.full_name(), |_| "ARRAY".into());
         let described = vec![
             ("column_name", text(name)),

@@ -62,6 +62,7 @@ impl CatalogTable {
             name: name.to_owned(),
             ty,
             nullable: true,
+            declared: skewproof_query::Declared::Nothing,
         };
         self.declarations().map(column).collect()
     }

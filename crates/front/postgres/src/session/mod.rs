@@ -358,6 +358,7 @@ fn text_column(name: &str) -> Vec<Column> {
         name: name.to_owned(),
         ty: Type::Text,
         nullable: false,
+        declared: skewproof_query::Declared::Nothing,
     }]
 }
 

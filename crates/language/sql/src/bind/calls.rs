@@ -146,6 +146,9 @@ impl Binder<'_> {
             .as_ref()
             .map(|filter| self.predicate(filter, "FILTER"))
             .transpose()?;
+        let declared = (args.first())
+            .filter(|_| matches!(&*name, super::LEAST | super::GREATEST))
+            .map(Term::passed_on);
         let result = match function {
             Some(function) => {
                 let mut call = AggregateCall::new(function, &name, args, distinct, filter)?;
@@ -155,6 +158,6 @@ impl Binder<'_> {
             None if distinct => Err(SqlError::unsupported(format_args!("{name}(DISTINCT ...)"))),
             None => self.composed(&name, args, filter.as_ref()),
         };
-        result.map(Term::from)
+        result.map(|expr| Term::Typed(expr, declared.unwrap_or_default()))
     }
 }

@@ -18,7 +18,7 @@ pub(super) fn exists(from: Type, to: Type) -> bool {
 impl Term {
     /// `CAST(term AS written)`.
     pub fn cast(self, written: &DataType) -> Result<Self, SqlError> {
-        Ok(Self::Typed(match *written {
+        let expr = match *written {
             DataType::Timestamp(Some(places @ 0..6), zone) => {
                 let at = self.convert(syntax::data_type(&DataType::Timestamp(None, zone))?)?;
                 let ty = at.ty();
@@ -34,7 +34,8 @@ impl Term {
                 ty @ Type::Char(length) => self.cut_to(length.into())?.cast(ty),
                 ty => self.convert(ty)?,
             },
-        }))
+        };
+        Ok(Self::Typed(expr, syntax::declared(written)))
     }
 
     /// The first characters of its text.

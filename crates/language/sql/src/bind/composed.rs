@@ -141,8 +141,10 @@ impl Binder<'_> {
             return keep(function, value, Type::Double);
         };
         let value = match &args[..] {
-            [Term::Typed(value)] if value.ty().is_float() => Some(value.clone().cast(Type::Double)),
-            [Term::Typed(value)] if value.ty().is_number() => at_fixed_scale(value),
+            [Term::Typed(value, _)] if value.ty().is_float() => {
+                Some(value.clone().cast(Type::Double))
+            }
+            [Term::Typed(value, _)] if value.ty().is_number() => at_fixed_scale(value),
             _ => return Err(missing(name, &args)),
         };
         let value = value.ok_or_else(|| {

@@ -2,9 +2,9 @@
 
 use sqlparser::ast::{self, AccessExpr, Expr as Written, FunctionArg, FunctionArgExpr, Subscript};
 
-use super::term::{Term, unify_results};
+use super::term::{Term, common_declaration, unify_results};
 use super::{Binder, operators};
-use crate::{ArrayFunction, Comparison, Expr, Operator, SqlError, Type, Value, syntax};
+use crate::{ArrayFunction, Comparison, Declared, Expr, Operator, SqlError, Type, Value, syntax};
 
 /// The fields of `(a, b)` or `ROW(a, b)`.
 pub(crate) fn row_fields(written: &Written) -> Option<Vec<&Written>> {
@@ -45,6 +45,10 @@ impl Binder<'_> {
             .iter()
             .any(|item| item.ty().and_then(Type::element).is_some());
         syntax::refuse([(is_nested, "an array of arrays")])?;
+        let declared = match common_declaration(&items) {
+            Declared::Precision => Declared::Nothing,
+            other => other,
+        };
         let (items, element) = match cast.and_then(Type::element) {
             Some(element) => {
                 let items = items.into_iter().map(|item| item.convert(element));
@@ -61,7 +65,8 @@ impl Binder<'_> {
         let ty = element
             .array()
             .ok_or_else(|| SqlError::unsupported("an array of arrays"))?;
-        Ok(Expr::call(Operator::Array(ArrayFunction::Construct), items, ty).into())
+        let array = Expr::call(Operator::Array(ArrayFunction::Construct), items, ty);
+        Ok(Term::Typed(array, declared))
     }
 
     /// `array[index]`, where the parser has left the parts of a qualified name in `chain`.
@@ -94,12 +99,14 @@ impl Binder<'_> {
         let element = array.ty().and_then(Type::element);
         let element = element
             .ok_or_else(|| SqlError::new("42804", format!("cannot subscript type {array}")))?;
+        let declared = array.passed_on();
         let args = vec![
             array.settle()?,
             self.term(index)?
                 .assign(Type::Int, "an array's subscript")?,
         ];
-        Ok(Expr::call(Operator::Array(ArrayFunction::Subscript), args, element).into())
+        let item = Expr::call(Operator::Array(ArrayFunction::Subscript), args, element);
+        Ok(Term::Typed(item, declared))
     }
 
     /// The fields of two rows, side by side.

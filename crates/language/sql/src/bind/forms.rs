@@ -6,8 +6,8 @@ use super::accepted::SYNTAX;
 use super::composites::row_fields;
 use super::operators::ListItem;
 use super::promotion;
-use super::term::{Term, unify_results};
-use super::{Binder, functions, literals, operators};
+use super::term::{Term, common_declaration, unify_results};
+use super::{Binder, Named, functions, literals, operators};
 use crate::{Expr, Operator, SqlError, Type, Value, syntax};
 
 impl Binder<'_> {
@@ -20,13 +20,14 @@ impl Binder<'_> {
         }
         match written {
             Written::Nested(inner) => self.term(inner),
-            Written::Identifier(name) => {
-                self.scope.column(None, &syntax::name(name)).map(Term::from)
-            }
+            Written::Identifier(name) => self
+                .scope
+                .column(None, &syntax::name(name))
+                .map(Named::term),
             Written::CompoundIdentifier(parts) if let [relation, name] = &parts[..] => self
                 .scope
                 .column(Some(&syntax::name(relation)), &syntax::name(name))
-                .map(Term::from),
+                .map(Named::term),
             Written::Value(literal) => literals::literal(&literal.value),
             Written::TypedString(typed) if !typed.uses_odbc_syntax => {
                 // Here alone, a CHAR with no length is as long as its text.
@@ -301,6 +302,9 @@ impl Binder<'_> {
                 "a CASE of a text with a CHAR after ELSE",
             ));
         }
+        results.rotate_right(1);
+        let declared = common_declaration(&results);
+        results.rotate_left(1);
         let (results, ty) = unify_results(results, "CASE")?;
         let mut args = Vec::new();
         for (index, result) in results.into_iter().enumerate() {
@@ -308,14 +312,15 @@ impl Binder<'_> {
                 let condition = self.term(&branch.condition)?;
                 args.push(match operand {
                     Some(operand) => {
-                        operators::equal(self.term(operand)?.settle()?.into(), condition)?
+                        let operand = self.term(operand)?.beside(Some(Type::Text))?;
+                        operators::equal(operand, condition)?
                     }
                     None => condition.condition("CASE/WHEN")?,
                 });
             }
             args.push(result);
         }
-        Ok(Expr::call(Operator::Case, args, ty).into())
+        Ok(Term::Typed(Expr::call(Operator::Case, args, ty), declared))
     }
 }
 

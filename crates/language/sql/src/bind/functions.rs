@@ -6,11 +6,11 @@ use super::operators::equal;
 use super::overloads::{Unresolved, choose};
 use super::promotion;
 use super::signatures::{Build, SIGNATURES};
-use super::term::{Term, unify_results};
+use super::term::{Term, common_declaration, unify_results};
 use crate::expr::Zone;
 use crate::{
-    Arithmetic, Expr, MathFunction, Operator, SqlError, TextFunction, TimeFunction, TimeUnit, Type,
-    Value,
+    Arithmetic, Declared, Expr, MathFunction, Operator, SqlError, TextFunction, TimeFunction,
+    TimeUnit, Type, Value,
 };
 
 type Built = Result<Expr, SqlError>;
@@ -41,8 +41,17 @@ pub(super) fn is_operator(name: &str) -> bool {
 
 pub(super) fn call(name: &str, args: Vec<Term>) -> Result<Term, SqlError> {
     if let Some((_, fewest, build)) = VARIADIC.iter().find(|(known, ..)| *known == name) {
+        let declared = match (name, &args[..]) {
+            ("coalesce" | "greatest" | "least", _) => common_declaration(&args),
+            ("nullif", [value, other])
+                if !value.is_varchar() && !other.ty().is_some_and(Type::is_float) =>
+            {
+                value.declared()
+            }
+            _ => Declared::Nothing,
+        };
         return match args.len() >= *fewest {
-            true => build(args).map(Term::Typed),
+            true => build(args).map(|expr| Term::Typed(expr, declared)),
             false => Err(missing(name, &args)),
         };
     }
@@ -75,7 +84,7 @@ pub(super) fn call(name: &str, args: Vec<Term>) -> Result<Term, SqlError> {
             described(name, &args)
         ))),
     }
-    .map(|expr| Term::Typed(if is_real { expr.cast(Type::Real) } else { expr }))
+    .map(|expr| Term::from(if is_real { expr.cast(Type::Real) } else { expr }))
 }
 
 pub(super) fn missing(name: &str, args: &[Term]) -> SqlError {
@@ -138,12 +147,15 @@ fn choice(operator: Operator, name: &str, args: Vec<Term>) -> Built {
 
 fn null_if(args: Vec<Term>) -> Built {
     let [value, other] = <[Term; 2]>::try_from(args).map_err(|args| missing("nullif", &args))?;
+    if value.is_varchar() && matches!(other.ty(), Some(Type::Char(_))) {
+        return Err(SqlError::unsupported("nullif of a VARCHAR and a CHAR"));
+    }
     // PostgreSQL's result would be a text for the first, and a CHAR without a length for the second.
     let is_padded_otherwise = matches!(
         (value.ty(), other.ty()),
         (Some(Type::Char(_)), Some(Type::Text)) | (None, Some(Type::Char(_)))
     );
-    let value = match is_padded_otherwise {
+    let value = match is_padded_otherwise && !other.is_varchar() {
         true => unpadded(value)?,
         false => value,
     };
@@ -171,7 +183,7 @@ fn null_if(args: Vec<Term>) -> Built {
 fn unpadded(value: Term) -> Result<Term, SqlError> {
     let refusal = || SqlError::unsupported("nullif of a CHAR and a text");
     let ty = match &value {
-        Term::Typed(_) => Type::Text,
+        Term::Typed(..) => Type::Text,
         Term::Untyped(Some(text)) => match u16::try_from(text.chars().count()) {
             Ok(length @ 1..) if !text.contains(char::is_control) => Type::Char(length),
             _ => return Err(refusal()),

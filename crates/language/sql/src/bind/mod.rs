@@ -40,7 +40,7 @@ pub(crate) use scope::{Named, Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
 use term::Term;
 pub(crate) use term::unify_column;
-pub(crate) use using::{Side, shows_right};
+pub(crate) use using::{merged_column, shows_right};
 
 use crate::catalog::MAX_COLUMNS;
 use crate::{Expr, SortKey, SqlError, Type, Value, effort, syntax};
@@ -179,15 +179,11 @@ impl<'a> Binder<'a> {
             let is_plain =
                 |options: &ast::WildcardAdditionalOptions| options.to_string().is_empty();
             let added = match item {
-                SelectItem::UnnamedExpr(expr) => vec![Named {
-                    name: syntax::output_name(expr),
-                    expr: self.scalar(expr)?,
-                }],
+                SelectItem::UnnamedExpr(expr) => {
+                    vec![Named::settled(syntax::output_name(expr), self.term(expr)?)?]
+                }
                 SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
-                    vec![Named {
-                        name: syntax::name(alias),
-                        expr: self.scalar(expr)?,
-                    }]
+                    vec![Named::settled(syntax::name(alias), self.term(expr)?)?]
                 }
                 SelectItem::Wildcard(options) if is_plain(options) => self.scope.columns.clone(),
                 SelectItem::QualifiedWildcard(
@@ -198,6 +194,7 @@ impl<'a> Binder<'a> {
                 }
                 other => return Err(SqlError::unsupported(other)),
             };
+            added.iter().try_for_each(|it| it.expr.check_constants())?;
             added
                 .iter()
                 .try_for_each(|output| self.admit(&output.expr))?;
@@ -247,7 +244,7 @@ impl<'a> Binder<'a> {
         });
         self.depth -= 1;
         match &term {
-            Ok(Term::Typed(expr)) => self.admit(expr)?,
+            Ok(Term::Typed(expr, _)) => self.admit(expr)?,
             // A WITH query is bound again at each use, which copies its texts.
             Ok(Term::Untyped(Some(text))) => {
                 effort::spend(|| text.len());

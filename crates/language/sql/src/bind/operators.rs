@@ -6,7 +6,7 @@ use super::functions::{self, missing};
 use super::promotion::{compared, listed};
 use super::signatures::COMPARISONS;
 use super::term::{Term, unify};
-use crate::{ArrayFunction, Comparison, Expr, Operator, SqlError, Type, Value};
+use crate::{ArrayFunction, Comparison, Declared, Expr, Operator, SqlError, Type, Value};
 
 /// The name under which the operator's signatures are found.
 pub(super) fn symbol(operator: &BinaryOperator) -> Result<String, SqlError> {
@@ -50,7 +50,7 @@ pub(super) fn compare(symbol: &str, left: Term, right: Term) -> Result<Expr, Sql
     let right = narrowed(right.beside(left_type)?, left.ty());
     match (left, right) {
         // A constant that has been given its column's type keeps it, so that it can be looked up.
-        (Term::Typed(left), Term::Typed(right))
+        (Term::Typed(left, _), Term::Typed(right, _))
             if left.ty() == right.ty()
                 && let Some(comparison) = comparison(symbol) =>
         {
@@ -87,7 +87,7 @@ pub(super) fn is_in(sought: Term, list: Vec<ListItem>) -> Result<Expr, SqlError>
     }
     let (varying, constants): (Vec<_>, Vec<_>) = list.into_iter().partition(|item| item.varies);
     let (varying, constants) = (terms(varying), terms(constants));
-    if let Term::Typed(copied) = &sought {
+    if let Term::Typed(copied, _) = &sought {
         super::check_size(std::iter::repeat_n(copied, varying.len()))?;
     }
     let mut tests = Vec::new();
@@ -150,6 +150,7 @@ pub(super) fn quantified(
         ty.array()
             .ok_or_else(|| SqlError::unsupported(format_args!("an array of {ty}")))
     };
+    let declared = array.passed_on();
     let array = array.to(array_of(element)?)?;
     // A constant list is an IN, which a read can answer by looking up each item.
     if let (Comparison::Equal, false, Expr::Literal(Value::Array(items), _)) =
@@ -158,10 +159,15 @@ pub(super) fn quantified(
     {
         let items = items
             .iter()
-            .map(|item| Expr::Literal(item.clone(), element).into());
+            .map(|item| Term::Typed(Expr::Literal(item.clone(), element), declared));
         // Unlike those of a written list, its texts stay texts beside a CHAR.
         let terms = comparable(with_items(value, items.collect()))?;
         return Ok(Expr::test(Operator::In, terms));
+    }
+    if declared == Declared::Varchar && matches!(value.ty(), Some(Type::Char(_))) {
+        return Err(SqlError::unsupported(
+            "comparing a CHAR with an array of VARCHAR",
+        ));
     }
     let value = comparable(vec![value, Expr::Literal(Value::Null, element).into()])?.remove(0);
     let array = array.cast(array_of(value.ty())?);
@@ -178,7 +184,7 @@ pub(super) fn quantified(
 
 /// Gives a constant the other operand's type if that loses nothing, so that the other needs no cast.
 fn narrowed(term: Term, other: Option<Type>) -> Term {
-    if let (Term::Typed(Expr::Literal(value, ty)), Some(other)) = (&term, other)
+    if let (Term::Typed(Expr::Literal(value, ty), _), Some(other)) = (&term, other)
         && ((ty.is_exact() && other.is_exact()) || (ty.is_time() && other.is_time()))
         && let Ok(narrow) = value.cast(other)
         && narrow.cast(*ty).as_ref() == Ok(value)

@@ -29,7 +29,7 @@ pub(super) fn arguments(name: &str, args: Vec<Term>) -> Result<(Vec<Term>, bool)
         && types.peek().is_some()
         && types.all(|ty| ty == Type::Real);
     let promote = |(position, arg): (usize, Term)| {
-        Ok(Term::Typed(match arg.ty() {
+        Ok(Term::from(match arg.ty() {
             _ if is_real => arg.to(Type::Real)?.cast(Type::Double),
             Some(Type::Real) if name == "||" => arg.to(Type::Text)?,
             Some(Type::Real) => arg.to(Type::Double)?,
@@ -68,6 +68,7 @@ pub(super) fn compared(terms: Vec<Term>) -> Result<Vec<Term>, SqlError> {
         (_, Some(Type::Real)) if is_widened => term.to(Type::Double).map(Term::from),
         _ if own.is_none() || keeps_padding => Ok(term),
         (_, Some(Type::Char(_))) => term.to(Type::Text).map(Term::from),
+        (_, Some(Type::Text)) if term.is_varchar() => functions::call("rtrim", vec![term]),
         (Term::Untyped(Some(text)), _) => Ok(Value::from(text.trim_end_matches(' ')).into()),
         _ => Ok(term),
     };
@@ -85,7 +86,7 @@ pub(super) fn listed(terms: Vec<Term>) -> Result<Vec<Term>, SqlError> {
     let as_chars = types.first().is_some_and(is_char);
     let prepare = |term: Term| match term.ty() {
         Some(Type::Text) if as_chars => functions::call("rtrim", vec![term]),
-        None if !as_chars => term.to(Type::Text).map(Term::from),
+        None | Some(Type::Text) if !as_chars => term.to(Type::Text).map(Term::from),
         _ => Ok(term),
     };
     terms.into_iter().map(prepare).collect()

@@ -5,21 +5,45 @@ use std::cell::Cell;
 use sqlparser::ast::{self, JoinConstraint};
 
 use super::literals::signed_number;
-use crate::{Column, Expr, SqlError, effort, syntax};
+use super::term::Term;
+use crate::{Column, Declared, Expr, SqlError, effort, syntax};
 
 /// An expression and the name it goes by.
 #[derive(Clone, Debug)]
 pub(crate) struct Named {
     pub name: String,
     pub expr: Expr,
+    pub declared: Declared,
 }
 
 impl Named {
+    pub fn new(name: impl Into<String>, expr: Expr) -> Self {
+        Self {
+            name: name.into(),
+            expr,
+            declared: Declared::Nothing,
+        }
+    }
+
+    /// A term that has no context to give it a type.
+    pub fn settled(name: String, term: Term) -> Result<Self, SqlError> {
+        Ok(Self {
+            name,
+            declared: term.declared(),
+            expr: term.settle()?,
+        })
+    }
+
+    pub fn term(&self) -> Term {
+        Term::Typed(self.expr.clone(), self.declared)
+    }
+
     /// Bare columns, numbered from `first`.
     pub fn columns(columns: &[Column], first: usize) -> Vec<Self> {
         let named = |(index, column): (usize, &Column)| Self {
             name: column.name.clone(),
             expr: Expr::Column(index, column.ty),
+            declared: column.declared,
         };
         (first..).zip(columns).map(named).collect()
     }
@@ -30,6 +54,7 @@ impl Named {
             name: self.name.clone(),
             ty: self.expr.ty(),
             nullable: true,
+            declared: self.declared,
         }
     }
 }
@@ -162,13 +187,13 @@ impl Scope {
         self.columns.iter().any(|column| column.name == name)
     }
 
-    pub fn column(&self, relation: Option<&str>, name: &str) -> Result<Expr, SqlError> {
+    pub fn column(&self, relation: Option<&str>, name: &str) -> Result<&Named, SqlError> {
         self.references.update(|count| count + 1);
         let columns = relation.map_or(Ok(&self.columns[..]), |relation| self.relation(relation))?;
         effort::spend(|| columns.len());
         let mut found = columns.iter().filter(|column| column.name == name);
         match (found.next(), found.next(), relation) {
-            (Some(column), None, _) => Ok(column.expr.clone()),
+            (Some(column), None, _) => Ok(column),
             (Some(_), Some(_), _) => Err(ambiguous(name)),
             (None, _, Some(relation)) => Err(SqlError::new(
                 "42703",

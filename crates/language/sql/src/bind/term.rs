@@ -6,11 +6,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use super::decimals::{as_decimal, literal_type};
-use crate::{Expr, Numeric, SqlError, Type, Value};
+use crate::{Declared, Expr, Numeric, SqlError, Type, Value};
 
 #[derive(Clone, Debug)]
 pub(crate) enum Term {
-    Typed(Expr),
+    Typed(Expr, Declared),
     /// A quoted literal or NULL, which takes the type that its context needs.
     Untyped(Option<Arc<str>>),
     /// A parameter whose type is being inferred. It is a NULL that records the type it is given.
@@ -19,7 +19,7 @@ pub(crate) enum Term {
 
 impl From<Expr> for Term {
     fn from(expr: Expr) -> Self {
-        Self::Typed(expr)
+        Self::Typed(expr, Declared::Nothing)
     }
 }
 
@@ -40,7 +40,7 @@ impl From<Value> for Term {
             Value::TimestampTz(_) => Type::TimestampTz,
             Value::Interval(_) => Type::Interval,
         };
-        Self::Typed(Expr::Literal(value, ty))
+        Self::from(Expr::Literal(value, ty))
     }
 }
 
@@ -66,8 +66,28 @@ impl Term {
 
     pub fn ty(&self) -> Option<Type> {
         match self {
-            Self::Typed(expr) => Some(expr.ty()),
+            Self::Typed(expr, _) => Some(expr.ty()),
             _ => None,
+        }
+    }
+
+    pub fn declared(&self) -> Declared {
+        match self {
+            Self::Typed(_, declared) => *declared,
+            _ => Declared::Nothing,
+        }
+    }
+
+    pub fn is_varchar(&self) -> bool {
+        self.declared() == Declared::Varchar
+    }
+
+    /// What is declared of the result of a function that returns this argument, an item of it, or
+    /// an array of it.
+    pub fn passed_on(&self) -> Declared {
+        match self.is_varchar() {
+            true => Declared::Varchar,
+            false => Declared::Nothing,
         }
     }
 
@@ -86,7 +106,7 @@ impl Term {
     /// Converts to `ty`. The caller has checked that the conversion is allowed.
     pub fn to(self, ty: Type) -> Result<Expr, SqlError> {
         match self {
-            Self::Typed(expr) => Ok(expr.cast(ty)),
+            Self::Typed(expr, _) => Ok(expr.cast(ty)),
             Self::Untyped(None) => Ok(Expr::Literal(Value::Null, ty)),
             Self::Parameter(inferred) => {
                 inferred.get_or_init(|| ty);
@@ -99,7 +119,7 @@ impl Term {
     /// As [`Term::to`], but where any NUMERIC will do, a number keeps what is known of its digits.
     pub fn argument(self, ty: Type) -> Result<Expr, SqlError> {
         match self {
-            Self::Typed(expr) if ty == Type::Numeric => Ok(as_decimal(expr)),
+            Self::Typed(expr, _) if ty == Type::Numeric => Ok(as_decimal(expr)),
             other if ty == Type::Numeric => other.to(ty).map(as_decimal),
             other => other.to(ty),
         }
@@ -108,7 +128,7 @@ impl Term {
     /// Gives a quoted literal the type of the operand beside it. A decimal keeps all its own digits.
     pub fn beside(self, other: Option<Type>) -> Result<Self, SqlError> {
         match (self.ty(), other) {
-            (None, Some(ty)) => self.argument(ty.bare()).map(Self::Typed),
+            (None, Some(ty)) => self.argument(ty.bare()).map(Self::from),
             _ => Ok(self),
         }
     }
@@ -177,15 +197,29 @@ pub(super) fn unify_results(
     })
 }
 
+/// What is declared of a value that is one of `terms`. Of strings, the first that has a type decides.
+/// A precision is kept only if all have the same.
+pub(super) fn common_declaration(terms: &[Term]) -> Declared {
+    let Some(first) = terms.iter().find(|term| term.ty().is_some()) else {
+        return Declared::Nothing;
+    };
+    match (terms.iter()).all(|term| (term.ty(), term.declared()) == (first.ty(), first.declared()))
+    {
+        true => first.declared(),
+        false => first.passed_on(),
+    }
+}
+
 /// As [`unify_results`], for outputs that have been settled. Each comes with whether it was written
 /// without a type.
 pub(crate) fn unify_column(
-    outputs: impl Iterator<Item = (Expr, bool)>,
+    outputs: impl Iterator<Item = (Term, bool)>,
     construct: &str,
-) -> Result<Vec<Expr>, SqlError> {
-    let terms = outputs.map(|output| match output {
-        (Expr::Literal(value, _), true) => Term::from(value),
-        (expr, _) => Term::Typed(expr),
-    });
-    Ok(unify_results(terms.collect(), construct)?.0)
+) -> Result<(Vec<Expr>, Declared), SqlError> {
+    let terms = Vec::from_iter(outputs.map(|output| match output {
+        (Term::Typed(Expr::Literal(value, _), _), true) => Term::from(value),
+        (term, _) => term,
+    }));
+    let declared = common_declaration(&terms);
+    Ok((unify_results(terms, construct)?.0, declared))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
-use crate::bind::{Binder, Named, Scope, Side, equal, shows_right};
+use crate::bind::{Binder, Named, Scope, equal, merged_column, shows_right};
 use crate::catalog::Steps;
 use crate::{Catalog, Column, Expr, Operator, SqlError, Stream, syntax};
 
@@ -133,20 +133,13 @@ impl<'a> Join<'a> {
     fn merge(&mut self, left: &mut Scope, right: Scope, shared: &[String]) -> Result<(), SqlError> {
         let mut merged = Vec::new();
         for name in shared {
-            let (ours, theirs) = (left.column(None, name)?, right.column(None, name)?);
-            let ty = ours.ty().common(theirs.ty()).unwrap_or(ours.ty());
+            let sides = [left.column(None, name)?, right.column(None, name)?].map(Named::clone);
+            let columns = sides.each_ref().map(Named::column);
+            let ty = columns[0].ty.common(columns[1].ty).unwrap_or(columns[0].ty);
             self.predicates
-                .push(equal(ours.clone().into(), theirs.clone().into())?);
-            let streams = Vec::from_iter(self.sources.0.iter().map(|it| &*it.stream));
-            let sides = [&ours, &theirs].map(|side| Side::in_view(self.catalog, &streams, side));
-            merged.push(Named {
-                name: name.clone(),
-                expr: if shows_right(sides, ty) {
-                    theirs.cast(ty)
-                } else {
-                    ours.cast(ty)
-                },
-            });
+                .push(equal(sides[0].term(), sides[1].term())?);
+            let shown = &sides[usize::from(shows_right(&columns, ty))];
+            merged.push(merged_column(&sides, shown.expr.clone().cast(ty)));
         }
         left.join(right, merged)
     }

@@ -95,7 +95,7 @@ impl Ranked {
             match item {
                 SelectItem::ExprWithAlias { expr, alias } if expr == bound.call => {
                     let (name, expr) = (syntax::name(alias), rank.clone());
-                    items.push(Named { name, expr });
+                    items.push(Named::new(name, expr));
                 }
                 _ => items.extend(binder.select_list(std::slice::from_ref(item))?),
             }

@@ -48,7 +48,7 @@ impl Bound {
             let expr = Expr::Column(column, self.predicates[position].args()[0].ty());
             let name = self.sources.column_name(column);
             self.grouped_by.push(expr.clone());
-            self.items.push(Named { name, expr });
+            self.items.push(Named::new(name, expr));
             removed.push(position);
         }
         let mut positions = 0..;

@@ -135,11 +135,12 @@ fn unify(operands: &mut [Operand]) -> Result<Vec<Column>, SqlError> {
     for position in 0..width {
         let written = (operands.iter()).map(|it| {
             let is_untyped = it.untyped.contains(&position);
-            (it.outputs[position].expr.clone(), is_untyped)
+            (it.outputs[position].term(), is_untyped)
         });
-        let unified = unify_column(written, "UNION")?;
+        let (unified, declared) = unify_column(written, "UNION")?;
         for (operand, expr) in operands.iter_mut().zip(unified) {
             operand.outputs[position].expr = expr;
+            operand.outputs[position].declared = declared;
         }
     }
     let first = operands.iter().take(1).flat_map(|first| &first.outputs);

@@ -80,9 +80,9 @@ impl Bound {
             group.rewrite(&term.expr)?;
         }
         let state = Storable::new(shape, &keys, &binder.aggregates()[..needed]);
-        let items = items.into_iter().map(|Named { name, expr }| Named {
-            name,
-            expr: state.rewrite(&expr),
+        let items = items.into_iter().map(|item| Named {
+            expr: state.rewrite(&item.expr),
+            ..item
         });
         let (items, having) = (items.collect(), having.map(|having| state.rewrite(&having)));
         let (timed, predicates) = join.predicates.into_iter().partition(ranges::reads_now);

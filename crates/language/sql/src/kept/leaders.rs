@@ -58,6 +58,7 @@ impl LeadingRows {
             name: String::new(),
             ty: output.ty(),
             nullable: true,
+            declared: crate::Declared::Nothing,
         };
         let rows = Selection {
             order: terms,

@@ -122,7 +122,7 @@ impl Block<'_, '_> {
             (keys, has_exact_domain) = (answers.keys, answers.has_exact_domain);
             select.from = vec![tree::alone(tree::derived(answers.query, name, &columns))];
         }
-        for (outer, mut inner) in pairs {
+        for (mut outer, mut inner) in pairs {
             // Numbers that differ can equal the same double, and must then have the same key.
             let types = [
                 self.lowering.type_of(&outer, &self.relations),
@@ -131,6 +131,20 @@ impl Block<'_, '_> {
             let is_inexact = |ty: &Option<Type>| matches!(ty, Some(Type::Double | Type::Real));
             if types[0] != types[1] && types.iter().any(is_inexact) {
                 inner = expression(&format!("CAST({inner} AS double precision)"))?;
+            }
+            let declared = self.lowering.column_of(&inner, &own).map(|it| it.declared);
+            if declared == Some(crate::Declared::Varchar) && matches!(types[0], Some(Type::Char(_)))
+            {
+                inner = expression(&format!("rtrim({inner})"))?;
+            }
+            let declared = self
+                .lowering
+                .column_of(&outer, &self.relations)
+                .map(|it| it.declared);
+            if declared == Some(crate::Declared::Varchar) && matches!(types[1], Some(Type::Char(_)))
+            {
+                outer = expression(&format!("rtrim({outer})"))?;
+                inner = expression(&format!("CAST({inner} AS text)"))?;
             }
             kept.push(expression(&format!("({inner}) IS NOT NULL"))?);
             values.push(inner);

@@ -255,10 +255,8 @@ impl Request {
 impl Base {
     /// The text of the output that `term` names or numbers.
     fn output(&self, term: &ast::Expr) -> Result<String, SqlError> {
-        let named = |((name, _), value): (&(String, String), &Expr)| Named {
-            name: name.clone(),
-            expr: value.clone(),
-        };
+        let named =
+            |((name, _), value): (&(String, String), &Expr)| Named::new(name, value.clone());
         let named = Vec::from_iter(self.outputs.iter().zip(&self.values).map(named));
         let value = referred_output(term, &named, "ORDER BY")?;
         let is_it = |output: &Named| value.is_some_and(|it| std::ptr::eq(it, &output.expr));

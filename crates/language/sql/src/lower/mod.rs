@@ -136,6 +136,14 @@ impl Lowering<'_> {
         expr: &ast::Expr,
         relations: &[(String, ast::TableFactor)],
     ) -> Option<Type> {
+        Some(self.column_of(expr, relations)?.ty)
+    }
+
+    fn column_of(
+        &mut self,
+        expr: &ast::Expr,
+        relations: &[(String, ast::TableFactor)],
+    ) -> Option<Column> {
         let read = tree::references(expr);
         let is_read = |(name, _): &&(String, _)| read.iter().any(|it| it.relation == *name);
         let from = tree::list(relations.iter().filter(is_read).map(|(_, factor)| factor));
@@ -147,7 +155,7 @@ impl Lowering<'_> {
         };
         let columns = trial.query(&mut query).and_then(|()| trial.columns(&query));
         self.work = trial.work;
-        Some(columns.ok()?.first()?.ty)
+        columns.ok()?.into_iter().next()
     }
 
     /// The inner view of a query that has been lowered. Equal queries share one. Its columns are the

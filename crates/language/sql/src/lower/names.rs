@@ -180,7 +180,7 @@ impl Names<'_, '_> {
             let (mut merged, mut equalities) = (Vec::new(), Vec::new());
             for name in scope.shared_names(constraint, &right)? {
                 let sides = [scope.column(None, &name)?, right.column(None, &name)?];
-                let [ours, theirs] = sides.map(|side| self.meaning(&side));
+                let [ours, theirs] = sides.map(|side| self.meaning(&side.expr));
                 equalities.push(tree::expression(&format!("{ours} = {theirs}"))?);
                 let column = self.merged(kind, ours, theirs)?;
                 merged.push(self.named(name, column));
@@ -208,6 +208,13 @@ impl Names<'_, '_> {
         let kept = match kind {
             JoinKind::Full => return Ok(either),
             JoinKind::Right => right,
+            JoinKind::Inner
+                if let [Some(ours), Some(theirs), Some(both)] = [&left, &right, &either]
+                    .map(|it| self.lowering.column_of(it, &self.relations))
+                    && crate::bind::shows_right(&[ours.clone(), theirs.clone()], both.ty) =>
+            {
+                right
+            }
             JoinKind::Inner | JoinKind::Left => left,
         };
         let [own, common] = [&kept, &either].map(|it| self.lowering.type_of(it, &self.relations));
@@ -260,10 +267,8 @@ impl Names<'_, '_> {
             return Err(SqlError::too_complex());
         }
         let numbered = (self.meanings.len()..).zip(&columns);
-        let named = numbered.map(|(index, name)| Named {
-            name: name.clone(),
-            expr: crate::Expr::Column(index, Type::Boolean),
-        });
+        let named = numbered
+            .map(|(index, name)| Named::new(name, crate::Expr::Column(index, Type::Boolean)));
         let scope = Scope::of(name.clone(), alias.as_ref(), named.collect())?;
         let name = (alias.as_ref()).map_or(name, |alias| syntax::name(&alias.name));
         let name = unique(name, |name| self.relations.iter().any(|it| it.0 == name));
@@ -340,13 +345,13 @@ impl Names<'_, '_> {
             "in a view, a subquery whose own join reads the outer row in ON",
         )])?;
         let scope = scope.unwrap_or(&nowhere);
-        Ok(self.meaning(&scope.column(relation, name)?))
+        Ok(self.meaning(&scope.column(relation, name)?.expr))
     }
 
     fn named(&mut self, name: String, meaning: Expr) -> Named {
         let index = crate::position_or_push(&mut self.meanings, meaning);
         let expr = crate::Expr::Column(index, Type::Boolean);
-        Named { name, expr }
+        Named::new(name, expr)
     }
 
     fn meaning(&self, column: &crate::Expr) -> Expr {

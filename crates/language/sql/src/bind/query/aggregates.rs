@@ -208,16 +208,16 @@ fn reducer(name: &str, args: Vec<Term>) -> Result<(Reducer, Vec<Expr>, Type), Sq
             let args: Result<_, _> = args.into_iter().map(|arg| arg.to(Type::Text)).collect();
             Ok((Reducer::StringAgg, args?, Type::Text))
         }
-        ("array_agg", [Term::Typed(value)], _) => {
+        ("array_agg", [Term::Typed(value, _)], _) => {
             let ty = array_of(value.ty())?;
             Ok((Reducer::ArrayAgg, vec![value.clone()], ty))
         }
-        (_, [Term::Typed(value)], Some(reducer)) if value.ty().is_float() => Ok((
+        (_, [Term::Typed(value, _)], Some(reducer)) if value.ty().is_float() => Ok((
             reducer,
             vec![value.clone().cast(Type::Double)],
             Type::Double,
         )),
-        (_, [Term::Typed(value)], Some(reducer)) if value.ty().is_exact() => {
+        (_, [Term::Typed(value, _)], Some(reducer)) if value.ty().is_exact() => {
             let value = value.clone().cast(Type::Numeric);
             Ok((reducer, vec![value], Type::Numeric))
         }

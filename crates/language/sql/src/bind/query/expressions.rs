@@ -9,7 +9,7 @@ use super::{Clause, Planner};
 use crate::bind::aggregates::DECIMAL_COUNT;
 use crate::bind::functions::missing;
 use crate::bind::term::Term;
-use crate::bind::{Binder, Extension, Scope};
+use crate::bind::{Binder, Extension, Named, Scope};
 use crate::plan::{Computation, Computed, FunctionBody, HostFunction, Quantifier};
 use crate::{Expr, Operator, SqlError, TextFunction, Type, Value, syntax};
 
@@ -119,9 +119,13 @@ impl Planner<'_> {
         let (first_new, references) = (self.next_column, self.block.scope.references.get());
         let term = match written {
             Written::Identifier(name) => Some(self.bare_name(name)?),
-            Written::CompoundIdentifier(parts) => Some(self.qualified_name(parts)?.into()),
+            Written::CompoundIdentifier(parts) => Some(self.qualified_name(parts)?.term()),
             Written::Value(_) => self.parameter(written),
-            Written::Function(call) => self.call(call)?,
+            Written::Function(call) => {
+                let term = self.call(call)?;
+                term.map(|term| self.typed_as_argument(call, term))
+                    .transpose()?
+            }
             _ if let Some((count, ty)) = syntax::decimal_count(written) => {
                 let count = self.aggregate_call("count", plain(count)?, Some(DECIMAL_COUNT))?;
                 Some(Term::from(count).cast(ty)?)
@@ -133,16 +137,16 @@ impl Planner<'_> {
                 array: false,
                 format: None,
             } => self.host_cast(expr, data_type)?,
-            _ => self.subquery_form(written)?.map(Term::from),
+            _ => self.subquery_form(written)?,
         };
         // One that holds an aggregate or the like must be checked anew in each clause.
-        if let Some(Term::Typed(expr)) = &term
+        if let Some(typed @ Term::Typed(expr, _)) = &term
             && self.computed.range(first_new..).next().is_some()
             && self.block.is_of_rows(&self.reads(expr))
         {
             self.charge(self.block.repeats.len())?;
             let references = self.block.scope.references.get().saturating_sub(references);
-            let repeat = (written.clone(), expr.clone().into(), references);
+            let repeat = (written.clone(), typed.clone(), references);
             self.block.repeats.push(repeat);
         }
         Ok(term)
@@ -165,7 +169,7 @@ impl Planner<'_> {
     fn bare_name(&mut self, ident: &ast::Ident) -> Result<Term, SqlError> {
         let name = syntax::name(ident);
         if let Some(scope) = self.scopes().find(|scope| scope.has_column(&name)) {
-            return scope.column(None, &name).map(Term::from);
+            return scope.column(None, &name).map(Named::term);
         }
         if self.scopes().any(|scope| scope.relation(&name).is_ok()) {
             let construct = format_args!("the whole row \"{name}\" as a value");
@@ -178,10 +182,10 @@ impl Planner<'_> {
         {
             return Ok(term);
         }
-        self.block.scope.column(None, &name).map(Term::from)
+        self.block.scope.column(None, &name).map(Named::term)
     }
 
-    fn qualified_name(&self, parts: &[ast::Ident]) -> Result<Expr, SqlError> {
+    fn qualified_name(&self, parts: &[ast::Ident]) -> Result<&Named, SqlError> {
         let names: Vec<_> = parts.iter().map(syntax::name).collect();
         let (relation, column) = match &names[..] {
             [relation, column] => (relation, column),
@@ -219,7 +223,7 @@ impl Planner<'_> {
         if let ast::FunctionArguments::Subquery(query) = &call.args
             && name == "array"
         {
-            return Ok(Some(self.array_subquery(query)?.into()));
+            return Ok(Some(self.array_subquery(query)?));
         }
         let Some(args) = plain_arguments(call) else {
             return Ok(None);
@@ -228,6 +232,29 @@ impl Planner<'_> {
             return Ok(Some(self.set_call_in_expression(&name, &args)?.into()));
         }
         self.host_call(&name, &args)
+    }
+
+    /// Makes `result` a VARCHAR if `call` returns values of its argument, and that is one.
+    fn typed_as_argument(&mut self, call: &ast::Function, result: Term) -> Result<Term, SqlError> {
+        let is_text = result
+            .ty()
+            .is_some_and(|ty| ty.element().unwrap_or(ty) == Type::Text);
+        let argument = match (&*syntax::name_in("pg_catalog", &call.name)?, &call.args) {
+            ("percentile_disc", _) => call.within_group.first().map(|term| &term.expr),
+            (
+                "lag" | "lead" | "first_value" | "last_value" | "nth_value" | "array_agg"
+                | "unnest",
+                ast::FunctionArguments::List(list),
+            ) => positional(&list.args)?.first().copied(),
+            _ => None,
+        };
+        match argument.filter(|_| is_text) {
+            Some(argument) => Ok(Term::Typed(
+                result.settle()?,
+                self.term(argument)?.passed_on(),
+            )),
+            None => Ok(result),
+        }
     }
 
     pub(super) fn overloads(&mut self, name: &str) -> Result<Vec<HostFunction>, SqlError> {
@@ -242,7 +269,7 @@ impl Planner<'_> {
             return Ok(None);
         }
         let mut args = self.terms_in(self.block.clause, args)?;
-        if let ("::name", [Term::Typed(value)]) = (name, &mut args[..]) {
+        if let ("::name", [Term::Typed(value, _)]) = (name, &mut args[..]) {
             *value = self.printed(value.clone())?;
         }
         let mut expr = self.apply(name, args)?;
@@ -366,7 +393,7 @@ fn as_cast(written: &Written) -> Option<(&Written, &DataType)> {
 
 fn may_be_digit(term: &Term) -> bool {
     match term {
-        Term::Typed(Expr::Literal(value, _)) => {
+        Term::Typed(Expr::Literal(value, _), _) => {
             matches!(value, Value::Text(text) if text.starts_with(|c: char| c.is_ascii_digit()))
         }
         _ => true,

@@ -10,7 +10,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use super::{Bound, Clause, Planner};
 use crate::bind::term::unify_results;
 use crate::bind::{Named, Scope, equal};
-use crate::bind::{Side, shows_right};
+use crate::bind::{merged_column, shows_right};
 use crate::plan::{ColumnId, Index, JoinKind, Plan, Relation, Source};
 use crate::{Expr, Operator, Selection, SqlError, syntax, time_windows};
 use skewproof_query::WITH_ROW_ID;
@@ -69,12 +69,12 @@ impl Planner<'_> {
         }
         let (mut conditions, mut merged, mut coalesced) = (Vec::new(), Vec::new(), Vec::new());
         for name in &shared {
-            let sides = [scope.column(None, name)?, right_scope.column(None, name)?];
-            let [first, second] = sides.clone().map(Into::into);
-            conditions.push(equal(first, second)?);
-            let types = [(&sides[0], &left), (&sides[1], &right)]
-                .map(|(side, plan)| Side::in_plan(self.environment, plan, side));
-            let (mut sides, ty) = unify_results(sides.map(Into::into).into(), "JOIN/USING")?;
+            let named =
+                [scope.column(None, name)?, right_scope.column(None, name)?].map(Named::clone);
+            conditions.push(equal(named[0].term(), named[1].term())?);
+            let types = &named.each_ref().map(Named::column);
+            let (mut sides, ty) =
+                unify_results(named.iter().map(Named::term).collect(), "JOIN/USING")?;
             let expr = match preserved {
                 Preserved::Neither if shows_right(types, ty) => sides.swap_remove(1),
                 Preserved::Neither | Preserved::Left => sides.swap_remove(0),
@@ -86,8 +86,7 @@ impl Planner<'_> {
                     Expr::Column(id, ty)
                 }
             };
-            let name = name.clone();
-            merged.push(Named { name, expr });
+            merged.push(merged_column(&named, expr));
         }
         scope.join(right_scope, merged)?;
         if let JoinConstraint::On(written) = constraint {

@@ -318,7 +318,10 @@ impl Parts<'_> {
             _ => return None,
         };
         let value = self.scope.column(relation.as_deref(), &name).ok()?;
-        Some((relation.or_else(|| self.scope.owner(&name, &value)), name))
+        Some((
+            relation.or_else(|| self.scope.owner(&name, &value.expr)),
+            name,
+        ))
     }
 
     /// Rewrites a clause to read the union's columns instead of keys and aggregates.

@@ -52,7 +52,8 @@ impl Planner<'_> {
             || sought.ty() == Some(Type::Double)
             || types.iter().all(is_char)
             || types.windows(2).all(|pair| pair[0] == pair[1]);
-        let is_computed = |item: &&Term| matches!(item, Term::Typed(expr) if !expr.is_constant());
+        let is_computed =
+            |item: &&Term| matches!(item, Term::Typed(expr, _) if !expr.is_constant());
         self.has_nested_list |= !is_same_item_by_item && items.iter().any(is_computed);
         Ok(())
     }

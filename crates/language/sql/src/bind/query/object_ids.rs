@@ -116,7 +116,7 @@ impl Planner<'_> {
         term: Term,
     ) -> Result<Term, SqlError> {
         let expr = match term {
-            Term::Typed(expr) if !self.kinds.is_empty() => expr,
+            Term::Typed(expr, _) if !self.kinds.is_empty() => expr,
             other => return Ok(other),
         };
         // These pass the id on as it is, but as a plain number.

@@ -111,13 +111,13 @@ impl Planner<'_> {
                 }
                 wildcard => {
                     let columns = self.wildcard(wildcard)?.into_iter();
-                    outputs.extend(columns.map(|column| (column.name, column.expr.into())));
+                    outputs.extend(columns.map(|column| (column.name.clone(), column.term())));
                     continue;
                 }
             };
             self.block.clause = Clause::OUTPUT;
             let term = self.term(written)?;
-            if let Term::Typed(expr) = &term {
+            if let Term::Typed(expr, _) = &term {
                 expr.check_constants()?;
             }
             outputs.push((name, term));
@@ -214,8 +214,7 @@ fn settled(list: Vec<(String, Term)>) -> Result<(Vec<Named>, Vec<(usize, Term)>)
         if term.ty().is_none() {
             untyped.push((outputs.len(), term.clone()));
         }
-        let expr = term.settle()?;
-        outputs.push(Named { name, expr });
+        outputs.push(Named::settled(name, term)?);
     }
     Ok((outputs, untyped))
 }

@@ -10,7 +10,7 @@ use crate::bind::term::{Term, unify};
 use crate::bind::{Named, Scope, operators};
 use crate::expr::KEYWORDS;
 use crate::plan::{Plan, SetCall, SetFunction};
-use crate::{Expr, Operator, SqlError, Type, Value, syntax};
+use crate::{Declared, Expr, Operator, SqlError, Type, Value, syntax};
 
 const IN_FROM: &str = "functions in FROM";
 
@@ -66,6 +66,116 @@ impl Planner<'_> {
         &mut self,
         factor: &TableFactor,
     ) -> Result<(Plan, Scope), SqlError> {
+        let Written {
+            name,
+            args,
+            alias,
+            with_ordinality,
+        } = Written::of(factor)?;
+        if name == "pg_get_keywords" && args.is_empty() && !with_ordinality {
+            let (plan, word) = self.keywords()?;
+            return Ok((plan, aliased(name, alias.as_ref(), vec![word])?));
+        }
+        let (mut calls, mut scalars, mut columns) = (Vec::new(), Vec::new(), Vec::new());
+        if returns_set(&name) {
+            let args = self.terms_in(Clause::of_rows(IN_FROM), &args)?;
+            // In FROM alone, `unnest(a, b)` takes its arrays side by side.
+            let arguments = match name.as_str() {
+                "unnest" if args.len() > 1 => args.into_iter().map(|arg| vec![arg]).collect(),
+                _ => vec![args],
+            };
+            for args in arguments {
+                let declared = args
+                    .first()
+                    .filter(|_| name == "unnest")
+                    .map(Term::passed_on);
+                let (call, ty) = self.set_call(&name, args)?;
+                columns.push((Expr::Column(call.column, ty), declared.unwrap_or_default()));
+                calls.push(call);
+            }
+        } else {
+            let value = self.scalar(Clause::of_rows(IN_FROM), &scalar_call(&name, &args))?;
+            let id = self.new_column()?;
+            self.inherit_kind(id, [&value]);
+            columns.push((Expr::Column(id, value.ty()), Declared::Nothing));
+            scalars.push((id, value));
+        }
+        // A function with one column gives it the name of its alias.
+        let column_name = match alias {
+            Some(alias) if columns.len() == 1 => syntax::name(&alias.name),
+            _ => name.clone(),
+        };
+        let named = |(expr, declared)| Named {
+            name: column_name.clone(),
+            expr,
+            declared,
+        };
+        let mut columns = Vec::from_iter(columns.into_iter().map(named));
+        let ordinality = with_ordinality.then(|| self.new_column()).transpose()?;
+        columns
+            .extend(ordinality.map(|id| Named::new("ordinality", Expr::Column(id, Type::BigInt))));
+        let plan = if calls.is_empty() {
+            scalars.extend(ordinality.map(|id| (id, Expr::Literal(Value::Int(1), Type::BigInt))));
+            Plan::default().map(scalars)
+        } else {
+            Plan::Expand {
+                input: Box::default(),
+                calls,
+                ordinality,
+            }
+        };
+        Ok((plan, aliased(name, alias.as_ref(), columns)?))
+    }
+
+    /// The rows and the only column of `pg_get_keywords()`: the words that a name must not be
+    /// without quotes, which is what JDBC asks it for.
+    fn keywords(&mut self) -> Result<(Plan, Named), SqlError> {
+        let id = self.new_column()?;
+        let row = |word: &str| vec![Expr::Literal(word.into(), Type::Text)];
+        let plan = Plan::Values {
+            columns: vec![id],
+            rows: KEYWORDS.split(' ').map(row).collect(),
+        };
+        Ok((plan, Named::new("word", Expr::Column(id, Type::Text))))
+    }
+
+    /// A call, and the type of its values.
+    fn set_call(&mut self, name: &str, args: Vec<Term>) -> Result<(SetCall, Type), SqlError> {
+        let missing = missing(name, &args);
+        let resolved = match (name, &args[..]) {
+            ("unnest", [Term::Typed(array, _)]) => (array.ty().element())
+                .map(|element| (SetFunction::Unnest, vec![array.clone()], element)),
+            ("generate_series", [_, _] | [_, _, _]) => series(args, &missing)?,
+            ("generate_subscripts", [_, _]) => {
+                let bound = |name| crate::bind::functions::call(name, args.clone());
+                series(vec![bound("array_lower")?, bound("array_upper")?], &missing)?
+            }
+            _ => None,
+        };
+        let (function, args, ty) = resolved.ok_or(missing)?;
+        args.iter().try_for_each(Expr::check_constants)?;
+        let call = SetCall {
+            column: self.new_column()?,
+            function,
+            args,
+        };
+        if call.function == SetFunction::Unnest {
+            self.inherit_kind(call.column, &call.args);
+        }
+        Ok((call, ty))
+    }
+}
+
+/// A function in FROM.
+struct Written<'a> {
+    name: String,
+    args: Vec<&'a ast::Expr>,
+    alias: &'a Option<ast::TableAlias>,
+    with_ordinality: bool,
+}
+
+impl<'a> Written<'a> {
+    fn of(factor: &'a TableFactor) -> Result<Self, SqlError> {
         let unnest = ast::ObjectName::from(vec![ast::Ident::new("unnest")]);
         let (function, args, alias, with_ordinality) = match factor {
             TableFactor::Table {
@@ -99,94 +209,12 @@ impl Planner<'_> {
             other => return Err(SqlError::unsupported(format_args!("{other} in FROM"))),
         };
         let name = syntax::name_in("pg_catalog", function)?;
-        if name == "pg_get_keywords" && args.is_empty() && !with_ordinality {
-            let (plan, word) = self.keywords()?;
-            return Ok((plan, aliased(name, alias.as_ref(), vec![word])?));
-        }
-        let (mut calls, mut scalars, mut columns) = (Vec::new(), Vec::new(), Vec::new());
-        if returns_set(&name) {
-            let args = self.terms_in(Clause::of_rows(IN_FROM), &args)?;
-            // In FROM alone, `unnest(a, b)` takes its arrays side by side.
-            let arguments = match name.as_str() {
-                "unnest" if args.len() > 1 => args.into_iter().map(|arg| vec![arg]).collect(),
-                _ => vec![args],
-            };
-            for args in arguments {
-                let (call, ty) = self.set_call(&name, args)?;
-                columns.push(Expr::Column(call.column, ty));
-                calls.push(call);
-            }
-        } else {
-            let value = self.scalar(Clause::of_rows(IN_FROM), &scalar_call(function, &args))?;
-            let id = self.new_column()?;
-            self.inherit_kind(id, [&value]);
-            columns.push(Expr::Column(id, value.ty()));
-            scalars.push((id, value));
-        }
-        // A function with one column gives it the name of its alias.
-        let column_name = match alias {
-            Some(alias) if columns.len() == 1 => syntax::name(&alias.name),
-            _ => name.clone(),
-        };
-        let named = |name: &str, expr| Named {
-            name: name.to_owned(),
-            expr,
-        };
-        let mut columns: Vec<_> = (columns.into_iter())
-            .map(|expr| named(&column_name, expr))
-            .collect();
-        let ordinality = with_ordinality.then(|| self.new_column()).transpose()?;
-        columns.extend(ordinality.map(|id| named("ordinality", Expr::Column(id, Type::BigInt))));
-        let plan = if calls.is_empty() {
-            scalars.extend(ordinality.map(|id| (id, Expr::Literal(Value::Int(1), Type::BigInt))));
-            Plan::default().map(scalars)
-        } else {
-            Plan::Expand {
-                input: Box::default(),
-                calls,
-                ordinality,
-            }
-        };
-        Ok((plan, aliased(name, alias.as_ref(), columns)?))
-    }
-
-    /// The rows and the only column of `pg_get_keywords()`: the words that a name must not be
-    /// without quotes, which is what JDBC asks it for.
-    fn keywords(&mut self) -> Result<(Plan, Named), SqlError> {
-        let id = self.new_column()?;
-        let row = |word: &str| vec![Expr::Literal(word.into(), Type::Text)];
-        let plan = Plan::Values {
-            columns: vec![id],
-            rows: KEYWORDS.split(' ').map(row).collect(),
-        };
-        let (name, expr) = ("word".to_owned(), Expr::Column(id, Type::Text));
-        Ok((plan, Named { name, expr }))
-    }
-
-    /// A call, and the type of its values.
-    fn set_call(&mut self, name: &str, args: Vec<Term>) -> Result<(SetCall, Type), SqlError> {
-        let missing = missing(name, &args);
-        let resolved = match (name, &args[..]) {
-            ("unnest", [Term::Typed(array)]) => (array.ty().element())
-                .map(|element| (SetFunction::Unnest, vec![array.clone()], element)),
-            ("generate_series", [_, _] | [_, _, _]) => series(args, &missing)?,
-            ("generate_subscripts", [_, _]) => {
-                let bound = |name| crate::bind::functions::call(name, args.clone());
-                series(vec![bound("array_lower")?, bound("array_upper")?], &missing)?
-            }
-            _ => None,
-        };
-        let (function, args, ty) = resolved.ok_or(missing)?;
-        args.iter().try_for_each(Expr::check_constants)?;
-        let call = SetCall {
-            column: self.new_column()?,
-            function,
+        Ok(Self {
+            name,
             args,
-        };
-        if call.function == SetFunction::Unnest {
-            self.inherit_kind(call.column, &call.args);
-        }
-        Ok((call, ty))
+            alias,
+            with_ordinality: *with_ordinality,
+        })
     }
 }
 
@@ -224,10 +252,10 @@ fn series(
 }
 
 /// The expression `name(args)`.
-fn scalar_call(name: &ast::ObjectName, args: &[&ast::Expr]) -> ast::Expr {
+fn scalar_call(name: &str, args: &[&ast::Expr]) -> ast::Expr {
     let unnamed = |&arg: &&ast::Expr| ast::FunctionArg::Unnamed(arg.clone().into());
     ast::Expr::Function(ast::Function {
-        name: name.clone(),
+        name: ast::Ident::with_quote('"', name).into(),
         uses_odbc_syntax: false,
         parameters: ast::FunctionArguments::None,
         args: ast::FunctionArguments::List(ast::FunctionArgumentList {

@@ -6,7 +6,7 @@ use sqlparser::ast::{self, SetExpr, SetQuantifier};
 
 use super::{Bound, Clause, Planner};
 use crate::bind::Named;
-use crate::bind::term::{Term, unify_results};
+use crate::bind::term::{Term, common_declaration, unify_results};
 use crate::catalog::MAX_COLUMNS;
 use crate::plan::{Branch, ColumnId, Plan, SetOperator};
 use crate::{Expr, SqlError};
@@ -73,7 +73,7 @@ impl Planner<'_> {
         for operand in operands.into_iter().rev() {
             let bound = self.nested(|planner| planner.body(operand, &[]))?;
             let (own_names, mut row): (Vec<_>, Vec<_>) = (bound.outputs.into_iter())
-                .map(|output| (output.name, Term::from(output.expr)))
+                .map(|output| (output.name.clone(), output.term()))
                 .unzip();
             for (position, term) in bound.untyped {
                 row[position] = self.unsettled(term);
@@ -146,7 +146,8 @@ impl Planner<'_> {
         };
         let mut rows: Vec<_> = rows.into_iter().map(Vec::into_iter).collect();
         for name in names.take(width) {
-            let terms = rows.iter_mut().filter_map(Iterator::next).collect();
+            let terms = Vec::from_iter(rows.iter_mut().filter_map(Iterator::next));
+            let declared = common_declaration(&terms);
             let (column, ty) = unify_results(terms, construct)?;
             let id = self.new_column()?;
             self.inherit_kind(id, &column);
@@ -155,7 +156,11 @@ impl Planner<'_> {
             }
             unified.columns.push(id);
             let expr = Expr::Column(id, ty);
-            unified.outputs.push(Named { name, expr });
+            unified.outputs.push(Named {
+                name,
+                expr,
+                declared,
+            });
         }
         Ok(unified)
     }

@@ -7,20 +7,20 @@ use sqlparser::ast::{self, BinaryOperator, Expr as Written};
 
 use super::{Bound, Planner};
 use crate::bind::composites::row_fields;
-use crate::bind::operators;
 use crate::bind::term::Term;
+use crate::bind::{Named, operators};
 use crate::plan::{ColumnId, Computation, Computed, Plan, Quantifier};
 use crate::{Expr, Operator, SqlError, Type};
 
 impl Planner<'_> {
     /// `None` if `written` is not one of the forms that hold a subquery.
-    pub(super) fn subquery_form(&mut self, written: &Written) -> Result<Option<Expr>, SqlError> {
+    pub(super) fn subquery_form(&mut self, written: &Written) -> Result<Option<Term>, SqlError> {
         let (expr, negated) = match written {
             Written::Subquery(query) => {
                 let (plan, output) = self.one_column(query)?;
-                let ty = output.ty();
-                let scalar = Quantifier::Scalar(output);
-                (self.subquery(plan, scalar, Vec::new(), ty)?, false)
+                let (ty, scalar) = (output.expr.ty(), Quantifier::Scalar(output.expr));
+                let value = self.subquery(plan, scalar, Vec::new(), ty)?;
+                return Ok(Some(Term::Typed(value, output.declared)));
             }
             Written::Exists { subquery, negated } => {
                 let plan = self.query(subquery)?.plan;
@@ -53,20 +53,24 @@ impl Planner<'_> {
             },
             _ => return Ok(None),
         };
-        Ok(Some(expr.negated_if(negated)))
+        Ok(Some(expr.negated_if(negated).into()))
     }
 
     /// `ARRAY(query)`.
-    pub(super) fn array_subquery(&mut self, query: &ast::Query) -> Result<Expr, SqlError> {
+    pub(super) fn array_subquery(&mut self, query: &ast::Query) -> Result<Term, SqlError> {
         let (plan, output) = self.one_column(query)?;
-        let ty = super::aggregates::array_of(output.ty())?;
-        self.subquery(plan, Quantifier::Array(output), Vec::new(), ty)
+        let (ty, declared) = (
+            super::aggregates::array_of(output.expr.ty())?,
+            output.term().passed_on(),
+        );
+        let array = self.subquery(plan, Quantifier::Array(output.expr), Vec::new(), ty)?;
+        Ok(Term::Typed(array, declared))
     }
 
-    fn one_column(&mut self, query: &ast::Query) -> Result<(Plan, Expr), SqlError> {
+    fn one_column(&mut self, query: &ast::Query) -> Result<(Plan, Named), SqlError> {
         let Bound { plan, outputs, .. } = self.query(query)?;
         match <[_; 1]>::try_from(outputs) {
-            Ok([output]) => Ok((plan, output.expr)),
+            Ok([output]) => Ok((plan, output)),
             Err(_) => Err(SqlError::syntax("subquery must return only one column")),
         }
     }
@@ -95,14 +99,14 @@ impl Planner<'_> {
         let (mut args, mut tests) = (Vec::new(), Vec::new());
         for (field, output) in fields.into_iter().zip(outputs) {
             let field = match field {
-                Term::Typed(expr) if !expr.is_constant() => {
+                Term::Typed(expr, declared) if !expr.is_constant() => {
                     let (id, ty) = (self.new_column()?, expr.ty());
                     args.push((id, expr));
-                    Expr::Column(id, ty).into()
+                    Term::Typed(Expr::Column(id, ty), declared)
                 }
                 constant => constant,
             };
-            tests.push(operators::binary(operator, field, output.expr.into())?.condition("ANY")?);
+            tests.push(operators::binary(operator, field, output.term())?.condition("ANY")?);
         }
         let test = Expr::connect(Operator::And, tests)
             .ok_or_else(|| SqlError::syntax("a row with no fields"))?;

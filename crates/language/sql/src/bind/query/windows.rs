@@ -313,15 +313,15 @@ fn positional_function(
         ("ntile", [count]) if count.fits(Type::Int) => {
             (WindowFunction::Ntile(integer(count)?), Type::Int)
         }
-        ("first_value", [Term::Typed(value)]) => (
+        ("first_value", [Term::Typed(value, _)]) => (
             WindowFunction::NthValue(value.clone(), integer(&one)?),
             value.ty(),
         ),
-        ("nth_value", [Term::Typed(value), nth]) if nth.fits(Type::Int) => (
+        ("nth_value", [Term::Typed(value, _), nth]) if nth.fits(Type::Int) => (
             WindowFunction::NthValue(value.clone(), integer(nth)?),
             value.ty(),
         ),
-        ("last_value", [Term::Typed(value)]) => {
+        ("last_value", [Term::Typed(value, _)]) => {
             (WindowFunction::LastValue(value.clone()), value.ty())
         }
         ("lag" | "lead", [value, rest @ ..])
