@@ -181,7 +181,7 @@ These are open, at least in part, in the order of the [known issues](../README.m
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
-- [A client in another zone cannot connect through PgBouncer](bug-session-zone.md)
+- [A session's time zone was ignored](bug-session-zone.md)
 - [A few good statements failed with a false reason](bug-refused-spellings.md)
 
 These are fixed:

@@ -22,8 +22,6 @@ The warnings and limits in the README, the changelog and `docs/` were read for a
 
 Each of these has [a test that is expected to fail](../tests/known_issues/test_known_issues_differences.py).
 
-- **A zone in a driver's greeting is ignored.** From Berlin, `'2024-01-01 23:30+00'::timestamptz::date` is the 1st, and in PostgreSQL the 2nd. The driver gets a warning and is told that the zone is UTC.
-  Refusing it would lock out JDBC on any machine that is not in UTC, so the cure is [a zone for each session](bug-session-zone.md).
 - **`'a '::varchar = 'a'::char(3)` is false**, and true in PostgreSQL. The binder cannot even refuse it, because a `VARCHAR` has no type of its own.
 - **A view's own rows [have 0 for -0](bug-negative-zero.md#what-remains).**
 - **A `USING` column [can have other trailing zeros](bug-small-differences.md#using).**

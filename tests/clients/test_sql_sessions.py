@@ -120,11 +120,11 @@ def test_an_asyncpg_pool_resets_a_session_and_uses_it_again(cluster):
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("zone, is_warned", [("Asia/Tokyo", True), ("Etc/UTC", False)])
-def test_a_zone_in_the_greeting_is_ignored_with_a_warning(cluster, monkeypatch, zone, is_warned):
+@pytest.mark.parametrize("zone", ["Asia/Tokyo", "Etc/UTC", "GMT-02:00"])
+def test_a_zone_in_the_greeting_is_the_sessions(cluster, monkeypatch, zone):
     monkeypatch.setenv("PGTZ", zone)
     done = subprocess.run(["psql", cluster.sql_urls[0], "-XAtc", "SHOW TimeZone"], capture_output=True, text=True)
-    assert done.stdout == "UTC\n" and (f'"{zone}" is ignored' in done.stderr) == is_warned, done
+    assert (done.stdout, done.stderr) == (f"{zone}\n", ""), done
 
 
 def test_ad_hoc_results_have_postgresql_names_and_types(db):

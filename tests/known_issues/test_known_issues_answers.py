@@ -1,4 +1,4 @@
-"""What the fixes of rare answers left. See journal/bug-mixed-types.md, journal/bug-rounded-means.md and journal/bug-session-zone.md."""
+"""What the fixes of rare answers left. See journal/bug-mixed-types.md and journal/bug-rounded-means.md."""
 
 import time
 
@@ -9,13 +9,6 @@ from support.stalls import known_issue
 @known_issue("there is no CHAR without a length")
 def test_a_case_that_an_earlier_build_let_a_plain_view_have_is_read(cluster):
     assert cluster.sql("SELECT CASE WHEN false THEN 'z'::text ELSE 'a b'::char(4) END") == [("a b ",)]
-
-
-@known_issue("a session has no zone but UTC")
-def test_the_zone_that_pgbouncer_passes_on_is_used(cluster):
-    with cluster.connect() as connection:
-        connection.execute("SET TimeZone = 'Europe/Berlin'")
-        assert connection.execute("SELECT '2020-01-01 23:30+00'::timestamptz::date::text").fetchall() == [("2020-01-02",)]
 
 
 @known_issue("every part whose rounded mean ties with the threshold is fetched")

@@ -12,13 +12,6 @@ def tables(cluster):
     return cluster
 
 
-@known_issue("a session has no zone but UTC")
-def test_the_zone_that_a_driver_sends_is_used(cluster, monkeypatch):
-    monkeypatch.setenv("PGTZ", "Europe/Berlin")
-    with cluster.connect() as connection:
-        assert connection.execute("SELECT '2024-01-01 23:30+00'::timestamptz::date::text").fetchall() == [("2024-01-02",)]
-
-
 @known_issue("a view's rows have one zero")
 def test_an_outer_join_keeps_the_sign_of_zero(tables):
     tables.sql("CREATE MATERIALIZED VIEW signs AS SELECT atan2(f, -1) < 0 FROM t LEFT JOIN d USING (k)")

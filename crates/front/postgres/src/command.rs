@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use skewproof_query::SqlError;
+use skewproof_query::input::parse_interval;
+use skewproof_query::{SessionZone, SqlError, TimeUnit};
 use skewproof_security::{Action, Rights};
 use skewproof_sql::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption};
 use skewproof_sql::{Explained, Statement, Write, relation_name};
@@ -351,6 +352,22 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
         ast::Expr::Identifier(word) => Some(names::folded(word)).filter(|word| word != "default"),
         other => Some(parameter::string_constant(other).unwrap_or_else(|| other.to_string())),
     };
+    let time_zone = |value: &ast::Expr| match value {
+        ast::Expr::Interval(interval) => {
+            let text = parameter::string_constant(&interval.value).unwrap_or_default();
+            let unit = interval
+                .leading_field
+                .as_ref()
+                .filter(|_| interval.last_field.is_none());
+            match parse_interval(&text, unit.and_then(|it| TimeUnit::named(&it.to_string())))? {
+                east if (east.months, east.days) == (0, 0) => {
+                    Ok(Some(SessionZone::east(east.micros)?.name().into()))
+                }
+                _ => Err(settings::invalid_value(settings::TIME_ZONE)),
+            }
+        }
+        other => Ok(word(other).filter(|word| !word.eq_ignore_ascii_case("local"))),
+    };
     let default_of = |mode: &TransactionMode| match mode {
         TransactionMode::AccessMode(access) => (
             "default_transaction_read_only".into(),
@@ -372,14 +389,19 @@ fn classify_set(set: ast::Set) -> Result<Command, SqlError> {
             values,
             ..
         } => {
-            let words: Option<Vec<_>> = values.iter().map(word).collect();
-            let (name, value) = (names::dotted(&variable), words.map(|it| it.join(", ")));
+            let name = names::dotted(&variable);
+            let value = match &values[..] {
+                [zone] if name.eq_ignore_ascii_case("timezone") => time_zone(zone)?,
+                _ => Option::<Vec<_>>::from_iter(values.iter().map(word)).map(|it| it.join(", ")),
+            };
             match transaction_mode(&name, value.as_deref())? {
                 Some(mode) => Command::SetTransaction(vec![mode]),
                 None => assignment(scope == Some(ast::ContextModifier::Local), name, value),
             }
         }
-        Set::SetTimeZone { local, value } => assignment(local, "timezone".into(), word(&value)),
+        Set::SetTimeZone { local, value } => {
+            assignment(local, "timezone".into(), time_zone(&value)?)
+        }
         Set::SetNames { charset_name, .. } => {
             Command::Set(vec![("client_encoding".into(), Some(charset_name.value))])
         }

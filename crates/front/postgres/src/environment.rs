@@ -104,8 +104,11 @@ impl<'a> Context<'a> {
                 Value::Timestamp(self.moment()?.time_micros),
             ),
             "now" | "current_timestamp" | "transaction_timestamp" => (Type::TimestampTz, now),
-            "localtimestamp" => (Type::Timestamp, now.cast(Type::Timestamp)?),
-            "current_date" => (Type::Date, now.cast(Type::Date)?),
+            "localtimestamp" => (
+                Type::Timestamp,
+                self.settings.zone().cast(&now, Type::Timestamp)?,
+            ),
+            "current_date" => (Type::Date, self.settings.zone().cast(&now, Type::Date)?),
             "current_user" | "current_role" | "session_user" | "user" => {
                 text(self.settings.get("session_authorization")?)
             }

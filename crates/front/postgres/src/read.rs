@@ -173,7 +173,7 @@ impl Reading {
     ) -> Result<T, SqlError> {
         let changes = self.own_writes.as_ref().map(|it| &it.changes);
         loop {
-            let bound = bind(context);
+            let bound = context.settings.zone().bind(|| bind(context));
             match context.take_need() {
                 None => return Ok(bound),
                 // Its caller would take it for a version that holds the changes.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use skewproof_gateway::{Asker, KEEP_ABOVE};
-use skewproof_query::SqlError;
+use skewproof_query::{SessionZone, SqlError};
 use skewproof_sql::ast::TransactionIsolationLevel;
 
 use crate::activity::Oversight;
@@ -21,6 +21,7 @@ const CHANGED_LIMIT: usize = 200;
 const LENGTH_LIMIT_BYTES: usize = 1_000;
 /// `on`, `off`, or the cost in rows from which a read that repeats is kept.
 const KEEP_READS: &str = "keep_reads";
+pub(crate) const TIME_ZONE: &str = "TimeZone";
 
 /// Sent to every client at the start. They cannot be changed.
 const FIXED: &[(&str, &str)] = &[
@@ -32,7 +33,6 @@ const FIXED: &[(&str, &str)] = &[
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("in_hot_standby", "off"),
@@ -58,6 +58,7 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("server_version_num", "160000"),
     ("session_authorization", "skewproof"),
     ("statement_timeout", "0"),
+    (TIME_ZONE, "UTC"),
 ];
 
 /// Values by lower-case name.
@@ -84,7 +85,6 @@ struct Pending {
 fn changes_answers(name: &str, value: &str) -> bool {
     let is_one_of = |allowed: &[&str]| allowed.contains(&value) || value == "default";
     !match name {
-        "timezone" => is_one_of(&["utc", "etc/utc", "gmt", "0", "+00:00", "local"]),
         "datestyle" => !["sql", "postgres", "german"]
             .iter()
             .any(|style| value.contains(style)),
@@ -128,8 +128,6 @@ impl Settings {
                         settings.set(&name, Some(value))?;
                     }
                 }
-                // Drivers such as JDBC send their machine's zone unasked, so they only get a warning.
-                _ if name.eq_ignore_ascii_case("timezone") => {}
                 // The greeting's answer names the encoding, and clients then use that.
                 _ if name.eq_ignore_ascii_case("client_encoding") => {}
                 _ => settings.set(&name, Some(value))?,
@@ -138,16 +136,6 @@ impl Settings {
         Ok(Self {
             at_start: settings.changed,
             ..Self::default()
-        })
-    }
-
-    /// What to tell a client whose greeting asked for a zone other than UTC.
-    pub fn zone_warning(parameters: &[(String, String)]) -> Option<SqlError> {
-        let mut parameters = parameters.iter();
-        let (_, zone) = parameters.rfind(|(name, _)| name.eq_ignore_ascii_case("timezone"))?;
-        changes_answers("timezone", &zone.to_lowercase()).then(|| {
-            let message = format!("time zone \"{zone}\" is ignored: the session's zone is UTC");
-            SqlError::new("01000", message)
         })
     }
 
@@ -244,6 +232,7 @@ impl Settings {
             "statement_timeout"
             | "idle_in_transaction_session_timeout"
             | "idle_session_timeout" => duration(&lower).map(|_| lower),
+            "timezone" => Some(SessionZone::named(&value)?.name().into()),
             KEEP_READS => keep_above(&lower).map(|_| lower),
             "default_transaction_isolation" => isolation_level(&lower).map(|_| lower),
             "default_transaction_read_only" => {
@@ -273,6 +262,16 @@ impl Settings {
         };
         let keep_above = self.get(KEEP_READS).ok().and_then(keep_above).flatten();
         Asker { user, keep_above }
+    }
+
+    pub fn zone(&self) -> SessionZone {
+        let chosen = self
+            .changed
+            .get("timezone")
+            .or(self.at_start.get("timezone"));
+        chosen
+            .and_then(|name| SessionZone::named(name).ok())
+            .unwrap_or_default()
     }
 
     pub fn search_path(&self) -> SearchPath {

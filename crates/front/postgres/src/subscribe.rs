@@ -1,7 +1,7 @@
 //! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
 
 use skewproof_gateway::Client;
-use skewproof_query::{Column, SqlError};
+use skewproof_query::{Column, SessionZone, SqlError};
 use skewproof_serve::Subscription;
 use skewproof_sql::{Statement, ast};
 
@@ -23,8 +23,8 @@ async fn to_text(
     user: &str,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
     match skewproof_sql::parse(sql)?.as_slice() {
-        [Statement::Subscribe(query)] => to_query(client, query, user).await,
-        _ => to_query(client, &*parse_query(sql)?, user).await,
+        [Statement::Subscribe(query)] => to_query(client, query, user, &SessionZone::UTC).await,
+        _ => to_query(client, &*parse_query(sql)?, user, &SessionZone::UTC).await,
     }
 }
 
@@ -32,6 +32,7 @@ pub(crate) async fn to_query(
     client: &Client,
     query: &ast::Query,
     user: &str,
+    zone: &SessionZone,
 ) -> Result<(Vec<Column>, Subscription), SqlError> {
     if is_all_of_producers(query) {
         return Ok((
@@ -40,7 +41,8 @@ pub(crate) async fn to_query(
         ));
     }
     let catalog = client.fresh_catalog().await?;
-    let selection = skewproof_sql::plan_selection(&catalog, query).map_err(|mut error| {
+    let selection = zone.bind(|| skewproof_sql::plan_selection(&catalog, query));
+    let selection = selection.map_err(|mut error| {
         if error.code == "0A000" {
             error.message += " in SUBSCRIBE";
         }

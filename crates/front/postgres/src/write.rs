@@ -47,9 +47,10 @@ pub(crate) async fn run(
     let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
     let write = Arc::new(Write::new(draft.catalog(), statement)?);
     let mut writer = changes.writer(&draft, &write.stream)?;
+    let zone = settings.zone();
     Ok(match &write.query {
         None => {
-            let (_, batch) = insert_rows(draft.catalog(), statement)?;
+            let (_, batch) = zone.bind(|| insert_rows(draft.catalog(), statement))?;
             let tag = format!("INSERT 0 {}", batch.num_rows());
             writer.add(&[batch])?;
             tag
@@ -68,7 +69,7 @@ pub(crate) async fn run(
             let own = write.clone();
             let convert = async move {
                 let found = found;
-                let mut records = own.records(&found.columns, found.rows)?;
+                let mut records = zone.bind(|| own.records(&found.columns, found.rows))?;
                 Ok((records.batches.take()?, records.tag, records.new_keys))
             };
             let (batches, tag, new_keys) = engine.apart(convert).await?;

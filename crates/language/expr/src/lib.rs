@@ -22,8 +22,8 @@ pub use error::SqlError;
 pub use exact_row::ExactRow;
 pub use expr::{
     Arithmetic, ArrayFunction, Columns, Comparison, Evaluated, Expr, MathFunction, Metered,
-    Operator, Statistic, TextFunction, TimeFunction, TimeUnit, Variance, contain_definition,
-    quote_identifier, spend,
+    Operator, SessionZone, Statistic, TextFunction, TimeFunction, TimeUnit, Variance,
+    contain_definition, quote_identifier, spend,
 };
 pub use interval::Interval;
 pub use numeric::{MAX_PRECISION, Numeric};

@@ -1,4 +1,4 @@
-//! PostgreSQL's text format for values, in the session time zone, which is always UTC.
+//! PostgreSQL's text format for values, in UTC.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -129,6 +129,27 @@ pub(crate) fn write_clock(f: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Resul
         return Ok(());
     }
     f.write_str(format!(".{fraction:06}").trim_end_matches('0'))
+}
+
+/// An instant, in a zone that is `offset` microseconds east of UTC.
+pub(crate) fn local_time(instant: i64, offset: i64) -> String {
+    let (local, zone) = (instant.saturating_add(offset), offset_text(offset));
+    fmt::from_fn(|f| write_timestamp(f, local, &zone)).to_string()
+}
+
+/// `+hours:minutes:seconds`, without the last fields if they are zero.
+pub(crate) fn offset_text(micros: i64) -> String {
+    let seconds = (micros / SECOND).unsigned_abs();
+    let hours = format!(
+        "{}{:02}",
+        if micros < 0 { '-' } else { '+' },
+        seconds / 3600
+    );
+    match (seconds / 60 % 60, seconds % 60) {
+        (0, 0) => hours,
+        (minutes, 0) => format!("{hours}:{minutes:02}"),
+        (minutes, seconds) => format!("{hours}:{minutes:02}:{seconds:02}"),
+    }
 }
 
 fn write_timestamp(f: &mut fmt::Formatter<'_>, micros: i64, zone: &str) -> fmt::Result {

@@ -26,6 +26,7 @@ mod topic;
 mod unsupported;
 pub mod walk;
 mod write;
+mod zone_check;
 
 pub use bind::{Accepted, AggregateCall, accepted};
 pub use catalog::{Define, Rebind, plain_views_in};
@@ -39,6 +40,7 @@ pub use syntax::{name as folded_name, parameter_position, relation_name};
 pub use write::{
     Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
 };
+pub use zone_check::check_zone;
 
 use skewproof_query::effort::position_or_push;
 use skewproof_query::*;

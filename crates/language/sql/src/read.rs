@@ -4,11 +4,14 @@ use sqlparser::ast;
 
 use crate::bind::{bind_query, infer_parameters};
 use crate::plan::{Environment, Query};
-use crate::{Catalog, Selection, SqlError, Type, contain};
+use crate::{Catalog, Selection, SessionZone, SqlError, Type, contain};
 
 /// Binds and optimises `query`.
 pub fn plan_read(environment: &dyn Environment, query: &ast::Query) -> Result<Query, SqlError> {
-    contain(|| Ok(bind_query(environment, query)?.optimised(environment)))
+    contain(|| {
+        let bound = bind_query(environment, query)?;
+        Ok(SessionZone::UTC.bind(|| bound.optimised(environment)))
+    })
 }
 
 /// Compiles `query`. It is `0A000` if that is not a plain read of one view.

@@ -148,7 +148,8 @@ impl Session {
             Command::Subscribe(query) => {
                 self.require_no_changes("SUBSCRIBE")?;
                 let (columns, subscription) =
-                    subscribe::to_query(&self.client, &query, &self.user).await?;
+                    subscribe::to_query(&self.client, &query, &self.user, &self.settings.zone())
+                        .await?;
                 Outcome::Changes(columns, subscription)
             }
             Command::Explain(subject) => {
@@ -208,6 +209,12 @@ impl Session {
 
     async fn define(&self, sql: String) -> Result<String, SqlError> {
         self.allow_write()?;
+        let zone = self.settings.zone();
+        if !zone.is_utc() {
+            let marker = self.client.marker().await?;
+            let draft = Box::pin(self.changes().draft_after(&marker)).await?;
+            skewproof_query::contain(|| skewproof_sql::check_zone(draft.catalog(), &sql, &zone))?;
+        }
         match self.is_last && self.transaction.is_none() && self.changes().is_empty() {
             true => self.changes().define_now(&sql, &self.submission).await,
             false => Box::pin(self.changes().define(sql)).await,

@@ -12,7 +12,7 @@ use pgwire::messages::response::{
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration};
-use skewproof_query::{Column, Row, SqlError};
+use skewproof_query::{Column, Row, SessionZone, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};
 
@@ -26,7 +26,7 @@ use crate::command::Command;
 use crate::engine::Engine;
 use crate::error::timed_out;
 use crate::session::{Outcome, Session};
-use crate::settings::Settings;
+use crate::settings::{Settings, TIME_ZONE};
 use crate::tree_size;
 
 /// A read that has run this long is given up if its client goes. A shorter one is answered even to
@@ -36,7 +36,8 @@ const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 /// A subscription keeps its compiled selection, which is this many times smaller than its tree.
 const TREE_PER_SELECTION: usize = 8;
-const APPLICATION_NAME: &str = "application_name";
+/// The settings whose changes a client is told of. A pool passes them on to the sessions that it lends.
+const REPORTED: [&str; 2] = ["application_name", TIME_ZONE];
 
 pub(super) struct Connection {
     pub registration: Arc<Registration>,
@@ -51,8 +52,8 @@ pub(super) struct Connection {
     selections: Account,
     /// Counts the syntax trees of the message that is being carried out.
     tree: Option<Claim>,
-    /// As the client was last told it. A pool passes it on to the sessions that it lends.
-    application_name: Option<String>,
+    /// The values of [`REPORTED`], as the client was last told them.
+    reported: [Option<String>; REPORTED.len()],
     /// Whether the running string's changes have been committed before its end, for a read's sake.
     has_committed_early: bool,
 }
@@ -68,9 +69,6 @@ pub(super) async fn run(
         parameters,
         user,
     } = admitted;
-    if let Some(warning) = Settings::zone_warning(&parameters) {
-        socket.report("WARNING", &warning);
-    }
     let mut settings = match Settings::new(parameters) {
         Ok(settings) => settings,
         Err(error) => return say_farewell(socket, &error).await,
@@ -107,7 +105,7 @@ pub(super) async fn run(
         trees: trees.clone(),
         selections: selections.clone(),
         tree: None,
-        application_name: None,
+        reported: Default::default(),
         has_committed_early: false,
     };
     let mut reason = tokio::select! {
@@ -275,11 +273,12 @@ impl Connection {
                 TransactionStatus::Idle
             }
         };
-        let name = self.session.settings.get(APPLICATION_NAME).ok();
-        if name != self.application_name.as_deref() {
-            self.application_name = name.map(str::to_owned);
-            let value = name.unwrap_or_default().into();
-            (self.socket).send(ParameterStatus::new(APPLICATION_NAME.into(), value));
+        for (name, told) in REPORTED.into_iter().zip(&mut self.reported) {
+            let value = self.session.settings.get(name).unwrap_or_default();
+            if told.as_deref() != Some(value) {
+                *told = Some(value.into());
+                (self.socket).send(ParameterStatus::new(name.into(), value.into()));
+            }
         }
         report::became_idle(&self.registration, &self.session);
         self.socket.send(ReadyForQuery::new(status));
@@ -364,7 +363,7 @@ impl Connection {
 
     /// Sends all of an outcome, with any rows as text.
     pub async fn deliver(&mut self, outcome: Outcome) -> Result<(), Failure> {
-        let socket = &mut self.socket;
+        let (socket, zone) = (&mut self.socket, &self.session.settings.zone());
         let tag = match outcome {
             Outcome::Empty => {
                 socket.send(EmptyQueryResponse::new());
@@ -372,30 +371,51 @@ impl Connection {
             }
             Outcome::Done(tag) => tag,
             Outcome::Rows(table) => {
-                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                send_rows(
+                    socket,
+                    &table.rows,
+                    &table.columns,
+                    &Formats::default(),
+                    zone,
+                )
+                .await?;
                 format!("SELECT {}", table.rows.len())
             }
             Outcome::Fetched(table) => {
-                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                send_rows(
+                    socket,
+                    &table.rows,
+                    &table.columns,
+                    &Formats::default(),
+                    zone,
+                )
+                .await?;
                 format!("FETCH {}", table.rows.len())
             }
             Outcome::Shown(table) => {
-                send_rows(socket, &table.rows, &table.columns, &Formats::default()).await?;
+                send_rows(
+                    socket,
+                    &table.rows,
+                    &table.columns,
+                    &Formats::default(),
+                    zone,
+                )
+                .await?;
                 "SHOW".into()
             }
             Outcome::Copy(table, format) => {
-                copy::table(socket, &table, &format).await?;
+                copy::table(socket, &table, &format, zone).await?;
                 format!("COPY {}", table.rows.len())
             }
             Outcome::CopyIn(copy) => {
                 let limit = self.session.settings.statement_timeout();
-                let copying = copy_in::receive(socket, *copy);
+                let copying = copy_in::receive(socket, *copy, zone);
                 let rows = tokio::time::timeout(limit.unwrap_or(Duration::MAX), copying).await;
                 format!("COPY {}", rows.map_err(|_| timed_out())??)
             }
             Outcome::Changes(columns, subscription) => {
                 report::subscribed(&self.registration);
-                return copy::changes(socket, &columns, subscription).await;
+                return copy::changes(socket, &columns, subscription, zone).await;
             }
         };
         // As in PostgreSQL, a statement is not reported complete if its commit may yet fail.
@@ -412,9 +432,12 @@ pub(super) async fn send_rows(
     rows: &[Row],
     columns: &[Column],
     formats: &Formats,
+    zone: &SessionZone,
 ) -> io::Result<()> {
     for row in rows {
-        socket.send_with(b'D', |out| values::write_row(row, columns, formats, out));
+        socket.send_with(b'D', |out| {
+            values::write_row(row, columns, formats, zone, out)
+        });
         socket.flush_if_full().await?;
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::fmt::Write;
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
-use skewproof_query::{Column, Row, Value};
+use skewproof_query::{Column, Row, SessionZone, Value};
 use skewproof_serve::{Cursor, Subscription};
 
 use super::Failure;
@@ -21,6 +21,7 @@ pub(super) async fn table(
     socket: &mut Socket,
     table: &ResultSet,
     format: &CopyFormat,
+    zone: &SessionZone,
 ) -> Result<(), Failure> {
     begin(socket, table.columns.len());
     if format.header {
@@ -33,7 +34,7 @@ pub(super) async fn table(
     }
     for row in &table.rows {
         socket.send_with(b'd', |out| {
-            write_line(printed(row, &table.columns), format, out)
+            write_line(printed(row, &table.columns, zone), format, out)
         });
         socket.flush_if_full().await?;
     }
@@ -47,9 +48,11 @@ pub(super) async fn changes(
     socket: &mut Socket,
     columns: &[Column],
     mut subscription: Subscription,
+    zone: &SessionZone,
 ) -> Result<(), Failure> {
     let width = columns.len();
     begin(socket, width + 2);
+    let shares_text = !columns.iter().any(|column| zone.affects(column.ty));
     let blank = (vec![Value::Null; width], 0);
     loop {
         socket.flush().await?;
@@ -61,12 +64,15 @@ pub(super) async fn changes(
                 .flat_map(|change| std::iter::repeat_n(change, change.1.unsigned_abs() as usize));
             copies.chain([&blank])
         };
-        if lines().nth(MAX_SHARED_LINES).is_none() && shared.bytes() <= MAX_SHARED_BYTES {
+        if shares_text
+            && lines().nth(MAX_SHARED_LINES).is_none()
+            && shared.bytes() <= MAX_SHARED_BYTES
+        {
             socket.send_messages(shared.text.get_or_init(|| {
                 let mut text = BytesMut::new();
                 for change in lines() {
                     put_message(b'd', &mut text, |out| {
-                        write_change(version, change, columns, out)
+                        write_change(version, change, columns, zone, out)
                     });
                 }
                 text.into()
@@ -75,25 +81,42 @@ pub(super) async fn changes(
         }
         let mut cursor = Cursor::default();
         while let Some(change) = cursor.next(&shared) {
-            socket.send_with(b'd', |out| write_change(version, change, columns, out));
+            socket.send_with(b'd', |out| {
+                write_change(version, change, columns, zone, out)
+            });
             if socket.is_full() {
                 subscription.set_aside(shared);
                 socket.flush().await?;
                 shared = subscription.take_back()?;
             }
         }
-        socket.send_with(b'd', |out| write_change(version, &blank, columns, out));
+        socket.send_with(b'd', |out| {
+            write_change(version, &blank, columns, zone, out)
+        });
     }
 }
 
-fn write_change(version: u64, (row, diff): &(Row, i64), columns: &[Column], out: &mut BytesMut) {
+fn write_change(
+    version: u64,
+    (row, diff): &(Row, i64),
+    columns: &[Column],
+    zone: &SessionZone,
+    out: &mut BytesMut,
+) {
     let head = [version.cast_signed(), diff.signum()].map(Value::Int);
-    let values = head.iter().map(Cow::Borrowed).chain(printed(row, columns));
+    let values = head
+        .iter()
+        .map(Cow::Borrowed)
+        .chain(printed(row, columns, zone));
     write_line(values, &CopyFormat::default(), out);
 }
 
-fn printed<'a>(row: &'a [Value], columns: &[Column]) -> impl Iterator<Item = Cow<'a, Value>> {
-    (row.iter().zip(columns)).map(|(value, column)| value.printed_as(column.ty))
+fn printed<'a>(
+    row: &'a [Value],
+    columns: &[Column],
+    zone: &SessionZone,
+) -> impl Iterator<Item = Cow<'a, Value>> {
+    (row.iter().zip(columns)).map(|(value, column)| zone.printed(value, column.ty))
 }
 
 fn begin(socket: &mut Socket, width: usize) {

@@ -4,7 +4,7 @@
 //! PostgreSQL. A COPY is refused as soon as it proves too large to be saved at once.
 
 use pgwire::messages::copy::CopyInResponse;
-use skewproof_query::{Column, SqlError, Value};
+use skewproof_query::{Column, SessionZone, SqlError, Value};
 use skewproof_sql::Batches;
 
 use super::Failure;
@@ -16,15 +16,23 @@ use crate::error::protocol_violation;
 use crate::write::CopyIn;
 
 /// Returns how many rows were copied.
-pub(super) async fn receive(socket: &mut Socket, copy: CopyIn) -> Result<usize, Failure> {
+pub(super) async fn receive(
+    socket: &mut Socket,
+    copy: CopyIn,
+    zone: &SessionZone,
+) -> Result<usize, Failure> {
     tokio::select! {
         biased;
         error = copy.writer.evicted() => Err(error.into()),
-        rows = read_rows(socket, &copy) => rows,
+        rows = read_rows(socket, &copy, zone) => rows,
     }
 }
 
-async fn read_rows(socket: &mut Socket, copy: &CopyIn) -> Result<usize, Failure> {
+async fn read_rows(
+    socket: &mut Socket,
+    copy: &CopyIn,
+    zone: &SessionZone,
+) -> Result<usize, Failure> {
     let (stream, is_binary) = (copy.stream.clone(), copy.format.binary);
     let columns = Vec::from_iter(copy.targets.iter().map(|&at| &stream.columns[at]));
     let formats = vec![i16::from(is_binary); columns.len()];
@@ -55,7 +63,7 @@ async fn read_rows(socket: &mut Socket, copy: &CopyIn) -> Result<usize, Failure>
             let Some(fields) = reader.next_row()? else {
                 return Ok(false);
             };
-            batches.put(&copy.targets, values(&columns, fields, is_binary)?)?;
+            batches.put(&copy.targets, values(&columns, fields, is_binary, zone)?)?;
             Ok(true)
         };
         while next(&mut batches).map_err(|mut error| {
@@ -83,6 +91,7 @@ fn values(
     columns: &[&Column],
     fields: Vec<Field>,
     is_binary: bool,
+    zone: &SessionZone,
 ) -> Result<Vec<Value>, SqlError> {
     if fields.len() != columns.len() {
         let message = match columns.get(fields.len()) {
@@ -98,7 +107,7 @@ fn values(
             }
             field => field.as_deref().map(utf8).transpose()?,
         };
-        text.map_or(Ok(Value::Null), |text| Value::parse(&text, column.ty))
+        text.map_or(Ok(Value::Null), |text| zone.parse(&text, column.ty))
     };
     columns.iter().zip(fields).map(value).collect()
 }

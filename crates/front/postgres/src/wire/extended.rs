@@ -491,7 +491,15 @@ impl Connection {
         let unsent = &table.rows[*sent..];
         let rows = &unsent[..unsent.len().min(row_limit.unwrap_or(usize::MAX))];
         *sent += rows.len();
-        send_rows(&mut self.socket, rows, &table.columns, &portal.formats).await?;
+        let zone = self.session.settings.zone();
+        send_rows(
+            &mut self.socket,
+            rows,
+            &table.columns,
+            &portal.formats,
+            &zone,
+        )
+        .await?;
         if *sent < table.rows.len() {
             self.socket.send(PortalSuspended::new());
         } else if *verb == "SHOW" {

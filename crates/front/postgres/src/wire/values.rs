@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use skewproof_query::{Column, Element, Interval, SqlError, Type, Value};
+use skewproof_query::{Column, Element, Interval, SessionZone, SqlError, Type, Value};
 
 use super::frontend::{Formats, utf8};
 use super::numeric;
@@ -151,10 +151,19 @@ pub(super) fn describe(columns: &[Column], formats: &Formats) -> RowDescription 
 }
 
 /// Writes the body of a DataRow.
-pub(super) fn write_row(row: &[Value], columns: &[Column], formats: &Formats, out: &mut BytesMut) {
+pub(super) fn write_row(
+    row: &[Value],
+    columns: &[Column],
+    formats: &Formats,
+    zone: &SessionZone,
+    out: &mut BytesMut,
+) {
     out.put_u16(row.len() as u16);
     for (position, (value, column)) in row.iter().zip(columns).enumerate() {
-        write_field(value, column.ty, formats.is_binary(position), out);
+        match formats.is_binary(position) {
+            true => write_field(value, column.ty, true, out),
+            false => write_field(&zone.printed(value, column.ty), column.ty, false, out),
+        }
     }
 }
 
@@ -169,7 +178,7 @@ fn write_field(value: &Value, ty: Type, binary: bool, out: &mut BytesMut) {
         write_binary(value, ty, out);
     } else {
         // Writing to memory does not fail.
-        let _ = write!(out, "{}", value.printed_as(ty));
+        let _ = write!(out, "{value}");
     }
     let length = (out.len() - start) as u32;
     out[start - 4..start].copy_from_slice(&length.to_be_bytes());
@@ -268,9 +277,8 @@ fn binary_to_text(oid: u32, mut bytes: &[u8]) -> Result<String, SqlError> {
         (oid::FLOAT4, 4) => Value::Double(bytes.get_f32().into()),
         (oid::FLOAT8, 8) => Value::Double(bytes.get_f64()),
         (oid::DATE, 4) => Value::Date(bytes.get_i32().saturating_add(EPOCH_DAYS)),
-        (oid::TIMESTAMP | oid::TIMESTAMPTZ, 8) => {
-            Value::Timestamp(bytes.get_i64().saturating_add(EPOCH_MICROS))
-        }
+        (oid::TIMESTAMP, 8) => Value::Timestamp(bytes.get_i64().saturating_add(EPOCH_MICROS)),
+        (oid::TIMESTAMPTZ, 8) => Value::TimestampTz(bytes.get_i64().saturating_add(EPOCH_MICROS)),
         (oid::INTERVAL, 16) => Value::Interval(Interval {
             micros: bytes.get_i64(),
             days: bytes.get_i32(),

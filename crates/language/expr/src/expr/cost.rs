@@ -169,6 +169,7 @@ impl Expr {
                 ..,
             ) => false,
             Self::Call(Operator::Math(_) | Operator::Statistic(_), _, ty) => is_fixed_size(*ty),
+            Self::Call(Operator::Zoned(_), _, ty) => is_fixed_size(*ty),
             Self::Call(Operator::Cast, args, ty) => {
                 let is_fixed = is_fixed_size(*ty) || args.iter().all(|arg| is_fixed_size(arg.ty()));
                 is_fixed && !matches!(ty, Type::Char(_))
@@ -276,6 +277,9 @@ pub(super) fn of_call(operator: Operator, args: &[Value], ty: Type) -> usize {
         (Operator::Text(ReplaceMatches), [Text(text), Text(pattern), Text(to), Text(flags)]) => {
             let replaced = if flags.contains('g') { to.len() } else { 0 };
             at_each_place(text, states(pattern, flags.contains('i')) + replaced)
+        }
+        (Operator::Zoned(_), [value, _]) => {
+            of_call(Operator::Cast, std::slice::from_ref(value), ty)
         }
         // Seven bytes, such as `1e1999,`, can be a whole decimal, and two any other item.
         (Operator::Cast, [Text(text)]) if ty == numerics => text.len() * (DECIMAL_BYTES / 7),

@@ -169,6 +169,7 @@ fn strict(operator: Operator, values: &[Value], ty: Type) -> Result<Value, SqlEr
         (Operator::Math(function), _) => function.apply(values, ty),
         (Operator::Text(function), _) => function.apply(values),
         (Operator::Time(function), _) => function.apply(values, ty),
+        (Operator::Zoned(function), _) => function.apply(values, ty),
         _ => Err(ill_typed()),
     }
 }

@@ -5,6 +5,7 @@
 
 use chrono::{Datelike, Month, NaiveDate, NaiveDateTime, Timelike};
 
+use crate::interval::MINUTE;
 use crate::{SqlError, Value};
 
 const DAYS: [&str; 7] = [
@@ -27,7 +28,7 @@ const PATTERNS: [&str; 30] = [
 /// An empty format gives NULL.
 pub(super) fn timestamp(
     at: NaiveDateTime,
-    has_zone: bool,
+    zone: (i64, &str),
     format: &str,
 ) -> Result<Value, SqlError> {
     let refused = || SqlError::unsupported(format_args!("the to_char format '{format}'"));
@@ -45,8 +46,7 @@ pub(super) fn timestamp(
             let unpadded = rest.strip_prefix("FM").or_else(|| rest.strip_prefix("fm"));
             rest = unpadded.unwrap_or(rest);
             let (pattern, written) = pattern_at(rest).ok_or_else(refused)?;
-            text +=
-                &field(at, has_zone, (pattern, written), unpadded.is_none()).ok_or_else(refused)?;
+            text += &field(at, zone, (pattern, written), unpadded.is_none()).ok_or_else(refused)?;
             rest = &rest[written.len()..];
         } else {
             text.push(first);
@@ -104,7 +104,7 @@ fn pattern_at(text: &str) -> Option<(&'static str, &str)> {
 
 fn field(
     at: NaiveDateTime,
-    has_zone: bool,
+    (offset, abbreviation): (i64, &str),
     (pattern, written): (&str, &str),
     is_padded: bool,
 ) -> Option<String> {
@@ -126,6 +126,9 @@ fn field(
     let of_era = |year: i32| if year > 0 { year } else { 1 - year }.cast_unsigned();
     let month = Month::try_from(at.month() as u8).ok()?.name();
     let day = DAYS[at.weekday().num_days_from_monday() as usize];
+    let sign = if offset < 0 { '-' } else { '+' };
+    let minutes_east = (offset / MINUTE).unsigned_abs() as u32;
+    let (hours, minutes) = (minutes_east / 60, minutes_east % 60);
     Some(match pattern {
         "HH24" => number(at.hour(), 2),
         "HH12" | "HH" => number(at.hour12().1, 2),
@@ -149,10 +152,11 @@ fn field(
         "D" => number(at.weekday().number_from_sunday(), 0),
         "WW" => number(at.ordinal0() / 7 + 1, 2),
         "Q" => number(at.quarter(), 0),
-        "TZH" => "+00".into(),
-        "TZM" => "00".into(),
-        "TZ" => name(if has_zone { "UTC" } else { "" }, 0),
-        "OF" => format!("+{}", number(0, 2)),
+        "TZH" => format!("{sign}{hours:02}"),
+        "TZM" => format!("{minutes:02}"),
+        "TZ" => name(abbreviation, 0),
+        "OF" if minutes == 0 => format!("{sign}{}", number(hours, 2)),
+        "OF" => format!("{sign}{}:{minutes:02}", number(hours, 2)),
         _ => return None,
     })
 }

@@ -20,6 +20,7 @@ mod operator;
 mod pack;
 mod pattern;
 mod quote;
+mod session_zone;
 mod sort_key;
 mod statistics;
 mod stepwise;
@@ -27,6 +28,7 @@ mod string;
 mod time;
 mod unit;
 mod zone;
+mod zoned;
 
 use std::hash::{Hash, Hasher};
 
@@ -46,6 +48,7 @@ pub use operator::{Comparison, Operator};
 pub use pack::{direction, leading_fields};
 pub use quote::KEYWORDS;
 pub use quote::quote_identifier;
+pub use session_zone::SessionZone;
 pub use sort_key::KEY_END;
 pub use statistics::HALF_DIGITS;
 pub use statistics::{Statistic, Variance};
@@ -55,6 +58,7 @@ pub(crate) use time::{checked_date, checked_micros};
 pub use unit::A_MONDAY;
 pub use unit::TimeUnit;
 pub use zone::Zone;
+pub use zoned::{ZoneUses, Zoned};
 
 use crate::{SqlError, Type, Value};
 
@@ -178,7 +182,7 @@ impl Expr {
     /// A call, folded to a literal if it is constant. A constant that fails stays a call, since
     /// it may sit in a branch that is never taken.
     pub fn call(operator: Operator, args: Vec<Expr>, ty: Type) -> Self {
-        let call = Self::Call(operator, args, ty);
+        let call = zoned::call(operator, args, ty);
         match call.is_constant().then(|| call.eval_constant()) {
             Some(Ok(value)) => Self::Literal(value, ty),
             _ => call,
@@ -227,7 +231,8 @@ impl Expr {
                 if let [inner] = &args[..]
                     && inner.ty() == ty
                     && from.is_timestamp()
-                    && ty.is_timestamp() =>
+                    && ty.is_timestamp()
+                    && SessionZone::of_binding().is_utc() =>
             {
                 inner.clone()
             }

@@ -61,6 +61,8 @@ pub enum Operator {
     JsonMember,
     /// True, unless its argument says that a scalar subquery has several rows, which is an error.
     OneRow,
+    /// A cast or a function, in a time zone other than UTC.
+    Zoned(super::Zoned),
 }
 
 /// How two values are compared.
@@ -112,6 +114,7 @@ impl Operator {
             | Self::Math(_)
             | Self::Statistic(Statistic::Variance(_))
             | Self::Time(_)
+            | Self::Zoned(_)
             | Self::Array(
                 ArrayFunction::ToText
                 | ArrayFunction::FromText

@@ -1,7 +1,7 @@
 //! Functions of dates, timestamps and intervals.
 //!
-//! The session's time zone is always UTC, so every day has 24 hours, and a timestamp is computed in
-//! the same way with a zone as without one.
+//! They work in UTC, so every day has 24 hours, and a timestamp is computed in the same way with a
+//! zone as without one. `zoned` builds those of other zones from them.
 
 use std::ops::RangeInclusive;
 
@@ -121,8 +121,12 @@ impl TimeFunction {
             }
             (Self::AtZone, [Text(zone), Timestamp(at)]) => Some(Zone::named(zone)?.to_utc(*at)?),
             (Self::Format, [value @ (Timestamp(at) | TimestampTz(at)), Text(pattern)]) => {
-                let at = calendar(*at).ok_or_else(|| out_of_range(Type::Timestamp))?;
-                return format::timestamp(at, matches!(value, TimestampTz(_)), pattern);
+                let zone = if let TimestampTz(_) = value {
+                    "UTC"
+                } else {
+                    ""
+                };
+                return formatted(*at, (0, zone), pattern);
             }
             (Self::Parse, [Text(text), Text(pattern)]) => {
                 return format::parse(text, pattern)?.cast(ty);
@@ -131,6 +135,12 @@ impl TimeFunction {
         };
         checked_micros(micros).map(|micros| Value::instant(micros, ty))
     }
+}
+
+/// `to_char` of an instant, in a zone with this offset and abbreviation.
+pub(super) fn formatted(at: i64, zone: (i64, &str), pattern: &str) -> Result<Value, SqlError> {
+    let local = calendar(at.saturating_add(zone.0)).ok_or_else(|| out_of_range(Type::Timestamp))?;
+    format::timestamp(local, zone, pattern)
 }
 
 /// A date that PostgreSQL's calendar and ours both have.
@@ -236,7 +246,11 @@ fn age(end: i64, start: i64) -> Option<Interval> {
 }
 
 /// A unit shorter than a day keeps the instant's own offset.
-fn truncate_in(unit: TimeUnit, instant: i64, zone: Zone) -> Result<Option<i64>, SqlError> {
+pub(super) fn truncate_in(
+    unit: TimeUnit,
+    instant: i64,
+    zone: Zone,
+) -> Result<Option<i64>, SqlError> {
     let local = zone.to_local(instant)?;
     let start = checked_micros(unit.truncate(local))?;
     match unit.micros() {

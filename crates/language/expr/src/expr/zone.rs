@@ -1,41 +1,52 @@
 //! Time zones, by their names in the IANA database that is compiled into the program.
 //!
-//! Abbreviations and bare offsets are refused: PostgreSQL reads `CET` as a fixed offset, and `+02`
-//! as two hours *west*, which is seldom what was meant.
+//! In an expression, abbreviations and bare offsets are refused: PostgreSQL reads `CET` as a fixed
+//! offset there, and `+02` as two hours *west*, which is seldom what was meant. A session's zone is
+//! chosen by its driver, so that may have [any of those forms](super::SessionZone).
 
 use std::ops::Range;
 
-use chrono::{DateTime, Offset, TimeZone};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveDateTime, Offset, TimeZone};
+use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
 
 use crate::SqlError;
 use crate::interval::{DAY, SECOND};
 
 /// The years 1970 to 2099. Builds of the database differ on earlier times, and ours lists no later ones.
 const KNOWN: Range<i64> = -DAY..47_482 * DAY;
+/// The last of those years. Every zone follows a plain rule in them, and their Marches start on every weekday.
+const LAST_YEARS: Range<i32> = 2088..2100;
 
 /// A time zone.
-#[derive(Clone, Copy, Debug)]
-pub struct Zone(Option<Tz>);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Zone {
+    /// So many microseconds east of UTC.
+    Fixed(i64),
+    /// A zone of the database, from 1970 to 2099.
+    Recent(Tz),
+    /// A zone of the database at all times. After 2099 its last rule goes on.
+    Always(Tz),
+}
 
 impl Zone {
+    /// UTC.
+    pub const UTC: Self = Self::Fixed(0);
+
     /// The zone with this name, in any case.
     pub fn named(name: &str) -> Result<Self, SqlError> {
         let is = |known: &str| known.eq_ignore_ascii_case(name);
         if ["UTC", "Z", "GMT", "Etc/UTC"].into_iter().any(is) {
-            return Ok(Self(None));
+            return Ok(Self::UTC);
         }
-        let found = name.parse().ok();
-        let found = found.or_else(|| TZ_VARIANTS.iter().copied().find(|zone| is(zone.name())));
-        match found {
-            Some(zone) if name.contains('/') => Ok(Self(Some(zone))),
+        match in_database(name) {
+            Some(zone) if name.contains('/') => Ok(Self::Recent(zone)),
             _ => Err(SqlError::unsupported(format_args!("time zone \"{name}\""))),
         }
     }
 
     /// Whether it is UTC.
     pub fn is_utc(self) -> bool {
-        self.0.is_none()
+        self == Self::UTC
     }
 
     /// What the zone's clocks show at an instant.
@@ -53,15 +64,38 @@ impl Zone {
         Ok(local - self.offset(local - DAY)?)
     }
 
-    fn offset(self, instant: i64) -> Result<i64, SqlError> {
-        let Some(zone) = self.0 else { return Ok(0) };
-        let at = DateTime::from_timestamp_micros(instant).filter(|_| KNOWN.contains(&instant));
-        let at = at.ok_or_else(|| {
-            SqlError::unsupported(format_args!(
-                "time zone \"{zone}\" before 1970 or after 2099"
-            ))
-        })?;
-        let offset = zone.offset_from_utc_datetime(&at.naive_utc()).fix();
-        Ok(i64::from(offset.local_minus_utc()) * SECOND)
+    /// How many microseconds it is east of UTC at an instant.
+    pub(crate) fn offset(self, instant: i64) -> Result<i64, SqlError> {
+        match self {
+            Self::Fixed(offset) => Ok(offset),
+            Self::Recent(zone) if !KNOWN.contains(&instant) => Err(SqlError::unsupported(
+                format_args!("time zone \"{zone}\" before 1970 or after 2099"),
+            )),
+            Self::Recent(zone) | Self::Always(zone) => {
+                Ok(i64::from(rule_at(zone, instant)?.fix().local_minus_utc()) * SECOND)
+            }
+        }
     }
+}
+
+pub(super) fn in_database(name: &str) -> Option<Tz> {
+    let is_named = |zone: &Tz| zone.name().eq_ignore_ascii_case(name);
+    (name.parse().ok()).or_else(|| TZ_VARIANTS.iter().copied().find(is_named))
+}
+
+pub(super) fn rule_at(zone: Tz, instant: i64) -> Result<TzOffset, SqlError> {
+    let at = DateTime::from_timestamp_micros(instant).and_then(|at| listed_twin(at.naive_utc()));
+    let at = at.ok_or_else(|| SqlError::new("22008", "timestamp out of range"))?;
+    Ok(zone.offset_from_utc_datetime(&at))
+}
+
+/// For a time after 2099, the same time of a listed year whose dates have the same weekdays from March on.
+fn listed_twin(at: NaiveDateTime) -> Option<NaiveDateTime> {
+    if at.year() < LAST_YEARS.end {
+        return Some(at);
+    }
+    let march = |year| NaiveDate::from_ymd_opt(year, 3, 1);
+    let own = march(at.year())?;
+    let twin = (LAST_YEARS.filter_map(march)).find(|twin| twin.weekday() == own.weekday())?;
+    Some(at - (own - twin))
 }

@@ -12,11 +12,17 @@ use std::num::IntErrorKind;
 pub use interval::parse_interval;
 pub use texts::within;
 
+use crate::expr::Zone;
 use crate::{Element, Numeric, SqlError, Type, Value};
 
 impl Value {
     /// The value of type `ty` that `text` stands for.
     pub fn parse(text: &str, ty: Type) -> Result<Self, SqlError> {
+        Self::parse_in(text, ty, Zone::UTC)
+    }
+
+    /// The same, where a TIMESTAMPTZ that names no zone is in `zone`.
+    pub(crate) fn parse_in(text: &str, ty: Type, zone: Zone) -> Result<Self, SqlError> {
         let invalid = || SqlError::invalid_text(ty, text);
         let trimmed = text.trim_matches(is_space);
         match ty {
@@ -56,9 +62,9 @@ impl Value {
                 Ok(Self::Double(value))
             }
             Type::Decimal { .. } | Type::Numeric => Numeric::parse(text)?.fit(ty),
-            Type::Date | Type::Timestamp | Type::TimestampTz => time::parse(trimmed, ty),
+            Type::Date | Type::Timestamp | Type::TimestampTz => time::parse(trimmed, ty, zone),
             Type::Interval => parse_interval(text, None).map(Self::Interval),
-            Type::Array(element) => array(trimmed, element),
+            Type::Array(element) => array(trimmed, element, zone),
         }
     }
 }
@@ -84,7 +90,7 @@ fn boolean(text: &str) -> Option<bool> {
 }
 
 /// Reads `{item, "quoted item", NULL}`.
-fn array(text: &str, element: Element) -> Result<Value, SqlError> {
+fn array(text: &str, element: Element, zone: Zone) -> Result<Value, SqlError> {
     let malformed = || SqlError::new("22P02", format!("malformed array literal: \"{text}\""));
     let inside = text
         .strip_prefix('{')
@@ -109,7 +115,9 @@ fn array(text: &str, element: Element) -> Result<Value, SqlError> {
             ));
         }
         let (item, after) = array_item(rest).ok_or_else(malformed)?;
-        items.push(item.map_or(Ok(Value::Null), |item| Value::parse(&item, element.ty()))?);
+        items.push(item.map_or(Ok(Value::Null), |item| {
+            Value::parse_in(&item, element.ty(), zone)
+        })?);
         rest = after.trim_start_matches(is_space);
     }
     Ok(Value::Array(items.into()))

@@ -23,7 +23,7 @@ enum Fault {
     Range,
 }
 
-pub fn parse(text: &str, ty: Type) -> Result<Value, SqlError> {
+pub fn parse(text: &str, ty: Type, usual_zone: Zone) -> Result<Value, SqlError> {
     let (days, time, zone) = fields(text).map_err(|fault| match fault {
         _ if SPECIAL.iter().any(|word| word.eq_ignore_ascii_case(text)) => {
             SqlError::unsupported(format_args!("the {ty} '{text}'"))
@@ -36,6 +36,7 @@ pub fn parse(text: &str, ty: Type) -> Result<Value, SqlError> {
     })?;
     let local = i64::from(days) * DAY + time;
     let instant = match zone.strip_prefix(['+', '-']) {
+        _ if zone.is_empty() && ty == Type::TimestampTz => usual_zone.to_utc(local)?,
         _ if zone.is_empty() => local,
         Some(digits) => {
             let offset = offset(digits).ok_or_else(|| invalid(text, ty))?;

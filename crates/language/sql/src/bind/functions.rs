@@ -354,7 +354,9 @@ pub(super) fn date_trunc(mut args: Vec<Expr>, returns: Type) -> Built {
 /// In UTC this is only a cast, which a recent range can see through.
 pub(super) fn at_zone(mut args: Vec<Expr>, returns: Type) -> Built {
     match &args[0] {
-        Expr::Literal(Value::Text(name), _) if Zone::named(name)?.is_utc() => {
+        Expr::Literal(Value::Text(name), _)
+            if Zone::named(name)?.is_utc() && crate::SessionZone::of_binding().is_utc() =>
+        {
             Ok(args.remove(1).cast(returns))
         }
         _ => apply(Operator::Time(TimeFunction::AtZone), args, returns),

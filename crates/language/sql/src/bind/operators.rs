@@ -186,6 +186,9 @@ pub(super) fn quantified(
 fn narrowed(term: Term, other: Option<Type>) -> Term {
     if let (Term::Typed(Expr::Literal(value, ty), _), Some(other)) = (&term, other)
         && ((ty.is_exact() && other.is_exact()) || (ty.is_time() && other.is_time()))
+        && ![*ty, other]
+            .iter()
+            .any(|ty| crate::SessionZone::of_binding().affects(*ty))
         && let Ok(narrow) = value.cast(other)
         && narrow.cast(*ty).as_ref() == Ok(value)
     {

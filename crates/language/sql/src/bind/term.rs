@@ -112,7 +112,7 @@ impl Term {
                 inferred.get_or_init(|| ty);
                 Ok(Expr::Literal(Value::Null, ty))
             }
-            Self::Untyped(Some(text)) => Ok(Expr::Literal(Value::parse(&text, ty)?, ty)),
+            Self::Untyped(Some(text)) => Expr::written(&text, ty),
         }
     }
 

@@ -161,6 +161,7 @@ fn assign(
     given: &[Column],
     rows: &mut [Row],
 ) -> Result<(), SqlError> {
+    let zone = crate::SessionZone::of_binding();
     let columns = targets.iter().map(|&target| &stream.columns[target]);
     (columns.zip(given).enumerate()).try_for_each(|(position, (column, own))| {
         let (name, ty, from) = (&column.name, column.ty, own.ty);
@@ -170,6 +171,9 @@ fn assign(
                 .filter_map(|row| row.iter_mut().nth_back(given.len() - 1 - position))
             {
                 *value = std::mem::take(value).before_cast(from, ty);
+                if zone.affects(from) || zone.affects(ty) {
+                    *value = zone.cast(value, ty)?;
+                }
             }
             return Ok(());
         }

@@ -326,7 +326,7 @@ impl<'a> Planner<'a> {
         let enclosing = std::mem::replace(&mut self.enclosing, vec![Block::default()]);
         let block = std::mem::take(&mut self.block);
         let was_in_plain_view = std::mem::replace(&mut self.is_in_plain_view, true);
-        let mut bound = self.query(&*view.query()?)?;
+        let mut bound = crate::SessionZone::bind_stored(|| self.query(&*view.query()?))?;
         self.is_in_plain_view = was_in_plain_view;
         (self.with, self.enclosing, self.block) = (with, enclosing, block);
         for (output, column) in bound.outputs.iter_mut().zip(&view.columns) {
