@@ -7,7 +7,7 @@
 //!
 //! **Invariant:** every entry whose [reduced](Derivation::reduce) partial differs is a candidate.
 
-use skewproof_join::{Effect, FactorRow, HeavyKey, Measure, Reading};
+use skewproof_join::{Effect, FIRST_FROZEN_ID, FactorRow, HeavyKey, Measure, Reading};
 use skewproof_query::Argument;
 
 use crate::Derivation;
@@ -75,7 +75,7 @@ impl Relevance {
     pub fn candidates(&self, old: Reading<'_>, new: Reading<'_>) -> Vec<Candidate> {
         let by_root = |id| Candidate {
             id,
-            only_by_root: true,
+            only_by_root: id < FIRST_FROZEN_ID,
         };
         let mut candidates = Vec::from_iter(new.changed_ids(old).into_iter().map(by_root));
         for key in new.heavy_keys() {
@@ -88,10 +88,12 @@ impl Relevance {
                 self.matters(side, old.factor_row(side, row.number), Some(*row))
             };
             let rows = Vec::from_iter(new.changed_rows(side, old).filter(matters));
-            new.ids_under(side, &rows, |_, id| {
+            let mut add = |_, id| {
                 let only_by_root = false;
                 candidates.push(Candidate { id, only_by_root });
-            });
+            };
+            new.ids_under(side, &rows, &mut add);
+            new.frozen_ids_under(side, &rows, |_, _| true, add);
         }
         candidates
     }

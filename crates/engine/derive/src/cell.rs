@@ -5,7 +5,7 @@
 use skewproof_aggregate::Failure;
 use skewproof_hypercube::{Plan, Spans};
 use skewproof_join::{Cell, Reading, RootRows, STRIDE};
-use skewproof_query::{Expr, OnError, SqlError};
+use skewproof_query::{Expr, OnError, SqlError, Value};
 
 use crate::candidates::{Candidate, Relevance};
 use crate::page::{Difference, Entry};
@@ -104,6 +104,8 @@ impl Pass<'_> {
     /// Works through the page, and returns where the next one starts.
     fn run(&mut self) -> Option<u32> {
         let (candidates, beyond, most_entries) = self.candidates();
+        let has_moves =
+            (self.old.zip(self.new)).is_some_and(|(old, new)| new.moved_ids(old).next().is_some());
         for stride in candidates.chunks(STRIDE) {
             let wanted = self.wanted(stride);
             let ids = Vec::from_iter(wanted.iter().map(|(id, _)| *id));
@@ -113,6 +115,14 @@ impl Pass<'_> {
                     return Some(id);
                 }
                 self.page.compared += 1;
+                // An entry that has frozen or thawed is compared under its new id.
+                let old = match (old, &new) {
+                    (Some((key, _)), None) if has_moves && self.find(self.new, &key).is_some() => {
+                        continue;
+                    }
+                    (None, Some((key, _))) if has_moves => self.find(self.old, key),
+                    (old, _) => old,
+                };
                 let both = old.as_ref().zip(new.as_ref());
                 if old != new || both.is_some_and(|(old, new)| !old.1.has_record_of(&new.1)) {
                     self.page.differences.push(Difference {
@@ -135,7 +145,11 @@ impl Pass<'_> {
             Some((old, new)) => self.relevance.candidates(old, new),
             None => {
                 let only_by_root = false;
-                let ids = (first..self.latest.ids()).take(PAGE_CANDIDATES + 1);
+                let ids = self
+                    .latest
+                    .stretches()
+                    .flat_map(|it| it.start.max(first)..it.end);
+                let ids = ids.take(PAGE_CANDIDATES + 1);
                 ids.map(|id| Candidate { id, only_by_root }).collect()
             }
         };
@@ -198,6 +212,12 @@ impl Pass<'_> {
                 .then(|| (self.request.slices).of_group(keys.iter().map(|key| key[at])))
         };
         (0..rows.ids.len()).map(slice).collect()
+    }
+
+    fn find(&self, reading: Option<Reading<'_>>, key: &[Value]) -> Option<Entry> {
+        let fixed = Vec::from_iter(key.iter().cloned().enumerate());
+        let (ids, _) = reading?.lookup(&fixed, usize::MAX)?;
+        self.read(reading, &ids).pop()?
     }
 
     /// The key and the reduced partial of each of these ascending ids that has an entry.

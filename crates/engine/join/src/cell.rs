@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use crate::cold::Cold;
 use crate::decode::{BLOCK_ROWS, Decoder};
 use crate::deletions::Deletions;
 use crate::delta::{Buffers, DeltaJoin, IntersectionCache, LeastFailures, Output, StarJoin};
@@ -41,6 +42,8 @@ pub struct Cell {
     pub(crate) deletions: Deletions,
     /// Empty unless the view is ranked.
     pub(crate) leaders: Leaders,
+    /// Present once the cell may freeze rows.
+    pub(crate) cold: Option<Box<Cold>>,
 }
 
 impl Cell {
@@ -79,6 +82,7 @@ impl Cell {
             now: i64::MIN,
             deletions: Deletions::default(),
             leaders: Leaders::default(),
+            cold: None,
             program,
         }
     }
@@ -157,71 +161,69 @@ impl Cell {
             self.propagate(number);
             return None;
         }
-        let Self {
-            program,
-            dictionary,
-            tables,
-            intersections,
-            factors,
-            heavy,
-            least_failures,
-            ..
-        } = self;
-        let relation = &program.relations[number];
-        let (node, intersections, source) = match relation.home {
-            Home::Operand { node, source } => {
-                (&program.nodes[node], &mut intersections[node], source)
-            }
+        let relation = &*Arc::clone(&self.program.relations[number]);
+        let (node, source) = match relation.home {
+            Home::Operand { node, source } => (node, source),
             Home::Factor(factor) => {
-                strides.for_each(|rows| {
-                    factors[factor].combine(rows, &relation.layout, dictionary.boxes())
-                });
+                for rows in strides {
+                    self.thaw_keys_of(number, rows);
+                    self.factors[factor].combine(rows, &relation.layout, self.dictionary.boxes());
+                }
                 return None;
             }
         };
-        let shape = program.relations[node.output].delta_shape();
-        let mut output = match program.relations[node.output].home {
-            Home::Factor(factor) => Output::Factor(&mut factors[factor]),
-            Home::Operand { .. } => Output::Change(Box::new(Table::new(&shape))),
-        };
+        let program = &*Arc::clone(&self.program);
+        let (at, node) = (node, &program.nodes[node]);
+        let (table, shape) = (
+            node.sources[source].table,
+            program.relations[node.output].delta_shape(),
+        );
+        // A search cannot tell beforehand which rows it will add to, so as to thaw them.
+        let is_direct = node.star.is_some() || self.frozen_table_of(node.output).is_none();
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
+        let mut above = None;
         for change in strides {
-            let (table, boxes) = (&mut tables[node.sources[source].table], dictionary.boxes());
-            let rows = table.absorb(change, relation.place, &relation.layout, boxes, found);
+            self.thaw_keys_of(number, change);
+            let (Relation { place, layout, .. }, boxes) = (relation, self.dictionary.boxes());
+            let rows = self.tables[table].absorb(change, *place, layout, boxes, found);
+            if self.cold.is_some() {
+                self.thaw_partners(at, source, rows);
+            }
+            let output = &mut match program.relations[node.output].home {
+                Home::Factor(factor) if is_direct => Output::Factor(&mut self.factors[factor]),
+                _ => Output::Change(above.get_or_insert_with(|| Table::new(&shape))),
+            };
             match &node.star {
                 Some(star) => StarJoin {
                     program,
                     node,
                     star,
-                    tables,
-                    heavy,
-                    boxes,
+                    tables: &mut self.tables,
+                    heavy: &mut self.heavy,
+                    boxes: self.dictionary.boxes(),
                     relation: number,
                     change,
                     buffers,
-                    output: &mut output,
+                    output,
                 }
                 .run(source, rows),
                 None => DeltaJoin {
                     program,
                     node,
-                    tables,
-                    dictionary,
-                    intersections,
-                    least_failures,
+                    tables: &self.tables,
+                    dictionary: &mut self.dictionary,
+                    intersections: &mut self.intersections[at],
+                    least_failures: &mut self.least_failures,
                     relation: number,
                     change,
                     buffers,
-                    output: &mut output,
+                    output,
                 }
                 .run(source, rows),
             }
         }
-        tables[node.sources[source].table].update_lookups();
-        match output {
-            Output::Change(above) if above.rows.len() > 0 => Some((node.output, *above)),
-            _ => None,
-        }
+        self.tables[table].update_lookups();
+        Some((node.output, above.filter(|above| above.rows.len() > 0)?))
     }
 
     /// Rewrites rows to use this cell's words for boxed values. A boxed MIN or MAX that changes
@@ -272,7 +274,12 @@ impl Cell {
     /// Makes everything inserted so far readable as `version`. Versions must not decrease, but may
     /// skip numbers.
     pub fn seal(&mut self, version: u64) {
-        let removed = (self.program.view.rows_can_leave()).then(|| self.remove_vacant_rows());
+        let frozen = self
+            .cold
+            .as_mut()
+            .map(|cold| std::mem::take(&mut cold.removed));
+        let loses_rows = frozen.is_some() || self.program.view.rows_can_leave();
+        let removed = loses_rows.then(|| self.remove_vacant_rows() + frozen.unwrap_or(0));
         self.collect_values(removed);
         self.settle_heavy_keys();
         self.heavy.seal(version);
@@ -285,6 +292,7 @@ impl Cell {
         (self.panes.iter_mut().flatten()).for_each(|panes| panes.seal(version));
         self.failed.expire(self.now);
         self.failed.seal(version);
+        self.seal_cold(version);
     }
 
     /// Makes light the heavy keys that should no longer be heavy.
@@ -312,6 +320,9 @@ impl Cell {
             .for_each(|factor| factor.retain(from, pinned));
         self.heavy.retain(from, pinned);
         self.failed.retain(from, pinned);
+        if let Some(cold) = &mut self.cold {
+            cold.retain(self.factors[0].marks());
+        }
     }
 
     /// The stored inputs as they are now, whatever is inserted later. It copies no rows.
@@ -319,6 +330,7 @@ impl Cell {
         let boxes = Arc::new(self.dictionary.boxes().clone());
         let mut pages = Vec::new();
         for alias in 0..self.program.view.aliases.len() {
+            let frozen = self.frozen_pages(alias);
             let relation = &self.program.inputs[alias];
             let table = table_of(&self.program, &mut self.tables, &mut self.factors, alias);
             let mut add = |number, changed_at, content| {
@@ -330,6 +342,9 @@ impl Cell {
                     content,
                 })
             };
+            for (number, changed_at, content) in frozen {
+                add(number, changed_at, content);
+            }
             for (number, (rows, changed_at)) in (0..).zip(self.failed.pages(alias)) {
                 add(u32::MAX - number, changed_at, Content::Failed(rows.into()));
             }
@@ -347,13 +362,16 @@ impl Cell {
         pages
     }
 
-    /// How many rows a snapshot would hold, at most.
+    /// About how many rows a snapshot would hold.
     pub fn stored_rows(&self) -> usize {
         let rows = |(alias, panes): (usize, &Option<Panes>)| match panes {
             Some(panes) => panes.len(),
             None => self.table(alias).used_rows(),
         };
-        self.panes.iter().enumerate().map(rows).sum()
+        let tiers =
+            (0..self.panes.len()).filter_map(|it| self.frozen_tier(self.frozen_table_of(it)?));
+        let frozen: usize = tiers.map(|tier| tier.live_rows()).sum();
+        frozen + self.panes.iter().enumerate().map(rows).sum::<usize>()
     }
 
     /// The table that stores a relation.
@@ -379,6 +397,7 @@ impl Cell {
             + self.heavy.bytes()
             + self.deletions.bytes()
             + self.leaders.bytes()
+            + self.cold.as_ref().map_or(0, |cold| cold.bytes())
             + self.failed.bytes()
             + self.least_failures.len() * LEAST_FAILURE_BYTES
     }

@@ -25,7 +25,7 @@ use crate::word::Word;
 /// A table's view has only this alias.
 const ALIAS: usize = 0;
 
-/// The rows that were deletions when they were last written, each at most once.
+/// The rows that were deletions when they were last written.
 #[derive(Default)]
 pub(crate) struct Deletions {
     /// By the era of the deletion, as it was when the row was queued.
@@ -40,6 +40,8 @@ pub(crate) struct Deletions {
     /// Where in `aside` each stored row's key is, for each era. One row there stands for all the
     /// key's records of that era.
     places: Map<(u32, i64), usize>,
+    /// The rows in `places`.
+    contested: RowSet,
 }
 
 impl Deletions {
@@ -59,6 +61,17 @@ impl Deletions {
     fn set_aside(&mut self, era: i64, row: Row<'_>) {
         let new = || Block::new(Width::of_words(row.words.len()));
         self.aside.entry(era).or_insert_with(new).push(row);
+    }
+
+    /// Lets the next key in a row that is freezing be queued under its own era. The row's old place in
+    /// the queue stays, and does no harm.
+    pub fn release(&mut self, row: u32) {
+        self.queued.remove(row);
+    }
+
+    /// Whether rows have been set aside under this one's number.
+    pub fn is_contested(&self, row: u32) -> bool {
+        self.contested.contains(row)
     }
 
     /// The words of the rows that are set aside: the key, and then the payload.
@@ -104,6 +117,7 @@ impl Cell {
 
     fn set_contested_rows_aside(&mut self) {
         let places = std::mem::take(&mut self.deletions.places);
+        self.deletions.contested = RowSet::default();
         let mut contested = Vec::from_iter(places.into_keys().map(|(row, _)| row));
         if contested.is_empty() {
             return;
@@ -136,6 +150,7 @@ impl Cell {
             return;
         };
         let limit = table.forgotten_by(era);
+        self.thaw_due(limit);
         loop {
             let due = std::iter::from_fn(|| self.deletions.pop_until(limit));
             let mut rows = Vec::from_iter(due.take(STRIDE));
@@ -170,6 +185,7 @@ impl Cell {
     /// Inserts records of a table, and queues the rows that are left deleted.
     pub(crate) fn insert_in_table(&mut self, batch: Batch<'_>) {
         for rows in batch.chunks(STRIDE) {
+            self.thaw_keys_of(ALIAS, rows);
             let found = &mut [0; STRIDE];
             let found = self.target(ALIAS).0.table_mut().locate(rows, found);
             if self.deletions.is_whole {
@@ -179,6 +195,15 @@ impl Cell {
             }
         }
         self.propagate(ALIAS);
+    }
+
+    /// Queues the deletions among rows that have just thawed.
+    pub(crate) fn queue_thawed_deletions(&mut self, rows: &[u32]) {
+        for &row in rows {
+            if let Some(era) = self.deleted_at(row) {
+                self.deletions.push(era, row);
+            }
+        }
     }
 
     fn merge_records(&mut self, found: &[u32], rows: Batch<'_>) {
@@ -221,6 +246,7 @@ impl Cell {
         let new = || Block::new(Width::of_words(row.words.len()));
         let rows = self.deletions.aside.entry(era).or_insert_with(new);
         let end = rows.batch().len();
+        self.deletions.contested.insert(target);
         let place = *self.deletions.places.entry((target, era)).or_insert(end);
         if place == end {
             rows.push(row);
@@ -247,7 +273,7 @@ impl Cell {
     }
 
     /// In which era a row's key was last deleted, if the winning record is a deletion.
-    fn deleted_at(&self, row: u32) -> Option<i64> {
+    pub(crate) fn deleted_at(&self, row: u32) -> Option<i64> {
         let (payload, layout) = (self.payload(row), &self.program.relations[ALIAS].layout);
         let word = payload[layout.extremes_at() + View::TABLE_DELETED];
         let is_deleted = self.dictionary.boxes().value(word, Type::Boolean) == Value::Boolean(true);

@@ -25,6 +25,7 @@
 //! | `signed` | the relations that can lose rows, and the freeing of what they no longer need |
 //! | `heavy` | the keys that fan out so far that their changes are applied on reading |
 //! | `expiry` | how records leave a recent range |
+//! | `cold` | how quiet rows freeze into segments, and thaw |
 //! | `netting` | the difference between two sets of signed rows |
 //! | `deletions` | how a table forgets its deleted keys |
 //! | `failed` | the count of the records on which an expression fails |
@@ -32,6 +33,7 @@
 
 mod branch;
 mod cell;
+mod cold;
 mod columns;
 mod combiner;
 mod decode;
@@ -59,6 +61,10 @@ mod wire;
 mod word;
 
 pub use cell::Cell;
+pub use cold::{
+    FIRST_FROZEN_ID, FrozenSize, MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes,
+    unless_absent,
+};
 pub use decode::Malformed;
 pub use failed::FailedRecords;
 pub use graph::{cell_of_failures, join_graph, routed_by};
@@ -68,6 +74,6 @@ pub use netting::Netting;
 pub use page::Page;
 pub use plan::Program;
 pub use project::Projector;
-pub use read::{Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
+pub use read::{Bounds, Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
 pub use storage::{STRIDE, prefetch};
 pub use weight::Weight;

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use crate::Inputs;
+use crate::cold::FrozenPage;
 use crate::columns::Columns;
 use crate::expiry::PanePage;
 use crate::failed::FailedRow;
 use crate::plan::Relation;
 use crate::storage::{Batch, Block};
 use crate::word::Boxes;
+use crate::{Inputs, SegmentFile, unless_absent};
 
 /// At most 4,096 stored rows of one alias, and possibly none. Inserting every page of a snapshot
 /// in an empty cell reproduces the cell.
@@ -26,6 +27,7 @@ pub(crate) enum Content {
     Rows(Arc<Block>, Arc<Boxes>),
     Panes(PanePage, Arc<Boxes>),
     Failed(Arc<[FailedRow]>),
+    Frozen(Box<FrozenPage>),
 }
 
 impl Page {
@@ -35,7 +37,7 @@ impl Page {
     }
 
     /// Its number among the alias's pages in this cell. A row stays in its page until it
-    /// leaves, which changes the page. Rows start at
+    /// leaves, freezes or thaws, which changes the page. Rows start at
     /// page 1, and the counts of failed records go down from the greatest number.
     pub fn number(&self) -> u32 {
         self.number
@@ -54,6 +56,25 @@ impl Page {
         }
     }
 
+    /// Whether its rows lie in a segment.
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.content, Content::Frozen(_))
+    }
+
+    /// The segment that holds its rows, if one does, and a short reference to them. From those,
+    /// [`Program::frozen_page`](crate::Program::frozen_page) makes the page again.
+    pub fn frozen(&self) -> Option<(Arc<dyn SegmentFile>, Vec<u8>)> {
+        match &self.content {
+            Content::Frozen(page) => Some((Arc::clone(&page.file), page.reference())),
+            _ => None,
+        }
+    }
+
+    /// [`Self::inputs`] for a caller that cannot pause. `None` while a segment's bytes are absent.
+    pub fn try_inputs(&self) -> Option<Inputs> {
+        unless_absent(|| self.inputs())
+    }
+
     /// A copy of its rows.
     pub fn inputs(&self) -> Inputs {
         let mut inputs = Inputs::new(&self.relation, self.alias, 0);
@@ -65,6 +86,14 @@ impl Page {
             Content::Panes(panes, boxes) => {
                 panes.write(self.relation.keys.len(), &mut inputs.columns);
                 boxes
+            }
+            Content::Frozen(page) => {
+                let content = page.unpack(self.alias);
+                return Self {
+                    content,
+                    ..self.clone()
+                }
+                .inputs();
             }
             Content::Failed(rows) => {
                 inputs.failed = rows.to_vec();

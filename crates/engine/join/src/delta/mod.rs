@@ -26,7 +26,7 @@ mod star;
 pub(crate) use expressions::LeastFailures;
 pub(crate) use intersection::IntersectionCache;
 pub(crate) use search::DeltaJoin;
-pub(crate) use star::StarJoin;
+pub(crate) use star::{StarJoin, link_facts};
 
 use crate::payload::PayloadLayout;
 use crate::signed::{Step, Target};
@@ -38,7 +38,7 @@ pub(crate) enum Output<'a> {
     Factor(&'a mut Factor),
     /// It is gathered for the node above. Equal keys are combined, or fan-outs would multiply from
     /// level to level.
-    Change(Box<Table>),
+    Change(&'a mut Table),
     /// The relation can shrink, and the join's change is what the operand's rows now hold.
     Replace(Replacement<'a>),
 }
@@ -48,6 +48,15 @@ pub(crate) struct Replacement<'a> {
     pub target: Target<'a>,
     pub before: Batch<'a>,
     pub steps: &'a [Step],
+    /// Present if some of the target's rows are frozen. A search leaves here the terms of any that may be.
+    pub postponed: Option<&'a mut Vec<Postponed>>,
+}
+
+/// At most a stride of terms that have yet to be replaced. `after` has their keys.
+pub(crate) struct Postponed {
+    pub before: Block,
+    pub after: Block,
+    pub steps: Vec<Step>,
 }
 
 impl Output<'_> {

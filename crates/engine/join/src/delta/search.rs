@@ -3,7 +3,9 @@
 //!
 //! A tuple's words are the node's slots, a row number for each source, and a row of the change.
 
-use super::{Buffers, IntersectionCache, LeastFailures, Output, Replacement, intersection};
+use super::{
+    Buffers, IntersectionCache, LeastFailures, Output, Postponed, Replacement, intersection,
+};
 use crate::payload::PayloadLayout;
 use crate::plan::{Choice, JoinStep, Node, Program};
 use crate::product::Product;
@@ -189,12 +191,28 @@ impl<'a> DeltaJoin<'a, '_> {
         }
         let (products_batch, boxes) = (products.batch(), self.dictionary.boxes());
         match self.output {
-            Output::Replace(Replacement { target, steps, .. }) => {
+            Output::Replace(Replacement {
+                target,
+                steps,
+                postponed,
+                ..
+            }) => {
                 let (own_steps, found) = (&mut self.buffers.steps, &mut [0; STRIDE]);
                 own_steps.clear();
                 own_steps.extend(all().map(|tuple| steps[tuple[width - 1] as usize]));
-                let rows = target.table_mut().locate(products_batch, found);
-                target.replace(rows, own_steps, replaced.batch(), products_batch, boxes);
+                if let Some(postponed) = postponed
+                    .as_mut()
+                    .filter(|_| !target.has_terms_for(products_batch))
+                {
+                    postponed.push(Postponed {
+                        before: replaced.clone(),
+                        after: products.clone(),
+                        steps: own_steps.clone(),
+                    });
+                } else {
+                    let rows = target.table_mut().locate(products_batch, found);
+                    target.replace(rows, own_steps, replaced.batch(), products_batch, boxes);
+                }
             }
             _ => self.output.combine(products_batch, layout, boxes),
         }

@@ -130,23 +130,11 @@ impl StarJoin<'_, '_> {
         &self.tables[self.node.sources[source].table]
     }
 
-    /// Gives the fact table's new rows a parent in every dimension, even if that holds no record
-    /// yet.
     fn link_dimensions(&mut self) {
-        let table = |source: usize| self.node.sources[source].table;
-        let (fact, rows, found) = (table(self.star.fact), &mut [0; STRIDE], &mut [0; STRIDE]);
+        let (fact, rows) = (self.node.sources[self.star.fact].table, &mut [0; STRIDE]);
         while self.tables[fact].unlinked_rows() > 0 {
             let rows = self.tables[fact].take_unlinked(rows);
-            for dimension in &self.star.dimensions {
-                let tables = [fact, table(dimension.source)];
-                let Ok([fact, parent]) = self.tables.get_disjoint_mut(tables) else {
-                    unreachable!("each source has a table of its own");
-                };
-                let parents = parent.link_children(fact, &dimension.columns, rows, found);
-                for (&row, &target) in rows.iter().zip(parents) {
-                    dimension.link.set(fact.rows.get_mut(row).words, target);
-                }
-            }
+            link_facts(self.node, self.star, self.tables, rows);
         }
     }
 
@@ -327,6 +315,21 @@ impl StarJoin<'_, '_> {
     }
 }
 
+/// Gives at most a stride of new fact rows a parent in every dimension, even if that holds no record yet.
+pub(crate) fn link_facts(node: &Node, star: &Star, tables: &mut [Table], rows: &[u32]) {
+    for dimension in &star.dimensions {
+        let both = [star.fact, dimension.source].map(|source| node.sources[source].table);
+        let Ok([fact, parent]) = tables.get_disjoint_mut(both) else {
+            unreachable!("each source has a table of its own");
+        };
+        let found = &mut [0; STRIDE];
+        let parents = parent.link_children(fact, &dimension.columns, rows, found);
+        for (&row, &target) in rows.iter().zip(parents) {
+            dimension.link.set(fact.rows.get_mut(row).words, target);
+        }
+    }
+}
+
 /// Fills in each pair's row of the output, and links the rows of the fact table that have none yet.
 pub(super) fn link_targets(
     star: &Star,
@@ -343,6 +346,7 @@ pub(super) fn link_targets(
     let mut found = Vec::from_iter(unlinked.iter().map(|index| pairs[index].fact));
     if !found.is_empty() {
         factor.locate_parents(fact, &star.output_columns, &mut found);
+        factor.usage.note_writes(&found);
     }
     for (index, row) in unlinked.iter().zip(found) {
         targets[index] = row;

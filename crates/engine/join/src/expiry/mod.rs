@@ -31,15 +31,15 @@ use std::ops::Range;
 use skewproof_query::RecentRange;
 
 pub(crate) use pages::PanePage;
-pub(crate) use panes::Panes;
+pub(crate) use panes::{HEADER as PANE_HEADER, Panes, expiry_of, is_list};
 pub(crate) use steps::StepFinder;
 
-use crate::Cell;
-use crate::payload::with_form;
+use crate::payload::{Form, with_form};
 use crate::plan::{Ledger, Relation};
 use crate::signed::weights;
-use crate::storage::{Batch, Block, STRIDE, Table, Width};
-use crate::word::{SIGN, Word};
+use crate::storage::{Batch, Block, RowMut, STRIDE, Table, Width};
+use crate::word::{Boxes, SIGN, Word};
+use crate::{Cell, Program};
 
 /// Expired rows are joined after this many strides of them, while they are still in the cache.
 const STRIDES_AT_ONCE: usize = 4;
@@ -52,6 +52,14 @@ pub(crate) struct Ranges {
 }
 
 impl Ranges {
+    /// `None` if the alias has no range.
+    pub fn of(program: &Program, alias: usize) -> Option<Self> {
+        let ranges = Vec::from_iter(program.view.ranges_of(alias).copied());
+        let end = program.inputs[alias].variables();
+        let columns = end - ranges.len()..end;
+        (!ranges.is_empty()).then_some(Self { ranges, columns })
+    }
+
     /// Makes `rows` the rows of `input` that expire after `now`, without the ranges' variables, and
     /// makes `expiries` their expiries.
     fn unexpired(&self, input: Batch<'_>, now: i64, rows: &mut Block, expiries: &mut Vec<i64>) {
@@ -84,24 +92,25 @@ impl Cell {
     /// that come. The next version to be sealed is then the view at that time. Time never goes back,
     /// so an earlier one than before has no effect.
     pub fn expire(&mut self, time_micros: i64) {
+        if !self.program.view.ranges.is_empty() {
+            self.thaw_due(time_micros);
+        }
         self.now = self.now.max(time_micros);
         let mut rows = Vec::new();
         for alias in 0..self.panes.len() {
-            let Some(mut panes) = self.panes[alias].take() else {
-                continue;
-            };
             for stride in 1.. {
-                if !panes.next_due(self.now, &mut rows) {
+                let is_due = |panes: &mut Panes| panes.next_due(self.now, &mut rows);
+                let Some(mut panes) = self.panes[alias].take_if(is_due) else {
                     break;
-                }
+                };
                 self.expire_rows(alias, &mut panes, &rows);
+                self.panes[alias] = Some(panes);
                 if stride % STRIDES_AT_ONCE == 0 {
                     self.propagate(alias);
                 }
             }
             self.propagate(alias);
-            panes.trim();
-            self.panes[alias] = Some(panes);
+            self.panes[alias].iter_mut().for_each(Panes::trim);
         }
     }
 
@@ -116,29 +125,62 @@ impl Cell {
         let values = relation.variables()..relation.keys.len();
         let words = |&row: &u32| &table.rows.words(row)[values.clone()];
         let all_values = Vec::from_iter(rows.iter().flat_map(words).copied());
-        let (layout, head) = (&relation.layout, relation.stored_width().words - 1);
+        let layout = &relation.layout;
         let (mut target, boxes) = self.target(alias);
         with_form!(layout.form_under(boxes), |form| {
-            target.edit(rows, |index, mut stored| {
-                let (row, mut list) = (rows[index], stored.words[head]);
-                if let Ledger::Weights { values } = relation.ledger {
-                    let (sum, own) = (
-                        stored.reborrow().after(layout.width()),
-                        panes.layout().form(),
-                    );
-                    panes.expire(own, row, &mut list, now, sum, boxes);
-                    let values = &all_values[index * values..][..values];
-                    weights::derive(layout, form, stored.reborrow(), values);
-                } else {
-                    panes.expire(form, row, &mut list, now, stored.reborrow(), boxes);
-                }
-                stored.words[head] = list;
+            target.edit(rows, |index, stored| {
+                let values = &all_values[index * values.len()..][..values.len()];
+                expire_row(
+                    (relation, form),
+                    panes,
+                    (rows[index], stored),
+                    values,
+                    now,
+                    boxes,
+                );
             })
         });
     }
 
+    /// Gives some `records` that are thawing into `rows` their `panes` back, each of which names its
+    /// record. A pane that has expired meanwhile was in no term, so it is dropped without a join.
+    pub(crate) fn restore_panes(
+        &mut self,
+        alias: usize,
+        panes: Batch<'_>,
+        records: &mut Block,
+        rows: &[u32],
+    ) {
+        let Some(held) = &mut self.panes[alias] else {
+            unreachable!("an alias with a range has panes");
+        };
+        let (relation, boxes) = (&*self.program.relations[alias], self.dictionary.boxes());
+        let (head, form, mut expired) = (head_of(relation), held.layout().form(), Vec::new());
+        records.column_mut(head).for_each(|head| *head = 0);
+        for pane in (0..panes.len()).rev().map(|at| panes.row(at)) {
+            let (at, expiry) = (panes::row_of(pane.words) as usize, expiry_of(pane.words));
+            let head = &mut records.row_mut(at).words[head];
+            held.add(form, rows[at], head, expiry, pane.after(PANE_HEADER), boxes);
+            expired.extend((expiry <= self.now).then_some(at));
+        }
+        expired.dedup();
+        for at in expired {
+            let values = records.row(at).words[relation.variables()..relation.keys.len()].to_vec();
+            let stored = (rows[at], records.row_mut(at).after(relation.place));
+            expire_row(
+                (relation, relation.layout.form()),
+                held,
+                stored,
+                &values,
+                self.now,
+                boxes,
+            );
+        }
+    }
+
     /// Adds rows of input to an alias that has ranges.
     pub(crate) fn insert_in_range(&mut self, alias: usize, input: Batch<'_>) {
+        self.thaw_keys_of(alias, input);
         let Some(mut panes) = self.panes[alias].take() else {
             unreachable!("an alias with a range has panes");
         };
@@ -166,8 +208,32 @@ impl Cell {
     }
 }
 
+/// Drops one row's expired panes, and sums it again. `values` are those that end its key.
+#[inline(always)]
+fn expire_row(
+    (relation, form): (&Relation, Form),
+    panes: &mut Panes,
+    (row, mut stored): (u32, RowMut<'_>),
+    values: &[Word],
+    now: i64,
+    boxes: &Boxes,
+) {
+    let (layout, own) = (&relation.layout, panes.layout().form());
+    let is_signed = matches!(relation.ledger, Ledger::Weights { .. });
+    let head = form.extremes_at() + form.extremes + if is_signed { own.extremes_at() } else { 0 };
+    let mut list = stored.words[head];
+    if is_signed {
+        let sum = stored.reborrow().after(layout.width());
+        panes.expire(own, row, &mut list, now, sum, boxes);
+        weights::derive(layout, form, stored.reborrow(), values);
+    } else {
+        panes.expire(form, row, &mut list, now, stored.reborrow(), boxes);
+    }
+    stored.words[head] = list;
+}
+
 /// Where an alias's stored row has the head of its list of panes.
-fn head_of(relation: &Relation) -> usize {
+pub(crate) fn head_of(relation: &Relation) -> usize {
     (relation.place + relation.stored_width()).words - 1
 }
 

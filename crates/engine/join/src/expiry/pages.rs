@@ -53,6 +53,16 @@ impl Panes {
 }
 
 impl PanePage {
+    /// Of panes whose rows are all in one page.
+    pub fn of(panes: Block, rows: Block, ranges: Ranges, now: i64) -> Self {
+        Self {
+            panes: panes.into(),
+            keys: Keys::InTable([rows.into()].into()),
+            ranges,
+            now,
+        }
+    }
+
     fn live(&self) -> Vec<Row<'_>> {
         let all = self.panes.batch();
         // A slot that was never used, or whose weights have cancelled, holds only zeros.

@@ -21,7 +21,7 @@ use crate::storage::{NO_ROW, Row, RowMut, Rows, STRIDE, Width};
 use crate::word::{Boxes, Word};
 
 /// A pane starts with its expiry. Its second word has its row above the next pane of its list.
-pub(super) const HEADER: Width = Width { words: 2, sums: 0 };
+pub(crate) const HEADER: Width = Width { words: 2, sums: 0 };
 
 /// Walking a list is cheaper than searching a tree up to about this length.
 const MAX_LIST: u32 = 64;
@@ -30,13 +30,17 @@ const MAX_LIST: u32 = 64;
 const IN_TREE: Word = Word::MAX;
 
 #[inline(always)]
-pub(super) fn expiry_of(pane: &[Word]) -> i64 {
+pub(crate) fn expiry_of(pane: &[Word]) -> i64 {
     pane[0].cast_signed()
 }
 
 #[inline(always)]
 pub(super) fn row_of(pane: &[Word]) -> u32 {
     (pane[1] >> 32) as u32
+}
+
+pub(crate) fn is_list(head: Word) -> bool {
+    head != IN_TREE
 }
 
 /// A list of panes, or the rest of one.
@@ -140,14 +144,9 @@ pub(crate) struct Panes {
 impl Panes {
     /// `None` if the alias has no range.
     pub fn new(program: &Program, alias: usize) -> Option<Self> {
-        let input = &program.inputs[alias];
-        let ranges = Vec::from_iter(program.view.ranges_of(alias).copied());
-        let (layout, columns) = (
-            &input.layout,
-            input.variables() - ranges.len()..input.variables(),
-        );
-        (!ranges.is_empty()).then(|| Self {
-            ranges: Ranges { ranges, columns },
+        let layout = &program.inputs[alias].layout;
+        Ranges::of(program, alias).map(|ranges| Self {
+            ranges,
             slots: Slots {
                 layout: layout.clone(),
                 rows: Rows::new(HEADER + layout.width()),
@@ -316,6 +315,27 @@ impl Panes {
             rest = rest.rest(pane.words);
         }
         *head = list.head();
+    }
+
+    /// The panes under the head of a list, with the latest expiry first.
+    pub fn list(&self, head: Word) -> impl ExactSizeIterator<Item = Row<'_>> {
+        let mut rest = List::of(head);
+        (0..rest.len).map(move |_| {
+            let pane = self.slots.rows.get(rest.first);
+            rest = rest.rest(pane.words);
+            pane
+        })
+    }
+
+    /// Frees a list whose row is freezing. Its panes have not expired, so a snapshot must be told.
+    pub fn release(&mut self, head: Word) {
+        let mut rest = List::of(head);
+        while rest.len > 0 {
+            self.slots.calendar.release(rest.first);
+            let pane = self.slots.rows.get_mut(rest.first).words;
+            pane[0] = i64::MIN.cast_unsigned();
+            rest = rest.rest(pane);
+        }
     }
 
     /// Gives back the memory after the last pane.

@@ -141,12 +141,12 @@ impl Relation {
             }
     }
 
-    /// Whether a stored payload has lost all its records or combinations.
+    /// Whether a stored payload has lost all its records or combinations, or has frozen.
     #[inline]
     pub fn is_empty(&self, payload: &[Word]) -> bool {
         match self.ledger {
             Ledger::Terms => payload[self.layout.width().words] == 0,
-            _ => self.can_shrink && !self.layout.holds_any(payload),
+            _ => !self.layout.holds_any(payload),
         }
     }
 

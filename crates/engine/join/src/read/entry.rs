@@ -5,6 +5,7 @@ use skewproof_query::Value;
 
 use super::{FactorRow, Reading};
 use crate::storage::Row;
+use crate::word::Boxes;
 
 /// One value of the view's keys in a cell. It works out only what it is asked for.
 #[derive(Clone, Copy)]
@@ -12,11 +13,13 @@ pub struct Entry<'a> {
     pub(super) reading: Reading<'a>,
     /// Its row in each factor, with the row's number.
     pub(super) parts: &'a [(u32, Row<'a>)],
+    /// A frozen root row has boxed values of its own.
+    pub(super) root_boxes: &'a Boxes,
 }
 
 impl<'a> Entry<'a> {
-    /// A small number that names this key in this cell. If rows can leave, another key may take it
-    /// once this one has no root row at any readable version.
+    /// A number that names this key in this cell, until the entry freezes or thaws. Another key may take
+    /// it once this one has no root row there at any readable version.
     #[inline]
     pub fn id(&self) -> u32 {
         self.parts[0].0
@@ -32,13 +35,20 @@ impl<'a> Entry<'a> {
     /// The value of one of the view's keys.
     #[inline]
     pub fn key_value(&self, key: usize) -> Value {
-        self.reading.key_value(self.parts[0].1.words, key)
+        self.reading
+            .key_value(self.parts[0].1.words, self.root_boxes, key)
     }
 
     /// Its row in one of the [factors](Reading::factors).
     #[inline]
     pub fn row(&self, factor: usize) -> FactorRow<'a> {
-        self.reading.wrap(factor, self.parts[factor])
+        let row = self.reading.wrap(factor, self.parts[factor]);
+        let boxes = if factor == 0 {
+            self.root_boxes
+        } else {
+            row.boxes
+        };
+        FactorRow { boxes, ..row }
     }
 
     /// Its row in each factor, starting with the root factor.
@@ -49,7 +59,6 @@ impl<'a> Entry<'a> {
 
     /// The aggregates of its combinations in this cell.
     pub fn partial(&self) -> Partial {
-        let boxes = self.reading.cell.dictionary.boxes();
         let mut partial = Partial::empty(self.reading.view());
         partial.count = self.count_without(self.parts.len());
         for (factor, row) in self.rows().enumerate() {
@@ -76,7 +85,7 @@ impl<'a> Entry<'a> {
                 .iter()
                 .zip(&payload.words[layout.extremes_at()..])
             {
-                let value = boxes.value(word, extreme.ty);
+                let value = row.boxes.value(word, extreme.ty);
                 match extreme
                     .aggregate
                     .map(|aggregate| &mut partial.states[aggregate])

@@ -6,6 +6,7 @@
 //! since, by means of the undo records in `storage::factor`.
 
 mod entry;
+mod frozen;
 mod heavy;
 mod measure;
 mod rows;
@@ -16,14 +17,15 @@ use std::sync::Arc;
 use skewproof_query::{Type, Value, View};
 
 pub use entry::Entry;
+pub use frozen::Bounds;
 pub use heavy::{Effect, HeavyKey};
 pub use measure::{Measure, as_double};
 pub use rows::{FactorRow, RootRows};
 
 use crate::plan::Relation;
 use crate::storage::{Block, Factor, LOOKAHEAD, NO_ROW, Row, STRIDE, VersionMark};
-use crate::word::{Word, fits};
-use crate::{Cell, FailedRecords};
+use crate::word::{Boxes, Word, fits};
+use crate::{Cell, FIRST_FROZEN_ID, FailedRecords};
 
 /// A cell's share of the view at one version: an [`Entry`] for each value of [`View::keys`].
 ///
@@ -57,9 +59,33 @@ impl<'a> Reading<'a> {
     }
 
     /// Visits every entry.
-    pub fn scan(&self, fixed: &[(usize, Value)], visit: impl FnMut(Entry<'_>) -> ControlFlow<()>) {
+    pub fn scan(
+        &self,
+        fixed: &[(usize, Value)],
+        mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
+    ) {
+        let mut flow = ControlFlow::Continue(());
+        let mut visit = |entry: Entry<'_>| {
+            flow = if flow.is_break() { flow } else { visit(entry) };
+            flow
+        };
         if let Some(fixed) = self.resolve(fixed) {
-            self.visit(self.matching(&self.slice(&fixed), &fixed), visit);
+            let (slice, boxes) = (self.slice(&fixed), self.cell.dictionary.boxes());
+            self.visit(self.matching(&slice, &fixed), boxes, &mut visit);
+        }
+        let all = || self.stretches().skip(1).flatten().collect();
+        let ids = self
+            .lookup_frozen(fixed, usize::MAX)
+            .map_or_else(all, |found| found.0);
+        for ids in ids.chunks(STRIDE) {
+            self.entries(ids, |entry| {
+                if fixed
+                    .iter()
+                    .all(|(key, value)| entry.key_value(*key) == *value)
+                {
+                    _ = visit(entry);
+                }
+            });
         }
     }
 
@@ -70,7 +96,8 @@ impl<'a> Reading<'a> {
         let source = |column: &usize| program.key_columns.iter().position(|held| held == column);
         let sources = Option::<Vec<_>>::from_iter(program.factors[0].columns.iter().map(source));
         let is_given = |source: &usize| keys.iter().all(|key| *source < key.len());
-        let Some(sources) = sources.filter(|sources| sources.iter().all(is_given)) else {
+        let is_all_hot = self.stretches().nth(1).is_none();
+        let Some(sources) = sources.filter(|it| is_all_hot && it.iter().all(is_given)) else {
             return vec![true; keys.len()];
         };
         let (mut words, mut found) = (Vec::new(), vec![NO_ROW; keys.len()]);
@@ -86,7 +113,7 @@ impl<'a> Reading<'a> {
         found.into_iter().map(|row| row != NO_ROW).collect()
     }
 
-    /// Every [`Entry::id`] is under this.
+    /// The [`Entry::id`] of every hot entry is under this. See [`Self::stretches`] for the others.
     #[inline]
     pub fn ids(&self) -> u32 {
         self.mark(0).rows
@@ -145,9 +172,9 @@ impl<'a> Reading<'a> {
 
     /// The value of one of the view's keys in a row of the root factor.
     #[inline]
-    fn key_value(&self, words: &[Word], key: usize) -> Value {
+    fn key_value(&self, words: &[Word], boxes: &Boxes, key: usize) -> Value {
         let column = self.cell.program.key_columns[key];
-        (self.cell.dictionary.boxes()).value(words[column], self.relation(0).types[column])
+        boxes.value(words[column], self.relation(0).types[column])
     }
 
     /// A key's column in the root factor, and the word that stands for `value` there.
@@ -202,10 +229,11 @@ impl<'a> Reading<'a> {
         })
     }
 
-    /// Visits the entries that some rows of the root factor make.
+    /// Visits the entries that some rows of the root factor make, whose boxed values are in `root_boxes`.
     fn visit(
         &self,
         rows: impl Iterator<Item = (u32, Row<'a>)>,
+        root_boxes: &Boxes,
         mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
     ) {
         let (mut parts, mut key) = (Vec::new(), Vec::new());
@@ -216,6 +244,16 @@ impl<'a> Reading<'a> {
             for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
                 key.clear();
                 key.extend(plan.columns.iter().map(|&column| row.words[column]));
+                for word in key.iter_mut().filter(|_| number >= FIRST_FROZEN_ID) {
+                    match root_boxes
+                        .get(*word)
+                        .map(|it| self.cell.dictionary.find(it))
+                    {
+                        Some(Some(known)) => *word = known,
+                        Some(None) => continue 'rows,
+                        None => {}
+                    }
+                }
                 let number = self.factor(side).table.find(&key);
                 match number.and_then(|number| Some((number, self.row(side, number)?))) {
                     Some(part) if !self.is_empty(side, part.1) => parts.push(part),
@@ -234,6 +272,7 @@ impl<'a> Reading<'a> {
             let entry = Entry {
                 reading: *self,
                 parts,
+                root_boxes,
             };
             if visit(entry).is_break() {
                 return;

@@ -9,8 +9,10 @@ use std::ops::ControlFlow;
 use skewproof_aggregate::Count;
 use skewproof_query::Value;
 
+use super::frozen::Fetched;
 use super::measure::Shortcut;
 use super::{Entry, Measure, Reading};
+use crate::FIRST_FROZEN_ID;
 use crate::plan::Relation;
 use crate::storage::{Block, Row, STRIDE};
 use crate::word::{Boxes, SIGN, Word, is_integer, is_plain};
@@ -61,6 +63,9 @@ pub struct RootRows<'a> {
     /// The rows under heavy keys, with what is pending for them, and their ascending positions.
     completed: &'a Block,
     positions: &'a [usize],
+    /// The same for the frozen rows.
+    frozen: &'a Fetched,
+    frozen_positions: &'a [usize],
     /// The [`Entry::id`] of each row.
     pub ids: &'a [u32],
 }
@@ -102,17 +107,22 @@ impl<'a> Reading<'a> {
     /// The ids with these values for these keys, and how many rows it took to find them. `None` if
     /// no index finds them within `max_rows`.
     pub fn lookup(&self, fixed: &[(usize, Value)], max_rows: usize) -> Option<(Vec<u32>, usize)> {
-        let Some(fixed) = self.resolve(fixed) else {
-            return Some((Vec::new(), 0));
-        };
-        let slice = self.slice_within(&fixed, max_rows)?;
-        let ids = self.matching(&slice, &fixed).map(|(id, _)| id);
-        Some((ids.collect(), slice.len()))
+        let (mut ids, mut rows) = (Vec::new(), 0);
+        if let Some(fixed) = self.resolve(fixed) {
+            let slice = self.slice_within(&fixed, max_rows)?;
+            ids.extend(self.matching(&slice, &fixed).map(|(id, _)| id));
+            rows = slice.len();
+        }
+        let (frozen, more) = self.lookup_frozen(fixed, max_rows.saturating_sub(rows))?;
+        ids.extend(frozen);
+        Some((ids, rows + more))
     }
 
-    /// The rows of the root factor that were added or changed since `old`. They may repeat.
+    /// The rows of the root factor that were added, changed or moved since `old`. They may repeat.
     pub fn changed_ids(&self, old: Self) -> Vec<u32> {
-        self.factor(0).touched(old.mark(0), self.mark(0))
+        let mut ids = self.factor(0).touched(old.mark(0), self.mark(0));
+        ids.extend(self.moved_ids(old));
+        ids
     }
 
     /// Once each, at least the rows of a factor that were added or changed since `old`.
@@ -122,7 +132,7 @@ impl<'a> Reading<'a> {
         changed.filter_map(move |number| self.factor_row(factor, number))
     }
 
-    /// Visits the ids that match each of these rows of a side factor, with the position of the row.
+    /// Visits the hot ids that match each of these rows of a side factor, with the position of the row.
     pub fn ids_under(
         &self,
         side: usize,
@@ -140,12 +150,25 @@ impl<'a> Reading<'a> {
         });
     }
 
-    /// Fetches at most a [`STRIDE`] of rows of the root factor, all under [`Reading::ids`].
+    /// Fetches at most a [`STRIDE`] of rows of the root factor, each frozen or under [`Reading::ids`].
     #[inline]
     pub fn with_root_rows(&self, ids: &[u32], read: impl FnOnce(&RootRows<'_>)) {
         let (mut completed, mut positions) = (Block::new(self.factor(0).width()), Vec::new());
         let (reading, words) = (*self, &mut [&[][..]; STRIDE][..ids.len()]);
-        self.factor(0).words_at(ids, self.mark(0), words);
+        let (mut frozen, mut frozen_positions) = (Fetched::default(), Vec::new());
+        if self.cell.cold.is_some() && ids.iter().any(|id| *id >= FIRST_FROZEN_ID) {
+            let hot: Vec<usize>;
+            (frozen_positions, hot) = (0..ids.len()).partition(|at| ids[*at] >= FIRST_FROZEN_ID);
+            frozen = self.fetch(&Vec::from_iter(frozen_positions.iter().map(|at| ids[*at])));
+            for at in hot {
+                words[at] = self.row(0, ids[at]).map_or(&[], |row| row.words);
+            }
+        } else {
+            self.factor(0).words_at(ids, self.mark(0), words);
+        }
+        for (index, &position) in frozen_positions.iter().enumerate() {
+            words[position] = frozen.rows.row(index).words;
+        }
         if !self.cell.heavy.is_unused() {
             positions = self.complete_all(ids, &mut completed);
             for (index, &position) in positions.iter().enumerate() {
@@ -157,6 +180,8 @@ impl<'a> Reading<'a> {
             words,
             completed: &completed,
             positions: &positions,
+            frozen: &frozen,
+            frozen_positions: &frozen_positions,
             ids,
         });
     }
@@ -175,9 +200,27 @@ impl<'a> Reading<'a> {
 
     /// Visits the entries of those of at most a [`STRIDE`] of ids that have one.
     pub fn entries(&self, ids: &[u32], mut visit: impl FnMut(Entry<'_>)) {
-        let rows = Vec::from_iter(self.matching(ids, &[]));
+        for ids in ids.chunk_by(|a, b| (*a < FIRST_FROZEN_ID) == (*b < FIRST_FROZEN_ID)) {
+            if ids[0] < FIRST_FROZEN_ID {
+                let rows = Vec::from_iter(self.matching(ids, &[]));
+                self.visit_all(rows, self.cell.dictionary.boxes(), &mut visit);
+                continue;
+            }
+            let Fetched { rows, boxes } = &self.fetch(ids);
+            let rows = ids.iter().enumerate().map(|(at, id)| (*id, rows.row(at)));
+            let rows = rows.filter(|(_, row)| !self.is_empty(0, *row));
+            self.visit_all(rows.collect(), boxes, &mut visit);
+        }
+    }
+
+    fn visit_all(
+        &self,
+        rows: Vec<(u32, Row<'a>)>,
+        boxes: &Boxes,
+        mut visit: impl FnMut(Entry<'_>),
+    ) {
         self.prefetch_sides(&rows);
-        self.visit(rows.into_iter(), |entry| {
+        self.visit(rows.into_iter(), boxes, |entry| {
             visit(entry);
             ControlFlow::Continue(())
         });
@@ -202,7 +245,15 @@ impl<'a> RootRows<'a> {
         let id = self.ids[position];
         match self.positions.binary_search(&position) {
             Ok(index) => Some(self.reading.wrap(0, (id, self.completed.row(index)))),
-            Err(_) => self.reading.factor_row(0, id),
+            Err(_) if id < FIRST_FROZEN_ID => self.reading.factor_row(0, id),
+            Err(_) => {
+                let index = self.frozen_positions.binary_search(&position).ok()?;
+                let row = self.reading.wrap(0, (id, self.frozen.rows.row(index)));
+                Some(FactorRow {
+                    boxes: &self.frozen.boxes,
+                    ..row
+                })
+            }
         }
     }
 
@@ -230,7 +281,11 @@ impl<'a> RootRows<'a> {
 
     /// The value of one of the view's keys.
     pub fn key_value(&self, position: usize, key: usize) -> Value {
-        self.reading.key_value(self.words[position], key)
+        let boxes = match self.ids[position] < FIRST_FROZEN_ID {
+            true => self.reading.cell.dictionary.boxes(),
+            false => &self.frozen.boxes,
+        };
+        self.reading.key_value(self.words[position], boxes, key)
     }
 
     /// Makes `out` the [`Value::fingerprint`] of one of the view's keys in each row.

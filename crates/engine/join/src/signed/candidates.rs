@@ -50,6 +50,28 @@ impl Candidates {
         Self::Few(words)
     }
 
+    /// With the terms whose words these are.
+    pub fn of(words: Vec<Word>, width: usize, boxes: &Boxes) -> Self {
+        match words.len() > FEW_TERMS * width {
+            true => Self::Many(Box::new(Many::of(&words, width, boxes))),
+            false => Self::Few(words),
+        }
+    }
+
+    pub fn words(&self) -> Vec<Word> {
+        match self {
+            Self::Few(words) => words.clone(),
+            Self::Many(many) => many.words(),
+        }
+    }
+
+    pub fn terms(&self, width: usize) -> usize {
+        match self {
+            Self::Few(words) => words.len() / width,
+            Self::Many(many) => many.terms,
+        }
+    }
+
     /// Takes out one term if there is an old one, and puts one in if there is a new one.
     #[inline]
     pub fn replace(&mut self, old: Option<&[Word]>, new: Option<&[Word]>, boxes: &Boxes) {

@@ -34,6 +34,10 @@ impl Changes {
         self.rows.len()
     }
 
+    pub fn rows(&self) -> &[u32] {
+        &self.rows
+    }
+
     /// Notes that some rows, whose payloads are at `place`, are about to be edited.
     pub fn note(&mut self, rows: &[u32], stored: &Rows, place: Width) {
         rows.iter().for_each(|&row| self.is_listed.prefetch(row));

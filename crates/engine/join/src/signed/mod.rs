@@ -37,12 +37,13 @@ pub(crate) mod weights;
 
 pub(crate) use collector::{Collector, Used};
 pub(crate) use leaders::{Leaders, keeps_only_leaders};
+pub(crate) use removal::remove_facts;
 pub(crate) use target::Target;
 pub(crate) use totals::{Step, Totals};
 
 use self::changes::{Changes, Stride};
 use crate::Cell;
-use crate::delta::{Buffers, DeltaJoin, Output, Replacement, StarJoin};
+use crate::delta::{Buffers, DeltaJoin, Output, Postponed, Replacement, StarJoin};
 use crate::payload::with_form;
 use crate::plan::{Home, Ledger, Relation};
 use crate::storage::{Batch, STRIDE, Width};
@@ -51,7 +52,7 @@ use crate::word::Boxes;
 /// What a cell keeps beside the rows of a relation that can shrink, or that feeds one.
 pub(crate) struct Upkeep {
     changes: Changes,
-    totals: Totals,
+    pub totals: Totals,
 }
 
 impl Upkeep {
@@ -79,6 +80,7 @@ impl Cell {
     /// Adds at most a stride of rows to such a relation: weights if it is a signed alias's, and
     /// otherwise payloads.
     pub(crate) fn add_to(&mut self, number: usize, rows: Batch<'_>) {
+        self.thaw_keys_of(number, rows);
         let found = &mut [0; STRIDE];
         let found = self.target(number).0.table_mut().locate(rows, found);
         self.add_at(number, found, rows);
@@ -118,14 +120,41 @@ impl Cell {
                 Some(ranking) if node + 1 == self.program.nodes.len() => {
                     self.rank_changes(ranking, relation, node);
                 }
-                _ => self.join_changes(relation, node, source),
+                _ if self.cold.is_some() => self.thaw_and_join_changes(relation, node, source),
+                _ => self.join_changes(relation, node, source, None),
             }
             relation = self.program.nodes[node].output;
         }
     }
 
+    fn thaw_and_join_changes(&mut self, relation: usize, node: usize, source: usize) {
+        let rows = self.upkeep[relation].changes.rows().to_vec();
+        rows.chunks(STRIDE)
+            .for_each(|rows| self.thaw_partners(node, source, rows));
+        let (output, mut postponed) = (self.program.nodes[node].output, Vec::new());
+        let may_postpone = self.frozen_table_of(output).map(|_| &mut postponed);
+        self.join_changes(relation, node, source, may_postpone);
+        for Postponed {
+            before,
+            after,
+            steps,
+        } in postponed
+        {
+            self.thaw_keys_of(output, after.batch());
+            let ((mut target, boxes), found) = (self.target(output), &mut [0; STRIDE]);
+            let rows = target.table_mut().locate(after.batch(), found);
+            target.replace(rows, &steps, before.batch(), after.batch(), boxes);
+        }
+    }
+
     /// Replaces, in a node's relation, every term that an edited row of one operand is in.
-    fn join_changes(&mut self, relation: usize, node: usize, source: usize) {
+    fn join_changes(
+        &mut self,
+        relation: usize,
+        node: usize,
+        source: usize,
+        mut postponed: Option<&mut Vec<Postponed>>,
+    ) {
         let (program, intersections) = (&*self.program, &mut self.intersections[node]);
         let node = &program.nodes[node];
         let Ok([own, above]) = self.upkeep.get_disjoint_mut([relation, node.output]) else {
@@ -147,6 +176,7 @@ impl Cell {
                 target: Target::new(program, node.output, later, &mut self.factors, above),
                 before,
                 steps,
+                postponed: postponed.as_deref_mut(),
             });
             match &node.star {
                 Some(star) => StarJoin {

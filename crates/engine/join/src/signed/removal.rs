@@ -36,18 +36,7 @@ fn remove_from_star(node: &Node, star: &Star, tables: &mut [Table]) -> usize {
     let fact = table(star.fact);
     for stride in tables[fact].take_vacancies(u64::MAX).chunks(STRIDE) {
         let rows = still_vacant(&mut tables[fact], stride, Some(star.links_at));
-        for dimension in &star.dimensions {
-            let parent = |&row: &u32| dimension.link.get(tables[fact].rows.words(row));
-            let parents = Vec::from_iter(rows.iter().map(parent));
-            let dimension = &mut tables[table(dimension.source)];
-            for childless in dimension.unlink_children(&rows, &parents) {
-                dimension.queue_vacancy(childless, 0);
-            }
-        }
-        for &row in &rows {
-            tables[fact].rows.get_mut(row).words[star.links_at..].fill(0);
-        }
-        tables[fact].remove(&rows);
+        remove_facts(node, tables, &rows);
         removed += rows.len();
     }
     let pages = tables[fact].give_back_pages();
@@ -57,6 +46,37 @@ fn remove_from_star(node: &Node, star: &Star, tables: &mut [Table]) -> usize {
     let dimensions = star.dimensions.iter();
     let dimensions = dimensions.map(|dimension| remove_from(&mut tables[table(dimension.source)]));
     removed + dimensions.sum::<usize>()
+}
+
+/// Removes at most a stride of a star's fact rows, which hold nothing but their keys and links.
+pub(crate) fn remove_facts(node: &Node, tables: &mut [Table], rows: &[u32]) {
+    let Some(star) = &node.star else {
+        unreachable!("only a star has fact rows");
+    };
+    let table = |source: usize| node.sources[source].table;
+    let fact = table(star.fact);
+    for dimension in &star.dimensions {
+        let parent = |&row: &u32| dimension.link.get(tables[fact].rows.words(row));
+        let parents = Vec::from_iter(rows.iter().map(parent));
+        let dimension = &mut tables[table(dimension.source)];
+        parents
+            .iter()
+            .for_each(|&parent| dimension.usage.doubt_children(parent));
+        for childless in dimension.unlink_children(rows, &parents) {
+            if dimension
+                .rows
+                .get(childless)
+                .after(dimension.key_width())
+                .is_zero()
+            {
+                dimension.queue_vacancy(childless, 0);
+            }
+        }
+    }
+    for &row in rows {
+        tables[fact].rows.get_mut(row).words[star.links_at..].fill(0);
+    }
+    tables[fact].remove(rows);
 }
 
 fn remove_from_search(node: &Node, cache: &mut IntersectionCache, tables: &mut [Table]) -> usize {

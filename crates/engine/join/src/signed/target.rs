@@ -74,6 +74,14 @@ impl<'a> Target<'a> {
         }
     }
 
+    /// Whether the key of each of these rows already has a sum of some terms here.
+    pub fn has_terms_for(&self, batch: Batch<'_>) -> bool {
+        let (table, Store { place, layout, .. }) = (self.table(), &self.store);
+        let has_terms = |row| table.rows.words(row)[place.words + layout.width().words] != 0;
+        let key = |at| batch.row(at).first(table.key_width()).words;
+        (0..batch.len()).all(|at| table.find(key(at)).is_some_and(has_terms))
+    }
+
     /// The table, in which to find or add keys. Each new row must then be edited.
     pub fn table_mut(&mut self) -> &mut Table {
         match &mut self.store.rows {

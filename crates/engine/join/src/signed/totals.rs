@@ -179,6 +179,40 @@ impl Totals {
         self.candidate_bytes += candidates.bytes();
     }
 
+    fn candidates_of(&self, word: Word) -> Option<&Candidates> {
+        (word & SLOT != 0).then(|| &self.candidates[word as u32 as usize])
+    }
+
+    /// How many terms a row has, given the word after its payload.
+    pub fn terms(&self, word: Word, layout: &PayloadLayout) -> u64 {
+        (self.candidates_of(word)).map_or(word, |it| it.terms(layout.extremes.len()) as u64)
+    }
+
+    /// The extremes of all those terms, if the row has candidates.
+    pub fn extremes_of_terms(&self, word: Word) -> Vec<Word> {
+        self.candidates_of(word)
+            .map_or(Vec::new(), Candidates::words)
+    }
+
+    /// Whether one of a row's counts is too great to be stored in it.
+    pub fn has_overflow(&self, row: u32, layout: &PayloadLayout) -> bool {
+        (0..=layout.counters.len()).any(|position| self.overflows.contains_key(&(row, position)))
+    }
+
+    /// Frees the candidates of a row that is freezing.
+    pub fn release(&mut self, word: Word) {
+        if word & SLOT != 0 {
+            self.candidate_bytes -=
+                std::mem::take(&mut self.candidates[word as u32 as usize]).bytes();
+            self.free.push(word as u32);
+        }
+    }
+
+    /// The word for a row that is thawing, given its [`Self::extremes_of_terms`].
+    pub fn restore(&mut self, extremes: Vec<Word>, layout: &PayloadLayout, boxes: &Boxes) -> Word {
+        SLOT | Word::from(self.add_slot(Candidates::of(extremes, layout.extremes.len(), boxes)))
+    }
+
     fn add_slot(&mut self, candidates: Candidates) -> u32 {
         self.candidate_bytes += candidates.bytes();
         let slot = self.free.pop().unwrap_or_else(|| {

@@ -118,6 +118,17 @@ impl Chains {
         Chain::head(len - 1, first)
     }
 
+    /// Links both ways the chains from which no row could be removed so far.
+    pub fn link_backward(&mut self) {
+        let pages = self.next.0.iter();
+        self.previous = Links(pages.map(|page| vec![NO_ROW; page.len()]).collect());
+        for (first, page) in (0..).step_by(PAGE_ROWS).zip(&self.next.0) {
+            skewproof_slice::spend(page.len() / 8);
+            let links = (first..).zip(page).filter(|(_, next)| **next != NO_ROW);
+            links.for_each(|(row, &next)| self.previous.set(next, row));
+        }
+    }
+
     /// Frees the links of some pages of rows, none of which is in a chain.
     pub fn give_back(&mut self, pages: &[usize]) {
         for links in [&mut self.next, &mut self.previous] {

@@ -290,6 +290,10 @@ impl Rows {
         })
     }
 
+    pub fn row_bytes(&self) -> usize {
+        self.width.words * size_of::<Word>() + self.width.sums * size_of::<ExactSum>()
+    }
+
     pub fn bytes(&self) -> usize {
         let words: usize = self.words.iter().map(Vec::capacity).sum();
         let sums: usize = self.sums.iter().map(Vec::capacity).sum();

@@ -2,6 +2,8 @@
 
 mod draw;
 mod edges;
+mod frost;
+mod frozen;
 mod heavy;
 mod inequalities;
 mod naive;
@@ -19,6 +21,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use frost::Frost;
 use naive::Answer;
 use rand::prelude::*;
 use ranges::Clock;
@@ -106,6 +109,7 @@ struct Run {
     clock: Clock,
     searches: Vec<Search>,
     policy: HeavyPolicy,
+    frost: Frost,
 }
 
 impl Run {
@@ -134,6 +138,7 @@ impl Run {
             checkpoint: BTreeMap::new(),
             checkpointed: None,
             clock: Clock::default(),
+            frost: Frost::new(rng.clone().random()),
             rng,
             view,
         }
@@ -159,6 +164,7 @@ impl Run {
             projected.push(projector.finish());
             for inputs in &projected {
                 deliver(&mut self.rng, inputs, &mut self.cell);
+                self.frost.visit(&mut self.cell);
             }
             self.records[alias].extend(records);
         }
@@ -170,6 +176,7 @@ impl Run {
     }
 
     fn seal(&mut self, version: u64) {
+        self.frost.visit(&mut self.cell);
         self.cell.seal(version);
         let answer = self.answer();
         if self.rng.random_bool(0.4) {
@@ -239,7 +246,19 @@ impl Run {
         pages.shuffle(&mut self.rng);
         let mut restored = Cell::with_policy(Arc::clone(self.cell.program()), self.policy);
         for page in pages {
-            deliver(&mut self.rng, &page.inputs(), &mut restored);
+            let named = page.frozen().map(|(file, reference)| {
+                let again = self
+                    .cell
+                    .program()
+                    .frozen_page(page.alias(), file, &reference);
+                again.expect("its own reference")
+            });
+            deliver(
+                &mut self.rng,
+                &named.as_ref().unwrap_or(page).inputs(),
+                &mut restored,
+            );
+            self.frost.visit(&mut restored);
         }
         restored.expire(*time);
         restored.seal(1);

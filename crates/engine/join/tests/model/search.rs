@@ -79,6 +79,10 @@ impl Observer for Pass<'_> {
     fn may_want(&self, _: HeavyKey<'_>, _: Ranking, score: f64) -> bool {
         score >= self.threshold
     }
+
+    fn least_wanted(&self, _: Ranking) -> f64 {
+        self.threshold
+    }
 }
 
 impl Search {
@@ -129,7 +133,14 @@ impl Search {
             }
             None => {
                 self.filter = Self::new(ranking, self.threshold).filter;
-                self.filter.observe_ids(reading, 0..reading.ids(), pass);
+                let mut ids = reading.ids_below(u32::MAX, usize::MAX);
+                while !ids.is_empty() {
+                    let block = reading.block_at(ids.start);
+                    if block.is_none_or(|(_, it)| pass.scorer.block_bound(it, 1.0) >= threshold) {
+                        self.filter.observe_ids(reading, ids.clone(), pass);
+                    }
+                    ids = reading.ids_below(ids.start, usize::MAX);
+                }
             }
         }
         for (key, partial) in answer

@@ -96,6 +96,7 @@ impl Churn {
         self.draw_version(max_records, domain);
         for inputs in &self.history[first..] {
             deliver(&mut self.run.rng, inputs, &mut self.run.cell);
+            self.run.frost.visit(&mut self.run.cell);
         }
     }
 
@@ -111,6 +112,7 @@ impl Churn {
         for side in 1..new.factors() {
             let rows = Vec::from_iter(new.changed_rows(side, old));
             new.ids_under(side, &rows, |_, id| ids.push(id));
+            new.frozen_ids_under(side, &rows, |_, _| true, |_, id| ids.push(id));
         }
         for key in new.heavy_keys() {
             if key
@@ -143,6 +145,7 @@ impl Churn {
         self.history.shuffle(rng);
         for (version, inputs) in (1..).zip(&self.history) {
             built.insert(inputs);
+            self.run.frost.visit(&mut built);
             built.expire(self.run.clock.now - (end - version) as i64 * 300_000);
             built.seal(version);
             built.retain(version, &[]);

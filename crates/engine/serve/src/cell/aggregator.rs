@@ -62,8 +62,9 @@ impl Aggregator {
             view.keys[..view.group_keys].get(group_key)?.as_column()
         }));
         let may_rank = bucketing.top.is_some() && page.below.is_none() && share.is_none();
-        let below = (local.reading.ids()).min(page.below.unwrap_or(u32::MAX));
-        let max_rows = (limits.rows_by_index).max((local.reading.ids() / INDEX_SHARE) as usize);
+        let below = page.below.unwrap_or(u32::MAX);
+        let max_rows =
+            (limits.rows_by_index).max((local.reading.id_count() / INDEX_SHARE) as usize);
         let mut listed = (local.look_up(&bucketing.search.keys, max_rows)).map(|(ids, _)| ids);
         (listed.iter_mut()).for_each(|ids| ids.retain(|id| *id < below));
         Ok(Self {
@@ -96,7 +97,7 @@ impl Aggregator {
         }
         let ids = match &mut self.listed {
             Some(ids) => ids.split_off(ids.len().saturating_sub(most)),
-            None => Vec::from_iter(self.below.saturating_sub(most as u32)..self.below),
+            None => Vec::from_iter(local.reading.ids_below(self.below, most)),
         };
         (self.below, *rows) = (ids.first().copied().unwrap_or(0), ids.len());
         let mut wanted = Vec::new();

@@ -175,6 +175,11 @@ impl Observer for Pass<'_> {
         let mut watches = self.audience.directories.iter().flat_map(Directory::iter);
         watches.any(|watch| watch.may_want(key, ranking, score))
     }
+
+    fn least_wanted(&self, ranking: Ranking) -> f64 {
+        let watches = self.audience.directories.iter().flat_map(Directory::iter);
+        (watches.filter_map(|watch| watch.least_wanted(ranking))).fold(f64::INFINITY, f64::min)
+    }
 }
 
 /// Asks to be reminded of every entry that it is shown.
@@ -191,5 +196,9 @@ impl Observer for RemindAll {
 
     fn may_want(&self, _: HeavyKey<'_>, _: Ranking, _: f64) -> bool {
         true
+    }
+
+    fn least_wanted(&self, _: Ranking) -> f64 {
+        f64::NEG_INFINITY
     }
 }

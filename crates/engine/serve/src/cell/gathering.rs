@@ -32,7 +32,7 @@ impl Gathering {
         let group_keys = Vec::from_iter(0..local.view.group_keys);
         let (unsought, unread) = match fresh.is_empty() || local.reading.is_indexed(&group_keys) {
             true => (fresh.keys().cloned().collect(), Vec::new()),
-            false => (Vec::new(), (0..local.reading.ids()).collect()),
+            false => (Vec::new(), local.reading.stretches().flatten().collect()),
         };
         Self {
             fresh,

@@ -3,9 +3,11 @@
 //! A cell has an entry for each value of all the view's keys. Without COUNT(DISTINCT) that is
 //! one entry a group. With it, a group's entries must be gathered first.
 
+use std::ops::Range;
+
 use skewproof_hypercube::Spans;
-use skewproof_join::{Reading, RootRows};
-use skewproof_query::View;
+use skewproof_join::{Bounds, FIRST_FROZEN_ID, Reading, RootRows};
+use skewproof_query::{Value, View};
 
 use crate::protocol::key_set::KeySet;
 use crate::ranking::Scales;
@@ -47,6 +49,44 @@ impl Local<'_> {
     #[inline]
     pub fn span(&self, fingerprint: impl Fn(usize) -> u64) -> usize {
         self.spans.map_or(1, |spans| spans.of(fingerprint))
+    }
+
+    /// The next ids for a scan whose `cursor` starts at the greatest number, and falls to zero as it
+    /// ends. Hot ids come first, since a threshold that they raise spares reading frozen ones.
+    pub fn ids_at(&self, cursor: u32, most: usize) -> Range<u32> {
+        let hot = self
+            .reading
+            .ids_below(cursor.saturating_sub(FIRST_FROZEN_ID), most);
+        if !hot.is_empty() {
+            return hot;
+        }
+        let frozen = self
+            .reading
+            .ids_below(cursor.saturating_add(FIRST_FROZEN_ID), most);
+        if frozen.start < FIRST_FROZEN_ID {
+            0..0
+        } else {
+            frozen
+        }
+    }
+
+    /// The cursor of a scan that has got down to this id.
+    pub fn cursor_after(&self, id: u32) -> u32 {
+        let cursor = id ^ FIRST_FROZEN_ID;
+        if self.ids_at(cursor, 1).is_empty() {
+            0
+        } else {
+            cursor
+        }
+    }
+
+    /// Whether a frozen block may have an entry in one of these slices.
+    pub fn may_have(&self, bounds: Bounds<'_>, keys: &KeySet) -> bool {
+        let is_within = |(key, value): (usize, &Value)| {
+            let ends = self.reading.key_measure(key).and_then(|it| bounds.of(&it));
+            ends.is_none_or(|[least, greatest]| (least..=greatest).contains(value))
+        };
+        keys.slices().any(|mut fixed| fixed.all(is_within))
     }
 
     /// The ids in these slices in ascending order, and how many rows it took to find them. `None` if

@@ -43,8 +43,8 @@ pub(crate) struct Share {
 /// What it takes to remove an entry from a share.
 struct Keeping {
     partial: RunningPartial<u32>,
-    /// Every entry's id, if entries can vanish.
-    ids: Option<BTreeSet<u32>>,
+    /// Every entry's id. Even one that never vanishes gives up its id when it freezes.
+    ids: BTreeSet<u32>,
     /// The listed values that have changed since the part was sent, with their counts now. `None`
     /// unless the gateway has the part as it was before those changes.
     unsent: Option<Vec<Multiset>>,
@@ -141,7 +141,7 @@ impl Share {
         let arguments = view.keys.len() - view.group_keys;
         let keeping = || Keeping {
             partial: RunningPartial::new(view, view.rows_can_leave()),
-            ids: view.rows_can_leave().then(BTreeSet::new),
+            ids: BTreeSet::new(),
             unsent: None,
         };
         let mut group = Group::empty(view);
@@ -159,10 +159,7 @@ impl Share {
     pub fn bytes(&self) -> usize {
         let counted = self.counted.iter().map(Multiset::len).sum::<usize>();
         let (items, ids) = self.keeping.as_ref().map_or((0, 0), |keeping| {
-            (
-                keeping.partial.items(),
-                keeping.ids.as_ref().map_or(0, BTreeSet::len),
-            )
+            (keeping.partial.items(), keeping.ids.len())
         });
         (self.group.listed_values() + counted + items) * VALUE_BYTES + ids * ID_BYTES
     }
@@ -173,7 +170,7 @@ impl Share {
         match &mut self.keeping {
             Some(keeping) => {
                 keeping.partial.add(|| id, partial);
-                keeping.ids.as_mut().map(|ids| ids.insert(id));
+                keeping.ids.insert(id);
             }
             None => self.group.partial.merge(partial),
         }
@@ -195,7 +192,7 @@ impl Share {
         self.entries -= 1;
         if let Some(keeping) = &mut self.keeping {
             keeping.partial.remove(|| id, partial);
-            keeping.ids.as_mut().map(|ids| ids.remove(&id));
+            keeping.ids.remove(&id);
         }
         for (index, value, is_counted) in counting.values(keys, partial) {
             if !is_counted {
@@ -221,9 +218,7 @@ impl Share {
     pub fn settle(&mut self) {
         if let Some(keeping) = &self.keeping {
             self.group.partial = keeping.partial.total();
-            if let Some(ids) = &keeping.ids {
-                self.id = ids.first().copied().unwrap_or(NO_ID);
-            }
+            self.id = keeping.ids.first().copied().unwrap_or(NO_ID);
         }
     }
 

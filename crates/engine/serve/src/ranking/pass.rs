@@ -33,14 +33,21 @@
 //! Nothing here assumes that rows only arrive. An entry *vanishes* when its root row or one of its
 //! side rows becomes empty. That is a change like any other, so an observer that wants the row and
 //! has asked for reminders is told of it. A fall that nobody follows costs only the prefilter.
+//!
+//! An entry that freezes or thaws vanishes under one id and is new under another. Frozen entries are
+//! costly to visit, so in (2) a block of them is passed over if no ceiling in it could matter.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 
-use skewproof_join::{Effect, Entry, HeavyKey, Reading, RootRows, STRIDE, as_double, prefetch};
+use skewproof_join::{
+    Bounds, Effect, Entry, FIRST_FROZEN_ID, HeavyKey, Reading, RootRows, STRIDE, as_double,
+    prefetch,
+};
 use skewproof_query::Function;
 
 use super::reminders::{Agenda, Reminders};
-use super::scorer::band_top;
+use super::scorer::{band_top, greatest_top};
 use super::{Ranked, Ranking, Scales, Scorer};
 
 /// What a pass shows entries to.
@@ -60,6 +67,9 @@ pub trait Observer {
 
     /// Whether it could want an entry under this key that had just come to have this score.
     fn may_want(&self, key: HeavyKey<'_>, ranking: Ranking, score: f64) -> bool;
+
+    /// It wants no entry whose ceiling is under this, unless it has asked for a reminder.
+    fn least_wanted(&self, ranking: Ranking) -> f64;
 }
 
 /// Decides which changes to side factors an observer is shown. It belongs to one cell, and must be
@@ -103,7 +113,8 @@ impl Offers {
 impl ChangeFilter {
     /// Offers the observer every entry with an id in this range, newest first.
     pub fn observe_ids(&mut self, reading: Reading<'_>, ids: Range<u32>, to: &mut impl Observer) {
-        let mut offers = Offers::of(Vec::from_iter(ids.start..ids.end.min(reading.ids())));
+        let later = reading.ids()..FIRST_FROZEN_ID;
+        let mut offers = Offers::of(Vec::from_iter(ids.filter(|id| !later.contains(id))));
         while !offers.is_empty() {
             self.offer(&mut offers, STRIDE, None, reading, to);
         }
@@ -158,10 +169,8 @@ impl ChangeFilter {
         let mut ids = reading.changed_ids(old);
         for side in 1..reading.factors() {
             let wants_all = self.wants_all || measures.iter().any(|measure| measure.factor == side);
-            let matters = |before, after| {
-                wants_all || (is_scaled && after > before) || (falls_matter && after < before)
-            };
-            self.add_ids_under(side, (old, reading), matters, &mut ids);
+            let matters = |before, after| wants_all || (falls_matter && after < before);
+            self.add_ids_under(side, (old, reading), (matters, is_scaled), to, &mut ids);
         }
         // These may all have passed a threshold together, so it must be able to tighten among them.
         let mut in_turn = self.ids_under_heavy_keys(old, reading, to);
@@ -175,32 +184,46 @@ impl ChangeFilter {
 
     /// Adds the ids that a side factor's changes between two versions call for. `matters` is given
     /// the top of a changed row's band at each, and says whether all the ids under it are needed.
+    /// Otherwise, if some ranking `is_scaled`, a higher band calls for those whose ceilings could matter.
     fn add_ids_under<'a>(
         &mut self,
         side: usize,
         (old, new): (Reading<'a>, Reading<'a>),
-        matters: impl Fn(f64, f64) -> bool,
+        (matters, is_scaled): (impl Fn(f64, f64) -> bool, bool),
+        observer: &impl Observer,
         ids: &mut Vec<u32>,
     ) {
         let (mut rows, mut tops) = (Vec::new(), Vec::new());
         for row in new.changed_rows(side, old) {
             let before = old.factor_row(side, row.number).map_or(0.0, band_top);
             let after = band_top(row);
-            if matters(before, after) || row.has_failed() || before == 0.0 {
+            let needs_all = matters(before, after) || row.has_failed() || before == 0.0;
+            if needs_all || (is_scaled && after > before) {
                 rows.push(row);
-                tops.push((before, after));
+                tops.push((before, after, needs_all));
             }
             self.reminders.take_due(side, row, new.ids(), ids);
         }
         new.ids_under(side, &rows, |position, id| {
             ids.push(id);
-            let (before, after) = tops[position];
+            let (before, after, _) = tops[position];
             if let Some(scale) = self.scales.0.get_mut(id as usize)
                 && before != after
             {
                 *scale = round_up(f64::from(*scale) * after / before);
             }
         });
+        let scaled = LazyCell::new(|| {
+            let all = self.rankings.iter().map(|&by| (Scorer::new(new, by), by));
+            let scaled = all.filter(|(scorer, _)| scorer.measure.is_some_and(|it| it.is_scaled));
+            Vec::from_iter(scaled.map(|(scorer, by)| (scorer, observer.least_wanted(by))))
+        });
+        let may_matter = |position: usize, bounds: Bounds<'_>| {
+            let (_, top, needs_all) = tops[position];
+            let share = greatest_top(new, side).map_or(1.0, |greatest| top / greatest);
+            needs_all || (scaled.iter()).any(|(it, least)| it.block_bound(bounds, share) >= *least)
+        };
+        new.frozen_ids_under(side, &rows, may_matter, |_, id| ids.push(id));
     }
 
     /// Once each, the ids that the changes to heavy keys between two versions call for. A key that
@@ -261,7 +284,7 @@ impl ChangeFilter {
         let is_wanted = &mut [false; STRIDE][..ids.len()];
         reading.with_root_rows(ids, |rows| {
             observer.prefilter(rows, &self.scales, is_wanted);
-            if reading.view().rows_can_leave() {
+            if reading.ids_can_empty() {
                 for position in rows.empty_positions() {
                     self.scales.note(ids[position], f32::INFINITY);
                     observer.forget_id(rows, position);

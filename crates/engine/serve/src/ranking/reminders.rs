@@ -17,7 +17,7 @@
 //! An entry may also have reminders from earlier showings. Those can only bring it back sooner.
 
 use skewproof_hash::Map;
-use skewproof_join::{Entry, FactorRow, as_double};
+use skewproof_join::{Entry, FIRST_FROZEN_ID, FactorRow, as_double};
 
 use super::scorer::band_top;
 
@@ -81,11 +81,11 @@ impl Waiting {
     }
 
     /// Removes those that are due after a change that has left this count, which is all of them if it
-    /// is zero. Adds their ids to `out`, if they are under `ids`.
+    /// is zero. Adds their ids to `out`, if they are frozen or under `ids`.
     pub fn take_due(&mut self, count: f64, ids: u32, out: &mut Vec<u32>) {
         self.0.retain(|&(id, due_above)| {
             let is_due = count > f64::from(due_above) || count == 0.0;
-            out.extend((is_due && id < ids).then_some(id));
+            out.extend((is_due && !(ids..FIRST_FROZEN_ID).contains(&id)).then_some(id));
             !is_due
         });
     }

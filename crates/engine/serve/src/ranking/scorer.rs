@@ -7,9 +7,10 @@
 //! a failure, the root factor bounds nothing, and the bound is infinite.
 
 use skewproof_aggregate::Count;
-use skewproof_join::{Entry, FactorRow, Measure, Reading, RootRows, as_double};
+use skewproof_join::{Bounds, Entry, FactorRow, Measure, Reading, RootRows, as_double};
 use skewproof_query::Value;
 
+use super::rank::SCORE_ERROR;
 use super::{Ranked, Ranking, Reminders};
 
 /// The most that a count can grow by within its band.
@@ -66,9 +67,9 @@ impl Scorer {
             Ranked::Key(key) => reading.key_measure(key),
             Ranked::Aggregate(index) => reading.aggregate_measure(index),
         };
-        let scale = |side| match (measure, reading.max_count(side)) {
-            (Some(measure), Some(count)) if measure.factor != side => match measure.is_scaled {
-                true => as_double(count.max(1)) * BAND_WIDTH,
+        let scale = |side| match (measure, greatest_top(reading, side)) {
+            (Some(measure), Some(top)) if measure.factor != side => match measure.is_scaled {
+                true => top,
                 false => 1.0,
             },
             _ => f64::INFINITY,
@@ -159,6 +160,22 @@ impl Scorer {
         self.scaled(own, scales, roots.ids[position])
     }
 
+    /// No less than any of the [`Scorer::scores`] of the entries in a frozen block. If only those under
+    /// one row of a side matter, `share` is the top of its band over [`greatest_top`], and otherwise 1.
+    pub fn block_bound(&self, bounds: Bounds<'_>, share: f64) -> f64 {
+        let measure = self
+            .bounding_measure()
+            .filter(|_| !bounds.may_have_failed());
+        let Some(ends) = measure.and_then(|measure| bounds.of(measure)) else {
+            return f64::INFINITY;
+        };
+        let own = self
+            .ranking
+            .score(&ends[0])
+            .max(self.ranking.score(&ends[1]));
+        own.max(own * self.max_scale * share * (1.0 + SCORE_ERROR))
+    }
+
     /// Makes `out` the [`Scorer::upper_bound`] of each row.
     pub fn upper_bounds(&self, roots: &RootRows<'_>, scales: &Scales, out: &mut Vec<f64>) {
         out.resize(roots.ids.len(), 0.0);
@@ -215,6 +232,11 @@ fn raise(score: f64, drift: f64) -> f64 {
     } else {
         drift
     }
+}
+
+/// No less than the top of the band of any row of a side factor, unless its rows can hold failures.
+pub(super) fn greatest_top(reading: Reading<'_>, side: usize) -> Option<f64> {
+    Some(as_double(reading.max_count(side)?.max(1)) * BAND_WIDTH)
 }
 
 /// The top of the band of a side factor's row.

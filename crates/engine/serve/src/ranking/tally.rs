@@ -148,7 +148,7 @@ impl Ceilings {
         out.withdrawn.extend(self.by_id.remove(&id).map(|_| id));
     }
 
-    /// Must be called before the skip bound of any of these ids is read or noted.
+    /// Lets the ids under this have skip bounds. Frozen ones never do.
     pub fn make_room(&mut self, ids: u32) {
         let len = self.skip_bounds.len().max(ids as usize);
         self.skip_bounds.resize(len, 0);
@@ -156,13 +156,16 @@ impl Ceilings {
 
     #[inline]
     pub fn skip_bound(&self, id: u32) -> f64 {
-        f32::from_bits(u32::from(self.skip_bounds[id as usize]) << 16).into()
+        let held = self.skip_bounds.get(id as usize).copied().unwrap_or(0);
+        f32::from_bits(u32::from(held) << 16).into()
     }
 
     /// `score` must be positive. It is rounded down by less than 1%.
     pub fn note_skip_bound(&mut self, id: u32, score: f64) {
         let lower = (score as f32).next_down().max(0.0);
-        self.skip_bounds[id as usize] = (lower.to_bits() >> 16) as u16;
+        if let Some(bound) = self.skip_bounds.get_mut(id as usize) {
+            *bound = (lower.to_bits() >> 16) as u16;
+        }
     }
 
     fn forget_skip_bound(&mut self, id: u32) {

@@ -488,6 +488,7 @@ fn run_view(
 ) {
     let definition = with_ranges(definition, losses.ranged);
     let mut world = world(&definition, on_error, policy, losses.signed);
+    world.grid.freezes = seed % 5 < 2;
     // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
     let has_small_pages = seed % 3 == 2;
     if has_small_pages {

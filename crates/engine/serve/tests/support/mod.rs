@@ -103,6 +103,8 @@ pub struct Grid {
     /// Which of a cell's responders is asked. Each lane of subscriptions has its own.
     pub lane: usize,
     policy: HeavyPolicy,
+    /// Whether cells freeze some rows before each seal.
+    pub freezes: bool,
     network: Mutex<Network>,
 }
 
@@ -123,6 +125,7 @@ impl Grid {
             max_listed_values: usize::MAX,
             lane: 0,
             policy: HeavyPolicy::default(),
+            freezes: false,
             network: Mutex::default(),
         };
         grid.replace_cells(Plan::default());
@@ -246,6 +249,12 @@ impl Grid {
     pub fn seal(&mut self, kept: u64) {
         self.version += 1;
         for cell in &mut self.cells {
+            if self.freezes {
+                cell.use_shelf(Arc::new(skewproof_join::MemoryShelf));
+                cell.set_cache_bytes(self.version as usize % 2 * (1 << 20));
+                cell.begin_freezing([0.3, 1.0][self.version as usize / 3 % 2]);
+                cell.freeze([600, usize::MAX, usize::MAX][self.version as usize % 3]);
+            }
             cell.seal(self.version);
             cell.retain(self.version.saturating_sub(kept), &[]);
         }

@@ -12,8 +12,10 @@
 mod free;
 mod parents;
 mod removal;
+mod usage;
 
 use self::removal::Spare;
+use self::usage::Usage;
 use super::index::Index;
 use super::{Batch, Chains, NO_ROW, Rows, STRIDE, SelectionVector, Width, prefetch, unrolled};
 use crate::payload::{PayloadLayout, with_form};
@@ -90,6 +92,7 @@ pub(crate) struct Table {
     /// The rows that its parents have yet to chain: all from this one on, and some reused ones.
     unlinked: (u32, Vec<u32>),
     spare: Spare,
+    pub usage: Usage,
 }
 
 impl Table {
@@ -112,6 +115,7 @@ impl Table {
             is_removable: shape.is_removable,
             unlinked: (0, Vec::new()),
             spare: Spare::default(),
+            usage: Usage::default(),
         }
     }
 
@@ -130,6 +134,7 @@ impl Table {
     pub fn locate<'a>(&mut self, batch: Batch<'_>, found: &'a mut [u32; STRIDE]) -> &'a [u32] {
         let found = &mut found[..batch.len()];
         self.locate_keys(Keys::of(batch), found);
+        self.usage.note_writes(found);
         found
     }
 
@@ -179,6 +184,7 @@ impl Table {
             let total = self.rows.get_mut(found[index]).after(place);
             layout.add(layout.form(), total, term, boxes);
         }
+        self.usage.note_writes(found);
         found
     }
 
@@ -275,7 +281,7 @@ impl Table {
     pub fn bytes(&self) -> usize {
         let lookups = self.lookups.iter().map(|lookup| lookup.parent.bytes());
         let own = self.rows.bytes() + self.index.bytes() + self.chains.bytes();
-        own + self.spare.bytes() + lookups.sum::<usize>()
+        own + self.spare.bytes() + self.usage.bytes() + lookups.sum::<usize>()
     }
 }
 

@@ -44,6 +44,18 @@ impl Table {
         }
     }
 
+    /// Lets its rows be removed, and returns whether that is new. If so, the caller must
+    /// [link backward](crate::storage::Chains::link_backward) the chains of any parent but its lookups.
+    /// Every new row of a table that `is_fact` counts as unlinked from now on, even if it has no parent.
+    pub fn make_removable(&mut self, is_fact: bool) -> bool {
+        self.is_child |= is_fact;
+        if std::mem::replace(&mut self.is_removable, true) {
+            return false;
+        }
+        (self.lookups.iter_mut()).for_each(|lookup| lookup.parent.chains.link_backward());
+        true
+    }
+
     /// How many new rows of a child are in no chain yet.
     pub fn unlinked_rows(&self) -> usize {
         (self.rows.len() - self.unlinked.0) as usize + self.unlinked.1.len()

@@ -117,6 +117,21 @@ impl Table {
         }
     }
 
+    /// Whether a row is waiting to be removed if it proves vacant.
+    #[inline]
+    pub fn is_queued(&self, row: u32) -> bool {
+        self.spare.queued.contains(row)
+    }
+
+    /// About the memory of the free and the queued rows, in the pages that have not been given back.
+    pub fn spare_bytes(&self) -> usize {
+        let kept = self.used_rows() - self.vacancies();
+        self.rows
+            .bytes()
+            .saturating_sub(kept * self.rows.row_bytes())
+            + self.spare.bytes()
+    }
+
     /// How many rows are in the queue.
     pub fn vacancies(&self) -> usize {
         self.spare.queue.len()
@@ -170,6 +185,7 @@ impl Table {
             self.rows.get_mut(row).words[..self.keys].fill(0);
             self.release(row);
             self.spare.free.insert(row);
+            self.usage.doubt_children(row);
         }
         self.spare.has_shrunk |= !rows.is_empty();
         self.spare.used = self.spare.used.saturating_sub(rows.len());

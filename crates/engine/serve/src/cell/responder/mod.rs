@@ -67,7 +67,7 @@ pub struct Responder {
     value_spans: Arc<[Spans]>,
     /// Every one of these is shown every change, so a scan may span versions.
     watches: [Directory; 3],
-    /// The scan has yet to show the ids under this.
+    /// The scan's [cursor](Local::ids_at).
     scan_below: u32,
     followed: Followed,
     room: Room,
@@ -302,7 +302,7 @@ impl Responder {
 /// An answer that has only what the request needs to know of failed records.
 fn answer_with_failures(local: Local<'_>, request: &Request) -> Result<Answer, Refusal> {
     let mut answer = Answer {
-        entries: local.reading.ids(),
+        entries: local.reading.id_count(),
         ..Answer::default()
     };
     let Some(failed) = local.reading.failed_records() else {

@@ -24,6 +24,10 @@ use crate::{Key, Set};
 
 /// An entry that is seen costs about as much as this many rows that are passed over.
 const ROWS_PER_ENTRY_SEEN: usize = 16;
+/// Reading a frozen row costs about as much as passing over this many more.
+const ROWS_PER_FROZEN_ROW: usize = 8;
+/// An index may lead to one frozen row in this many, since a scan could have to read them all.
+const FROZEN_INDEX_SHARE: u32 = 16;
 
 pub(super) struct Task {
     pub stage: Stage,
@@ -186,7 +190,8 @@ impl Responder {
             };
         };
         // A one-off read that is partway through a scan must go on with it.
-        let most = (self.limits.rows_by_index).saturating_sub(task.rows_by_index);
+        let frozen = (local.reading.id_count() - local.reading.ids()) / FROZEN_INDEX_SHARE;
+        let most = (self.limits.rows_by_index + frozen as usize).saturating_sub(task.rows_by_index);
         let found = (task.page.below.is_none()).then(|| local.look_up(watch.keys(), most));
         let Some((ids, visited)) = found.flatten() else {
             if task.is_standing {
@@ -216,7 +221,7 @@ impl Responder {
                 return Stage::NextReport;
             }
             self.watches.swap(SCANNING, QUEUED);
-            self.scan_below = (local.reading.ids()).min(task.page.below.unwrap_or(u32::MAX));
+            self.scan_below = task.page.below.unwrap_or(u32::MAX);
         }
         let is_spent = work >= self.limits.rows_scanned || reported >= task.page.items as usize;
         // With COUNT(DISTINCT), each page would gather the same large groups again.
@@ -225,8 +230,16 @@ impl Responder {
             return Stage::NextReport;
         }
         let most = (self.rows_per_step.min(self.limits.rows_scanned)).max(1);
-        let ids = self.scan_below.saturating_sub(most as u32)..self.scan_below;
-        (self.scan_below, *rows) = (ids.start, ids.len());
+        let mut ids = local.ids_at(self.scan_below, most);
+        if let Some((block, bounds)) = local.reading.block_at(ids.start) {
+            let mut watches = self.watches[SCANNING].watches.iter_mut().flatten();
+            work += ROWS_PER_ENTRY_SEEN;
+            match watches.any(|watch| watch.may_want_block(&local, bounds)) {
+                true => work += ids.len() * ROWS_PER_FROZEN_ROW,
+                false => ids = block.start..block.start,
+            }
+        }
+        (self.scan_below, *rows) = (local.cursor_after(ids.start), ids.len());
         let scanning = &mut self.watches[SCANNING..=SCANNING];
         let pass = &mut Pass::new(local, scanning, &mut self.followed, &mut task.dirty);
         self.filter.observe_ids(local.reading, ids, pass);

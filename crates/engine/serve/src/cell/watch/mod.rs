@@ -21,7 +21,7 @@ mod prefilter;
 use std::sync::Arc;
 
 use skewproof_aggregate::Group;
-use skewproof_join::{Entry, HeavyKey};
+use skewproof_join::{Bounds, Entry, HeavyKey};
 use skewproof_query::Value;
 
 use self::judge::Candidate;
@@ -251,6 +251,17 @@ impl Watch {
         self.ranking == Some(ranking)
             && score >= self.least_news
             && self.keys().slices().any(|mut fixed| fixed.all(may_match))
+    }
+
+    /// The least score that could be news, if it has this ranking.
+    pub fn least_wanted(&self, ranking: Ranking) -> Option<f64> {
+        (self.ranking == Some(ranking)).then_some(self.least_news)
+    }
+
+    /// Whether an entry in a frozen block could be news.
+    pub fn may_want_block(&mut self, local: &Local<'_>, bounds: Bounds<'_>) -> bool {
+        let score = (self.scorer(local)).map_or(f64::INFINITY, |it| it.block_bound(bounds, 1.0));
+        score >= self.least_news && local.may_have(bounds, self.keys())
     }
 
     /// Whether a group that the gateway does not follow might have to be reported, given that its

@@ -1,0 +1,148 @@
+//! Bloom filters on some key columns of a segment, which save reading a block for a key that is not there.
+//!
+//! A filter on whole keys takes two bytes a row, which is too much to hold for every segment. Often
+//! one column is enough: a new job's tasks are in no old segment. So each filter lies in the segment's
+//! file, is held in memory only while it turns keys away, and is read again once blocks are read in vain.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use super::file::{SegmentFile, end_piece, read_piece};
+use crate::storage::prefetch;
+
+/// A key sets one bit in each lane of one bucket, as in Parquet's split-block filter.
+type Bucket = [u32; 8];
+const SALTS: Bucket = [
+    0x47b6_137b,
+    0x4497_4d91,
+    0x8824_ad5b,
+    0xa2b7_289d,
+    0x7054_95c7,
+    0x2df1_424b,
+    0x9efc_4947,
+    0x5c6b_fb31,
+];
+/// About one absent key in 800 then passes.
+const KEYS_A_BUCKET: usize = 16;
+/// That many keys set about this many of a bucket's bits.
+const ONES_A_BUCKET: usize = 101;
+/// Reading a block costs about as much as reading this much more of a filter.
+const BYTES_A_READ: u64 = 8 << 10;
+
+fn place(buckets: &[Bucket], hash: u64) -> usize {
+    (((hash >> 32) * buckets.len() as u64) >> 32) as usize
+}
+
+#[inline(always)]
+fn bit(hash: u64, lane: usize) -> u32 {
+    1 << ((hash as u32).wrapping_mul(SALTS[lane]) >> 27)
+}
+
+pub(super) struct FilterWriter(Vec<Bucket>);
+
+impl FilterWriter {
+    pub fn new(most_keys: usize) -> Self {
+        // The length can be halved until at most sixteen buckets are left.
+        let needed = most_keys.div_ceil(KEYS_A_BUCKET).max(1);
+        let unit = (needed.next_power_of_two() / 16).max(1);
+        Self(vec![Bucket::default(); needed.next_multiple_of(unit)])
+    }
+
+    #[inline]
+    pub fn add(&mut self, hash: u64) {
+        let at = place(&self.0, hash);
+        (self.0[at].iter_mut().enumerate()).for_each(|(lane, bits)| *bits |= bit(hash, lane));
+    }
+
+    /// Shrinks it to suit its distinct keys, and appends it to `out`. One that `is_optional` is kept
+    /// only if that makes it much smaller.
+    pub fn finish(self, set: usize, is_optional: bool, out: &mut Vec<u8>) -> Option<Filter> {
+        let (full, mut buckets) = (self.0.len(), self.0);
+        while let (pairs, []) = buckets.as_chunks::<2>() {
+            let merged = |[a, b]: &[Bucket; 2]| std::array::from_fn(|lane| a[lane] | b[lane]);
+            let half: Vec<Bucket> = pairs.iter().map(merged).collect();
+            let ones = half
+                .as_flattened()
+                .iter()
+                .map(|it| it.count_ones() as usize);
+            if ones.sum::<usize>() > half.len() * ONES_A_BUCKET {
+                break;
+            }
+            buckets = half;
+        }
+        if is_optional && buckets.len() * 4 > full {
+            return None;
+        }
+        let start = out.len();
+        out.extend(
+            buckets
+                .as_flattened()
+                .iter()
+                .flat_map(|it| it.to_le_bytes()),
+        );
+        end_piece(out, start);
+        Some(Filter {
+            set,
+            range: start as u64..out.len() as u64,
+            buckets: OnceLock::from(buckets),
+            rejected: AtomicUsize::new(0),
+            reads_in_vain: AtomicUsize::new(0),
+        })
+    }
+}
+
+pub(super) struct Filter {
+    /// Which of the layout's sets of columns it is on.
+    pub set: usize,
+    range: Range<u64>,
+    buckets: OnceLock<Vec<Bucket>>,
+    /// Both since the last review.
+    pub rejected: AtomicUsize,
+    reads_in_vain: AtomicUsize,
+}
+
+impl Filter {
+    pub fn file_bytes(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.buckets.get().map_or(0, |all| size_of_val(&all[..]))
+    }
+
+    /// Drops those of some `keys`, which are indexes into `hashes`, that the segment surely lacks.
+    pub fn narrow(&self, hashes: &[u64], keys: &mut Vec<usize>) {
+        let Some(buckets) = self.buckets.get() else {
+            return;
+        };
+        let (before, bucket) = (keys.len(), |key: usize| {
+            &buckets[place(buckets, hashes[key])]
+        });
+        keys.iter().for_each(|&key| prefetch(bucket(key)));
+        keys.retain(|&key| {
+            let lacks = |lane: usize| bit(hashes[key], lane) & !bucket(key)[lane];
+            (0..4).fold(0, |any, lane| any | lacks(lane)) == 0 && (4..8).all(|it| lacks(it) == 0)
+        });
+        (self.rejected).store(self.rejected.load(Relaxed) + before - keys.len(), Relaxed);
+    }
+
+    /// Notes a read that it might have saved, and loads it once those have cost as much as that does.
+    pub fn note_read_in_vain(&self, file: &dyn SegmentFile) {
+        if self.reads_in_vain.fetch_add(1, Relaxed) as u64 >= self.file_bytes() / BYTES_A_READ {
+            let bytes = read_piece(file, self.range.clone());
+            let buckets = bytes.as_chunks().0.as_chunks().0.iter();
+            let buckets = buckets.map(|lanes: &[[u8; 4]; 8]| lanes.map(u32::from_le_bytes));
+            _ = self.buckets.set(buckets.collect());
+        }
+    }
+
+    /// Frees its memory, unless it has turned away a key for each bucket since the last review.
+    pub fn review(&mut self) {
+        let rejected = std::mem::take(self.rejected.get_mut());
+        if self.buckets.get().is_some_and(|all| rejected < all.len()) {
+            self.buckets.take();
+        }
+        *self.reads_in_vain.get_mut() = 0;
+    }
+}

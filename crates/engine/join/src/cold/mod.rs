@@ -1,0 +1,369 @@
+//! Keeps a cell's quiet rows out of memory, in immutable packed *segments*.
+//!
+//! Rows freeze one by one, inputs and finished rows alike. The joins know nothing of it, because
+//! whatever they could touch is thawed first. Reads thaw nothing.
+//!
+//! # Invariants
+//!
+//! 1. A key's row is hot, or is live in one segment, or holds nothing. So a key is thawed before it is
+//!    stored.
+//! 2. For a star's hot fact row, no row of a dimension is frozen, nor the row that it would link to as
+//!    its output. Those are thawed before a fact row is linked, and freeze only after it.
+//! 3. Before a change to a dimension's row is joined, all its fact rows are hot. In any other node, so
+//!    are all the rows that agree with the change on the variables that every source has.
+//! 4. A row thaws before it loses a pane that is in some term, or is forgotten as a deletion.
+//!
+//! Side factors stay hot, so a change to one thaws nothing. So do the last node of a ranked view, and a
+//! node whose sources have no variable in common.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `file`, `column`, `block`, `filter`, `record` | a segment's bytes |
+//! | `layout`, `segment`, `liveness`, `cache` | what stays in memory |
+//! | `quiet`, `freeze`, `writer`, `sorter` | the way out |
+//! | `search`, `thaw` | the way back |
+//! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
+
+mod block;
+mod cache;
+mod column;
+mod file;
+mod filter;
+mod freeze;
+mod layout;
+mod liveness;
+mod pages;
+mod quiet;
+mod record;
+mod search;
+mod segment;
+mod sorter;
+mod thaw;
+mod writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use file::{MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes, unless_absent};
+pub(crate) use pages::FrozenPage;
+pub(crate) use record::RecordReader;
+pub(crate) use search::{Address, Sought};
+
+use self::block::PackedBlock;
+use self::cache::Cache;
+use self::freeze::Round;
+use self::layout::{Layout, Role};
+use self::segment::Segment;
+use crate::Cell;
+use crate::storage::{PAGE_ROWS, RowMut, Table, VersionMark};
+
+/// The ids of frozen entries start here, and those of hot ones are below.
+pub const FIRST_FROZEN_ID: u32 = 1 << 31;
+/// A tick passes once there has been a write for one hot row in this many.
+const ROWS_A_WRITE: usize = 16;
+
+/// A cell's cold tier.
+pub(crate) struct Cold {
+    shelf: Arc<dyn Shelf>,
+    /// By table, for those that can freeze. The root factor's is last.
+    tiers: Vec<Option<Tier>>,
+    blocks: Cache<(u64, u32, u32), Arc<PackedBlock>>,
+    /// By segment and position, the copy and the row where a search last found an entry. Reading it
+    /// there again takes one block for many entries, where the first copy would take one for each.
+    pub found_at: Cache<(u32, u32), (u32, u32)>,
+    round: Option<Round>,
+    segments_made: u64,
+    /// The tick.
+    now: u16,
+    /// How many seals there have been, and that number for each readable version since the first.
+    seals: u64,
+    marks: Vec<(u64, u64)>,
+    /// How many rows have frozen since the last seal.
+    pub removed: usize,
+}
+
+/// The segments of one table, in the order of their ids.
+pub(crate) struct Tier {
+    pub layout: Arc<Layout>,
+    pub segments: Vec<Segment>,
+}
+
+/// How much of a cell is frozen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrozenSize {
+    /// How many segments there are.
+    pub segments: usize,
+    /// Their live rows, inputs and finished rows alike.
+    pub rows: usize,
+    /// The size of their files.
+    pub bytes: usize,
+    /// The part of [`Cell::state_bytes`] that is files which the shelf has yet to put away.
+    pub unsaved_bytes: usize,
+}
+
+impl Tier {
+    /// The first gap among the ids that is wide enough: its place among the segments, and its start.
+    fn free_ids(&self, rows: u32) -> Option<(usize, u32)> {
+        let ends = self
+            .segments
+            .iter()
+            .map(|it| it.ids().end.next_multiple_of(PAGE_ROWS as u32));
+        let starts = self.segments.iter().map(|it| it.first_id);
+        let last = u32::MAX - PAGE_ROWS as u32 + 1;
+        let mut gaps = [FIRST_FROZEN_ID]
+            .into_iter()
+            .chain(ends)
+            .zip(starts.chain([last]))
+            .enumerate();
+        gaps.find_map(|(place, (start, end))| (end - start >= rows).then_some((place, start)))
+    }
+
+    pub fn live_rows(&self) -> usize {
+        self.segments
+            .iter()
+            .map(|it| it.liveness.live as usize)
+            .sum()
+    }
+}
+
+impl Cold {
+    fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.tiers.iter().flatten().flat_map(|tier| &tier.segments)
+    }
+
+    fn segments_mut(&mut self) -> impl Iterator<Item = &mut Segment> {
+        self.tiers
+            .iter_mut()
+            .flatten()
+            .flat_map(|tier| &mut tier.segments)
+    }
+
+    /// The seal at which a readable version was made. It is zero before the cell had a shelf.
+    pub fn seal_of(&self, version: u64) -> u64 {
+        let mark = self.marks.binary_search_by_key(&version, |mark| mark.0);
+        mark.map_or(0, |at| self.marks[at].1)
+    }
+
+    /// Forgets all but these versions, and drops the segments that none of them needs.
+    pub fn retain(&mut self, readable: &[VersionMark]) {
+        (self.marks).retain(|mark| {
+            readable
+                .binary_search_by_key(&mark.0, |it| it.version)
+                .is_ok()
+        });
+        let oldest = readable
+            .first()
+            .map_or(self.seals, |it| self.seal_of(it.version));
+        let entering = self.round.as_ref().and_then(Round::entering);
+        for tier in self.tiers.iter_mut().flatten() {
+            tier.segments.retain_mut(|segment| {
+                segment.liveness.retain(oldest);
+                !segment.liveness.is_spent() || entering == Some(segment.serial)
+            });
+        }
+    }
+
+    fn review_filters(&mut self) {
+        for Segment { filters, .. } in self.segments_mut() {
+            filters.sort_by_key(|filter| std::cmp::Reverse(filter.rejected.load(Relaxed)));
+            filters.iter_mut().for_each(filter::Filter::review);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.segments().map(Segment::memory_bytes).sum::<usize>()
+            + self.blocks.bytes()
+            + self.found_at.bytes()
+            + self.round.as_ref().map_or(0, Round::bytes)
+    }
+}
+
+impl Cell {
+    /// Lets the cell freeze rows. From now on it notes when each row is written, which takes a little
+    /// time and memory. A second call does nothing.
+    pub fn use_shelf(&mut self, shelf: Arc<dyn Shelf>) {
+        if self.cold.is_some() {
+            return;
+        }
+        let tier = |table| {
+            let layout = Arc::new(Layout::new(&self.program, table)?);
+            Some(Tier {
+                layout,
+                segments: Vec::new(),
+            })
+        };
+        self.cold = Some(Box::new(Cold {
+            shelf,
+            tiers: (0..=self.tables.len()).map(tier).collect(),
+            blocks: Cache::new(),
+            found_at: Cache::new(),
+            round: None,
+            segments_made: 0,
+            now: 0,
+            seals: 0,
+            marks: Vec::new(),
+            removed: 0,
+        }));
+        for table in Vec::from_iter(self.tables_that_freeze()) {
+            let role = self.tier(table).layout.role;
+            let is_fact = matches!(role, Role::Fact { .. });
+            if self.numbered_mut(table).make_removable(is_fact)
+                && let Role::Fact { node } = role
+            {
+                let dimensions = self.program.nodes[node].sources.iter();
+                dimensions.for_each(|it| self.tables[it.table].chains.link_backward());
+            }
+        }
+        self.tick();
+    }
+
+    /// Sets how much memory may hold what has lately been read from segments.
+    pub fn set_cache_bytes(&mut self, bytes: usize) {
+        if let Some(cold) = &self.cold {
+            cold.blocks.set_limit(bytes - bytes / 8);
+            cold.found_at.set_limit(bytes / 8);
+        }
+    }
+
+    /// How much is frozen.
+    pub fn frozen_size(&self) -> FrozenSize {
+        let segments = || self.cold.iter().flat_map(|cold| cold.segments());
+        FrozenSize {
+            segments: segments().count(),
+            rows: segments().map(|it| it.liveness.live as usize).sum(),
+            bytes: segments().map(|it| it.file_bytes).sum(),
+            unsaved_bytes: segments().map(|it| it.file.memory_bytes()).sum(),
+        }
+    }
+
+    /// The part of [`Self::state_bytes`] that removed rows have left or soon will, and that new rows will take.
+    pub fn spare_bytes(&self) -> usize {
+        (0..=self.tables.len())
+            .map(|table| self.numbered(table).spare_bytes())
+            .sum()
+    }
+
+    /// Ends a version in the cold tier.
+    pub(crate) fn seal_cold(&mut self, version: u64) {
+        let Some(cold) = &mut self.cold else {
+            return;
+        };
+        cold.seals += 1;
+        cold.marks.pop_if(|mark| mark.0 == version);
+        cold.marks.push((version, cold.seals));
+        (cold.segments_mut()).for_each(|segment| segment.liveness.seal(version));
+        let ticks = cold
+            .round
+            .as_ref()
+            .map_or(0, |it| cold.now.wrapping_sub(it.quiet.start));
+        let tables = || (0..=self.tables.len()).map(|table| self.numbered(table));
+        let writes: usize = tables().map(|table| table.usage.writes).sum();
+        if writes * ROWS_A_WRITE > tables().map(Table::used_rows).sum() && ticks < !quiet::MAX_AGE {
+            self.tick();
+        }
+    }
+
+    /// Begins the next tick, and returns it.
+    fn tick(&mut self) -> u16 {
+        let now = self.cold().now.wrapping_add(1);
+        self.cold_mut().now = now;
+        self.set_tick(now);
+        now
+    }
+
+    fn set_tick(&mut self, now: u16) {
+        (0..=self.tables.len()).for_each(|table| self.numbered_mut(table).usage.set_tick(now));
+    }
+
+    /// The next seal, if readers see this table.
+    fn next_seal_for(&self, table: usize) -> Option<u64> {
+        (table == self.tables.len()).then(|| self.cold().seals + 1)
+    }
+
+    fn cold(&self) -> &Cold {
+        self.cold.as_ref().expect("the cell has a shelf")
+    }
+
+    fn cold_mut(&mut self) -> &mut Cold {
+        self.cold.as_mut().expect("the cell has a shelf")
+    }
+
+    fn tier(&self, table: usize) -> &Tier {
+        self.cold().tiers[table]
+            .as_ref()
+            .expect("the table can freeze")
+    }
+
+    fn tier_mut(&mut self, table: usize) -> &mut Tier {
+        self.cold_mut().tiers[table]
+            .as_mut()
+            .expect("the table can freeze")
+    }
+
+    /// A table's tier, if it has any segment.
+    #[inline]
+    pub(crate) fn frozen_tier(&self, table: usize) -> Option<&Tier> {
+        let tier = self.cold.as_ref()?.tiers[table].as_ref();
+        tier.filter(|tier| !tier.segments.is_empty())
+    }
+
+    fn tables_that_freeze(&self) -> impl Iterator<Item = usize> {
+        let tiers = self.cold.iter().flat_map(|cold| &cold.tiers).enumerate();
+        tiers.filter_map(|(table, tier)| tier.as_ref().map(|_| table))
+    }
+
+    #[inline]
+    fn numbered(&self, table: usize) -> &Table {
+        self.tables.get(table).unwrap_or(&self.factors[0].table)
+    }
+
+    fn numbered_mut(&mut self, table: usize) -> &mut Table {
+        self.tables
+            .get_mut(table)
+            .unwrap_or(&mut self.factors[0].table)
+    }
+
+    /// Lets `edit` rewrite what follows the key in each of at most a stride of rows, given its position.
+    /// Old versions stay readable, but no join hears of it.
+    fn edit_numbered(
+        &mut self,
+        table: usize,
+        rows: &[u32],
+        mut edit: impl FnMut(usize, RowMut<'_>),
+    ) {
+        let Some(table) = self.tables.get_mut(table) else {
+            let root = &self.program.relations[self.program.factors[0].relation];
+            return self.factors[0].edit(rows, &root.layout, edit);
+        };
+        let (key, mut stored) = (table.key_width(), table.rows.write(rows.iter().copied()));
+        (rows.iter().enumerate()).for_each(|(at, &row)| edit(at, stored.get(row).after(key)));
+    }
+}
+
+/// The first index in a range that fails a test, which all before it pass and all after it fail.
+#[inline]
+fn partition_point(range: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high) = (range.start, range.end);
+    while low < high {
+        let middle = low.midpoint(high);
+        match test(middle) {
+            true => low = middle + 1,
+            false => high = middle,
+        }
+    }
+    low
+}
+
+fn put(out: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, out).expect("a Vec takes every write");
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> T {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).expect("its checksum was right");
+    value
+}

@@ -1,0 +1,206 @@
+//! Finds frozen rows by some of their key columns, and reads blocks through the cache.
+//!
+//! A search first lists every block that it needs, from filters and fences alone. The disk can then
+//! be asked for all of them at once.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::block::PackedBlock;
+use super::layout::Layout;
+use super::segment::Segment;
+use super::{Cold, Tier, partition_point};
+use crate::word::Word;
+
+/// Reading a block counts as this many units of work.
+const UNITS_A_READ: usize = 128;
+/// The disk is asked for at most this many blocks ahead.
+const BLOCKS_AHEAD: usize = 256;
+
+/// A block of one of a table's segments.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Address {
+    pub segment: usize,
+    pub order: usize,
+    pub block: usize,
+}
+
+/// Some values of the same key columns, which must start one of the table's orders.
+#[derive(Clone, Copy)]
+pub(crate) struct Sought<'a> {
+    /// In ascending order.
+    pub columns: &'a [usize],
+    /// Those of each key, one key after another.
+    pub ordinals: &'a [Word],
+    pub len: usize,
+}
+
+/// The rows of a block that match one key. They need not be live.
+pub(crate) struct Match<'a> {
+    pub key: usize,
+    pub address: Address,
+    pub block: &'a Arc<PackedBlock>,
+    pub rows: Range<usize>,
+}
+
+impl Sought<'_> {
+    /// Where each of some columns is in a key, if all are there.
+    fn places(&self, columns: &[usize]) -> Option<Vec<usize>> {
+        Option::from_iter(columns.iter().map(|it| self.columns.binary_search(it).ok()))
+    }
+
+    fn words(&self, key: usize, places: &[usize]) -> impl Iterator<Item = Word> {
+        (places.iter()).map(move |at| self.ordinals[key * self.columns.len() + at])
+    }
+
+    /// The order to search, and where its first columns are in a key.
+    fn order(&self, layout: &Layout) -> (usize, Vec<usize>) {
+        let places = |order: usize| self.places(&layout.orders[order][..self.columns.len()]);
+        let both = (layout.order_for(self.columns)).and_then(|it| Some((it, places(it)?)));
+        both.expect("rows are sought only by columns that start an order")
+    }
+}
+
+impl Tier {
+    /// Each block that may have rows for a key, with that key, in order.
+    pub fn blocks_for(&self, sought: Sought<'_>) -> Vec<(Address, usize)> {
+        let layout = &*self.layout;
+        let (order, places) = sought.order(layout);
+        let hashes = vec![OnceCell::new(); layout.filters.len()];
+        let hash = |set: usize| {
+            let places = sought.places(&layout.filters[set].0)?;
+            let hash = |key| layout.hash(sought.words(key, &places));
+            Some(Vec::from_iter((0..sought.len).map(hash)))
+        };
+        let (mut blocks, mut keys, mut prefix) = (Vec::new(), Vec::new(), Vec::new());
+        for (
+            segment,
+            Segment {
+                filters, copies, ..
+            },
+        ) in self.segments.iter().enumerate()
+        {
+            keys.clear();
+            keys.extend(0..sought.len);
+            for filter in filters {
+                if !keys.is_empty()
+                    && filter.memory_bytes() > 0
+                    && let Some(hashes) = hashes[filter.set].get_or_init(|| hash(filter.set))
+                {
+                    filter.narrow(hashes, &mut keys);
+                }
+            }
+            for &key in &keys {
+                prefix.clear();
+                prefix.extend(sought.words(key, &places));
+                let found = copies[order].blocks_with(&prefix, layout.keys);
+                blocks.extend(found.map(|block| {
+                    (
+                        Address {
+                            segment,
+                            order,
+                            block,
+                        },
+                        key,
+                    )
+                }));
+            }
+        }
+        blocks.sort_unstable();
+        blocks
+    }
+
+    /// The position in its segment of a row of a block.
+    #[inline]
+    pub fn position(&self, address: Address, block: &PackedBlock, row: usize) -> u32 {
+        match address.order {
+            0 => self.segments[address.segment].copies[0].starts[address.block] + row as u32,
+            _ => block.word(row, self.layout.due_column() + 1) as u32,
+        }
+    }
+
+    /// The segment that has this id, and the id's position there.
+    pub fn locate(&self, id: u32) -> Option<(usize, u32)> {
+        let segment = (self.segments.partition_point(|it| it.first_id <= id)).checked_sub(1)?;
+        let ids = self.segments[segment].ids();
+        ids.contains(&id).then(|| (segment, id - ids.start))
+    }
+
+    fn cache_key(&self, address: Address) -> (u64, u32, u32) {
+        let serial = self.segments[address.segment].serial;
+        (serial, address.order as u32, address.block as u32)
+    }
+}
+
+impl Cold {
+    /// Reads some of the [blocks for](Tier::blocks_for) a search, and shows `visit` what matches.
+    pub fn search(
+        &self,
+        tier: &Tier,
+        sought: Sought<'_>,
+        blocks: &[(Address, usize)],
+        mut visit: impl FnMut(Match<'_>),
+    ) {
+        let (order, places) = sought.order(&tier.layout);
+        let columns = &tier.layout.orders[order][..places.len()];
+        for blocks in blocks.chunks(BLOCKS_AHEAD) {
+            self.prefetch(tier, blocks.iter().map(|(address, _)| *address));
+            for keys in blocks.chunk_by(|a, b| a.0 == b.0) {
+                let address = keys[0].0;
+                let cached = self.blocks.get(tier.cache_key(address));
+                let mut is_in_vain = cached.is_none();
+                let block = &cached.unwrap_or_else(|| self.block(tier, address));
+                for &(_, key) in keys {
+                    let words = |row| columns.iter().map(move |&column| block.word(row, column));
+                    let compare = |row| words(row).cmp(sought.words(key, &places));
+                    let first = partition_point(0..block.rows, |row| compare(row).is_lt());
+                    let equal = (first..block.rows).take_while(|row| compare(*row).is_eq());
+                    let rows = first..first + equal.count();
+                    is_in_vain &= rows.is_empty();
+                    visit(Match {
+                        key,
+                        address,
+                        block,
+                        rows,
+                    });
+                }
+                if is_in_vain {
+                    let Segment { filters, file, .. } = &tier.segments[address.segment];
+                    let applies = |set: usize| sought.places(&tier.layout.filters[set].0).is_some();
+                    let absent = filters.iter().filter(|it| it.memory_bytes() == 0);
+                    (absent.filter(|it| applies(it.set)))
+                        .for_each(|it| it.note_read_in_vain(&**file));
+                }
+            }
+        }
+    }
+
+    /// Asks the disk for those of these blocks that are not in the cache, if there are several.
+    pub fn prefetch(&self, tier: &Tier, addresses: impl Iterator<Item = Address>) {
+        let mut absent = Vec::from_iter(addresses);
+        absent.sort_unstable();
+        absent.dedup();
+        absent.retain(|address| self.blocks.get(tier.cache_key(*address)).is_none());
+        for together in
+            (absent.chunk_by(|a, b| a.segment == b.segment)).filter(|_| absent.len() > 1)
+        {
+            let Segment { copies, file, .. } = &tier.segments[together[0].segment];
+            let ranges = together
+                .iter()
+                .map(|it| copies[it.order].bytes_of(it.block));
+            file.prefetch(&Vec::from_iter(ranges));
+        }
+    }
+
+    pub fn block(&self, tier: &Tier, address: Address) -> Arc<PackedBlock> {
+        self.blocks.get(tier.cache_key(address)).unwrap_or_else(|| {
+            skewproof_slice::spend(UNITS_A_READ);
+            let Segment { copies, file, .. } = &tier.segments[address.segment];
+            let range = copies[address.order].bytes_of(address.block);
+            let block = Arc::new(PackedBlock::read(&**file, range));
+            (self.blocks).insert(tier.cache_key(address), Arc::clone(&block), block.bytes());
+            block
+        })
+    }
+}

@@ -1,0 +1,307 @@
+//! Brings back the frozen rows that a write is about to need. The parent module has the invariants.
+//!
+//! Thawing joins nothing. A row comes back as it was, and whatever it added to is still there.
+
+use std::sync::Arc;
+
+use super::block::PackedBlock;
+use super::layout::{Layout, Role, links_to_output, shared_columns, table_number};
+use super::record::{Deadlines, NEVER, RecordReader, due_of, terms_at};
+use super::search::{Address, Sought};
+use crate::Cell;
+use crate::delta::{IntersectionCache, link_facts};
+use crate::storage::{Batch, Block, NO_ROW, STRIDE, Width};
+use crate::word::Word;
+
+/// A row of a block, which may be live.
+type Found = (Address, Arc<PackedBlock>, usize);
+
+impl Cell {
+    /// Thaws a relation's rows that have the keys of some rows of input. Those have the variables of the
+    /// alias's ranges too, if it has any.
+    #[inline]
+    pub(crate) fn thaw_keys_of(&mut self, relation: usize, batch: Batch<'_>) {
+        let Some(table) = self.frozen_table_of(relation) else {
+            return;
+        };
+        let stored = &self.program.relations[relation];
+        let (width, variables) = (stored.keys.len(), stored.variables());
+        let skipped = self.program.view.ranges_of(relation).count();
+        for stride in batch.chunks(STRIDE) {
+            let mut keys = Vec::with_capacity(stride.len() * width);
+            for row in stride.words.chunks_exact(stride.width.words) {
+                let columns = (0..variables).chain(variables + skipped..width + skipped);
+                keys.extend(columns.map(|column| row[column]));
+            }
+            self.thaw_keys(table, &keys);
+        }
+    }
+
+    /// The number of a relation's table, if that has any segment.
+    #[inline]
+    pub(crate) fn frozen_table_of(&self, relation: usize) -> Option<usize> {
+        self.cold.as_ref()?;
+        table_number(&self.program, relation).filter(|table| self.frozen_tier(*table).is_some())
+    }
+
+    /// Thaws the rows that have at most a stride of whole keys. Those that are hot count as written.
+    fn thaw_keys(&mut self, table: usize, keys: &[Word]) {
+        let Some(tier) = &self.cold().tiers[table] else {
+            return;
+        };
+        let (layout, hot) = (&*tier.layout, self.numbered(table));
+        let (width, mut missed) = (layout.keys, Vec::new());
+        let found = &mut [NO_ROW; STRIDE][..keys.len() / width];
+        hot.find_all(keys, found);
+        // A root row that has frozen leaves a vacant one, for as long as old versions need it.
+        let may_be_left = matches!(layout.role, Role::Root);
+        let is_vacant = |row| {
+            hot.rows.words(row)[width] == 0
+                && hot
+                    .rows
+                    .get(row)
+                    .first(layout.width)
+                    .after(hot.key_width())
+                    .is_zero()
+        };
+        for (&row, key) in found.iter().zip(keys.chunks_exact(width)) {
+            if row == NO_ROW || (may_be_left && is_vacant(row)) {
+                missed.extend_from_slice(key);
+            }
+        }
+        self.numbered_mut(table).usage.note_writes(found);
+        let columns = Vec::from_iter(0..width);
+        self.thaw_matching(table, &columns, &missed, missed.len() / width);
+    }
+
+    /// Thaws all the rows that have one of `len` keys in some of their columns.
+    fn thaw_matching(&mut self, table: usize, columns: &[usize], keys: &[Word], len: usize) {
+        let Some(tier) = self.frozen_tier(table).filter(|_| len > 0) else {
+            return;
+        };
+        let ordinal = |word: &Word| tier.layout.ordinal(*word, self.dictionary.boxes());
+        let ordinals = &Vec::from_iter(keys.iter().map(ordinal));
+        let (sought, mut found) = (
+            Sought {
+                columns,
+                ordinals,
+                len,
+            },
+            Vec::new(),
+        );
+        (self.cold()).search(tier, sought, &tier.blocks_for(sought), |it| {
+            let liveness = &tier.segments[it.address.segment].liveness;
+            let is_live = |row: &usize| liveness.is_live(tier.position(it.address, it.block, *row));
+            let rows = it.rows.clone().filter(is_live);
+            found.extend(rows.map(|row| (it.address, Arc::clone(it.block), row)));
+        });
+        self.thaw(table, found);
+    }
+
+    /// Thaws what some changed rows of a node's source are about to be joined with.
+    pub(crate) fn thaw_partners(&mut self, number: usize, source: usize, rows: &[u32]) {
+        let program = Arc::clone(&self.program);
+        let node = &program.nodes[number];
+        let own = node.sources[source].table;
+        let Some(star) = &node.star else {
+            let columns = shared_columns(node, source);
+            let keys = self.columns_of(own, rows, &columns);
+            let mut distinct = Vec::from_iter(keys.chunks_exact(columns.len().max(1)));
+            distinct.sort_unstable();
+            distinct.dedup();
+            for other in (0..node.sources.len()).filter(|other| *other != source) {
+                let (table, columns) = (node.sources[other].table, shared_columns(node, other));
+                self.thaw_matching(table, &columns, &distinct.concat(), distinct.len());
+            }
+            return;
+        };
+        let Some(dimension) = star.dimensions.iter().find(|it| it.source == source) else {
+            return self.link_new_facts(number);
+        };
+        let usage = &mut self.tables[own].usage;
+        let unsure = Vec::from_iter(
+            rows.iter()
+                .copied()
+                .filter(|row| usage.note_all_children(*row)),
+        );
+        let keys = self.columns_of(own, &unsure, &Vec::from_iter(0..dimension.columns.len()));
+        self.thaw_matching(
+            node.sources[star.fact].table,
+            &dimension.columns,
+            &keys,
+            unsure.len(),
+        );
+    }
+
+    fn columns_of(&self, table: usize, rows: &[u32], columns: &[usize]) -> Vec<Word> {
+        let mut words = Vec::with_capacity(rows.len() * columns.len());
+        for row in rows.iter().map(|&row| self.tables[table].rows.words(row)) {
+            words.extend(columns.iter().map(|&column| row[column]));
+        }
+        words
+    }
+
+    /// Thaws the dimensions' and the output's rows for a star's new fact rows, and links those.
+    fn link_new_facts(&mut self, node: usize) {
+        let program = Arc::clone(&self.program);
+        let (node, rows) = (&program.nodes[node], &mut [0; STRIDE]);
+        let Some(star) = &node.star else {
+            return;
+        };
+        let facts = node.sources[star.fact].table;
+        let output =
+            table_number(&program, node.output).filter(|_| links_to_output(&program, node));
+        while self.tables[facts].unlinked_rows() > 0 {
+            let rows = self.tables[facts].take_unlinked(rows);
+            let dimensions = star.dimensions.iter();
+            let dimensions = dimensions.map(|it| (node.sources[it.source].table, &it.columns));
+            for (table, columns) in dimensions.chain(output.map(|it| (it, &star.output_columns))) {
+                self.thaw_keys(table, &self.columns_of(facts, rows, columns));
+            }
+            link_facts(node, star, &mut self.tables, rows);
+        }
+    }
+
+    /// Thaws the live rows of a block that pass a test.
+    pub(super) fn thaw_block(
+        &mut self,
+        table: usize,
+        address: Address,
+        mut test: impl FnMut(&PackedBlock, usize) -> bool,
+    ) {
+        let tier = self.tier(table);
+        let (block, segment) = (
+            self.cold().block(tier, address),
+            &tier.segments[address.segment],
+        );
+        let is_live = |row| {
+            segment
+                .liveness
+                .is_live(tier.position(address, &block, row))
+        };
+        let rows = (0..block.rows).filter(|&row| is_live(row) && test(&block, row));
+        let found = Vec::from_iter(rows.map(|row| (address, Arc::clone(&block), row)));
+        self.thaw(table, found);
+    }
+
+    /// Thaws the rows that are due by a time or, in a table, by an era. Drops those that are gone.
+    pub(crate) fn thaw_due(&mut self, now: i64) {
+        for table in Vec::from_iter(self.tables_that_freeze()) {
+            for segment in 0..self.tier(table).segments.len() {
+                if self.tier(table).segments[segment].next_deadline <= now.min(NEVER - 1) {
+                    self.thaw_due_in(table, segment, now.min(NEVER - 1));
+                }
+            }
+        }
+    }
+
+    fn thaw_due_in(&mut self, table: usize, segment: usize, now: i64) {
+        let layout = Arc::clone(&self.tier(table).layout);
+        for block in 0..self.tier(table).segments[segment].deadlines.len() {
+            let held = &mut self.tier_mut(table).segments[segment];
+            let Deadlines { due, mut gone } = held.deadlines[block];
+            let mut next = if due <= now { NEVER } else { due };
+            if gone <= now {
+                (held.copies[0].rows_of(block)).for_each(|at| _ = held.liveness.leave(at, None));
+                gone = NEVER;
+            } else if due <= now {
+                self.thaw_block(
+                    table,
+                    Address {
+                        segment,
+                        order: 0,
+                        block,
+                    },
+                    |block, row| {
+                        let due = due_of(&layout, block, row);
+                        next = if due > now { next.min(due) } else { next };
+                        due <= now
+                    },
+                );
+            }
+            // Rows that have yet to enter would be missed.
+            let entering = self
+                .cold()
+                .round
+                .as_ref()
+                .and_then(|round| round.entering());
+            let held = &mut self.tier_mut(table).segments[segment];
+            if entering != Some(held.serial) {
+                held.deadlines[block] = Deadlines { due: next, gone };
+            }
+        }
+        let held = &mut self.tier_mut(table).segments[segment];
+        held.next_deadline = held
+            .deadlines
+            .iter()
+            .map(Deadlines::first)
+            .min()
+            .unwrap_or(NEVER);
+    }
+
+    fn thaw(&mut self, table: usize, mut found: Vec<Found>) {
+        let (seal, tier) = (self.next_seal_for(table), self.tier_mut(table));
+        found.retain(|(address, block, row)| {
+            let position = tier.position(*address, block, *row);
+            tier.segments[address.segment]
+                .liveness
+                .leave(position, seal)
+        });
+        let layout = Arc::clone(&tier.layout);
+        for stride in found.chunks(STRIDE) {
+            skewproof_slice::spend(stride.len());
+            self.restore(table, &layout, stride);
+            self.numbered_mut(table).update_lookups();
+            match layout.role {
+                Role::Fact { node } => self.link_new_facts(node),
+                Role::Searched { node } => self.intersections[node] = IntersectionCache::default(),
+                Role::Root | Role::Dimension { .. } => {}
+            }
+        }
+    }
+
+    /// Makes hot rows of at most a stride of records.
+    fn restore(&mut self, table: usize, layout: &Layout, found: &[Found]) {
+        let mut records = Block::new(layout.width);
+        records.resize(found.len());
+        let mut panes = vec![Block::default(); layout.relations.len()];
+        for (at, (_, block, row)) in found.iter().enumerate() {
+            let intern = |value| self.dictionary.intern(&value);
+            let mut reader = RecordReader::new(layout, block, *row, intern);
+            reader.fill(records.row_mut(at));
+            let mut terms = Vec::new();
+            for ((number, relation), panes) in layout.relations.iter().zip(&mut panes) {
+                let extremes = reader.terms(relation, records.row(at));
+                terms.extend((!extremes.is_empty()).then_some((*number, relation, extremes)));
+                reader.panes(relation, records.row(at), at as u32, panes);
+            }
+            for (number, relation, extremes) in terms {
+                let (totals, boxes) = (&mut self.upkeep[number].totals, self.dictionary.boxes());
+                records.row_mut(at).words[terms_at(relation)] =
+                    totals.restore(extremes, &relation.layout, boxes);
+            }
+        }
+        let (key, rows) = (Width::of_words(layout.keys), &mut [0; STRIDE]);
+        let rows = self.numbered_mut(table).locate(records.batch(), rows);
+        for ((alias, relation), panes) in layout.relations.iter().zip(&panes) {
+            if relation.has_slices {
+                self.restore_panes(*alias, panes.batch(), &mut records, rows);
+            }
+        }
+        self.edit_numbered(table, rows, |at, stored| {
+            let record = records.row(at).after(key);
+            debug_assert!(
+                stored.words[..record.words.len()]
+                    .iter()
+                    .all(|word| *word == 0)
+            );
+            stored.words[..record.words.len()].copy_from_slice(record.words);
+            stored.sums.clone_from_slice(record.sums);
+        });
+        let emptied = (0..rows.len()).filter(|&at| records.row(at).after(key).is_zero());
+        (self.numbered_mut(table)).queue_vacancies(emptied.map(|at| rows[at]), 0);
+        if self.program.view.table().is_some() && layout.relations[0].0 == 0 {
+            self.queue_thawed_deletions(rows);
+        }
+    }
+}
