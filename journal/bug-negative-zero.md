@@ -1,4 +1,4 @@
-# A table stored the double -0 as 0
+# Tables and views stored the double -0 as 0
 
 ## How it showed
 
@@ -25,10 +25,18 @@ This costs a word for each row. By itself it would have made each lookup of such
 An expression of two relations is computed from variables, which have one zero too: `count(*) ... WHERE atan2(a.f, b.g) < 0` was 0 where PostgreSQL has 1.
 A double is now carried as its text wherever it feeds `atan2` or becomes a text, which are the only ways to tell the zeros apart. Other expressions compile as before.
 
-## What remains
+## Views
 
-A view's own rows have 0 for -0: what it lists or groups by, its extremes and its sums. The two are equal, so this changes a result only if the value is then printed or given to `atan2`,
-as by a read, another view, or an outer join's select list. One more key for the sign of each listed double would cure the first of those, but would halve the 64 doubles that a view can list, and slow every such view.
+A view's own rows still had 0 for -0: what it listed or grouped by, its extremes and its sums. An outer join therefore got `atan2(f, -1) < 0` wrong. The mending replaced two parts of the fix above.
+
+- **Extremes.** Checkpoints have since got an encoding of their own, so words were free to change. -0 now has the word just below 0, in tables too, and `saved.rs` converts. A maximum costs what it did.
+- **Sums.** A sum is -0 only if all its terms are. `ExactSum` counts such terms, as it does infinities, so they can be subtracted again. A sum without any has the same form as before.
+- **Keys** must keep one zero, since routing, lookups and every merge compare them by SQL's equality. A word for -0 in a bag's key would have given a cell two entries that a gateway takes for one. So the compiler keeps
+  [the sign beside the key](../crates/language/expr/src/expr/zero_signs.rs). A bag has one more key for all the doubles of a source, as bits. One for each double would have halved the values that a view can list,
+  and listing doubles as text would print and parse each. A group has one more minimum, and a packed row one more field. An expression of two relations carries the sign in the same way, and no longer a text.
+  Filters and orders look through the sign, so reads keep their lookups.
+
+A view that release 36e11a6 compiled keeps its keys until it is replaced, and no build can bring back a sign that its checkpoints do not have.
 
 ## The test
 

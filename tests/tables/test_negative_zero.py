@@ -1,4 +1,4 @@
-"""A table keeps the sign of the double -0, which still equals 0."""
+"""Tables and views keep the sign of the double -0, which still equals 0."""
 
 import math
 from pathlib import Path
@@ -75,3 +75,61 @@ def test_an_expression_of_two_relations_sees_the_sign_of_zero(cluster: Cluster) 
     for n, (query, expected) in enumerate(answers.items()):
         cluster.sql(f"CREATE MATERIALIZED VIEW across_{n} AS {query}")
         assert cluster.sql(f"SELECT * FROM across_{n} ORDER BY 1") == [(value,) for value in expected], query
+
+
+VIEWS_OF_ZEROS = {
+    "SELECT f FROM z": ["-0", "-0", "-0", "-1.5", "0", "0"],
+    "SELECT r FROM z WHERE k < 3": ["-0", "-0", "0", "0"],
+    "SELECT -f FROM z WHERE k = 1": ["0", "0"],
+    "SELECT DISTINCT f FROM z WHERE k = 1": ["-0"],
+    "SELECT f FROM z WHERE k = 3 GROUP BY f": ["-1.5", "0"],
+    "SELECT max(f) FROM z WHERE k <> 2 GROUP BY k": ["-0", "0"],
+    "SELECT min(f) FROM z WHERE k <> 2 GROUP BY k": ["-0", "-1.5"],
+    "SELECT sum(f) FROM z GROUP BY k": ["-0", "-1.5", "0"],
+    "SELECT sum(r) FROM z WHERE n = 2": ["-0"],
+    "SELECT avg(f) FROM z WHERE k = 1": ["0"],
+    "SELECT max(DISTINCT f) FROM z WHERE k = 1": ["-0"],
+    "SELECT DISTINCT ON (k) f FROM z ORDER BY k, n": ["-0", "-0", "0"],
+    "SELECT f FROM z ORDER BY f, n DESC LIMIT 4": ["-0", "-1.5", "0", "0"],
+    "SELECT a.f FROM z a JOIN z b USING (f) WHERE b.n = 5 AND a.k = 2": ["-0", "0"],
+    "SELECT a.f * b.f FROM z a, z b WHERE b.n = 6 AND a.k = 2": ["-0", "0"],
+    "SELECT sum(a.f * b.f) FROM z a, z b WHERE b.n = 6 AND a.n = 5": ["-0"],
+    "SELECT max(a.f * b.f) FROM z a, z b WHERE b.n = 6 AND a.k = 1": ["0"],
+    "SELECT b.f FROM z a LEFT JOIN z b ON b.n = a.n + 1 WHERE a.n IN (2, 3)": ["-0", "0"],
+    "SELECT (SELECT count(*) FROM z b WHERE atan2(a.f, -b.n) < 0) FROM z a WHERE k = 2": ["0", "6"],
+    "SELECT f FROM z WHERE k = 1 UNION SELECT f FROM z WHERE n = 6": ["-0", "-1.5"],
+}
+
+
+@pytest.mark.parametrize("kind", ["STREAM", "TABLE"])
+def test_a_views_rows_keep_the_sign_of_zero(tmp_path: Path, kind: str) -> None:
+    def check() -> None:
+        for n, (query, expected) in enumerate(VIEWS_OF_ZEROS.items()):
+            assert sorted(v for (v,) in cluster.sql(f"SELECT v::text FROM signs_{n} s (v)")) == expected, query
+
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 300, workers=2) as cluster:
+        cluster.sql(f"CREATE {kind} z (n INT, k INT, f FLOAT8, r REAL)")
+        rows = "(1, 1, '-0', 0), (2, 1, '-0', '-0'), (3, 2, '-0', 0), (4, 2, 0, '-0'), (5, 3, 0, 0), (6, 3, -1.5, 0)"
+        cluster.sql(f"INSERT INTO z VALUES {rows}")
+        for n, query in enumerate(VIEWS_OF_ZEROS):
+            cluster.sql(f"CREATE MATERIALIZED VIEW signs_{n} AS {query}")
+        check()
+        assert cluster.sql("SELECT count(*) FROM signs_0 WHERE f = 0") == [(5,)]
+        assert cluster.sql("SELECT count(*) FROM signs_0 WHERE atan2(f, -1) < -3") == [(3,)]
+        [(written,)] = cluster.sql("SELECT current_version()")
+        eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE version >= {written}"))
+        cluster.crash()
+        cluster.start()
+        check()
+
+
+def test_a_change_of_sign_alone_passes_through_views(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE flipped (k INT PRIMARY KEY, f FLOAT8); INSERT INTO flipped VALUES (1, 0), (2, 0)")
+    items = ["DISTINCT f", "max(f) AS f", "sum(f) AS f", "min(f) AS f, count(DISTINCT k)"]
+    for n, item in enumerate(items):
+        cluster.sql(f"CREATE MATERIALIZED VIEW lower_{n} AS SELECT {item} FROM flipped")
+        cluster.sql(f"CREATE MATERIALIZED VIEW upper_{n} AS SELECT f::text FROM lower_{n}")
+    for zero in "-0", "0":
+        cluster.sql("UPDATE flipped SET f = -f")
+        for n, item in enumerate(items):
+            assert cluster.sql(f"SELECT * FROM upper_{n}") == [(zero,)], item

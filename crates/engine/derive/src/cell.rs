@@ -123,8 +123,7 @@ impl Pass<'_> {
                     (None, Some((key, _))) if has_moves => self.find(self.old, key),
                     (old, _) => old,
                 };
-                let both = old.as_ref().zip(new.as_ref());
-                if old != new || both.is_some_and(|(old, new)| !old.1.has_record_of(&new.1)) {
+                if old != new {
                     self.page.differences.push(Difference {
                         id,
                         slice,

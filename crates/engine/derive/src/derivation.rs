@@ -60,7 +60,8 @@ impl Derivation {
         let mut source = source.clone();
         for (column, output) in source.outputs.iter_mut().enumerate() {
             // An error's example names the group's keys by the columns that show them.
-            let is_key = (output.as_column()).is_some_and(|key| key < source.group_keys);
+            let is_key =
+                (output.for_comparing().as_column()).is_some_and(|key| key < source.group_keys);
             if !(columns.contains(&column) || output.can_fail() || is_key) {
                 *output = Expr::Literal(Value::Null, output.ty());
             }

@@ -9,9 +9,7 @@ use crate::failed::FailedRow;
 use crate::plan::Relation;
 use crate::storage::{Block, prefetch_all};
 use crate::wire::{VALUES, column_types, unzigzag};
-use crate::word::{
-    Boxes, NEGATIVE_ZERO, SIGN, Word, fits, is_negative_zero, of_double, plain_words,
-};
+use crate::word::{Boxes, SIGN, Word, fits, of_double, plain_words};
 use crate::{Inputs, Program};
 
 pub(crate) const BLOCK_ROWS: usize = 1024;
@@ -102,6 +100,15 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
                 let rows = words.chunks_exact_mut(width.words);
                 column.fill(rows.map(|row| &mut row[number]))?;
             }
+            let keys = self.relation.types[..self.relation.variables()]
+                .iter()
+                .enumerate();
+            for (number, _) in keys.filter(|(_, ty)| ty.is_float()) {
+                let mut rows = words.chunks_exact(width.words);
+                if rows.any(|row| row[number] == of_double(-0.0)) {
+                    return Err(Malformed("a key has the word of -0"));
+                }
+            }
             for sum in &mut self.block.sums[len * width.sums..end * width.sums] {
                 *sum = take(&mut self.rest)?;
             }
@@ -147,13 +154,9 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
         ty: Option<Type>,
     ) -> Result<Column<'a>, Malformed> {
         let layout = &self.relation.layout;
-        let first = self.relation.keys.len() + layout.extremes_at();
-        let keeps_signs =
-            (first..first + layout.latest).contains(&number) && ty.is_some_and(Type::is_float);
         match (*bytes.split_off_first().ok_or(TRUNCATED)?, ty) {
             (VALUES, Some(ty)) => {
                 let word = |_| match take::<Value>(bytes)? {
-                    value if keeps_signs && is_negative_zero(&value) => Ok(NEGATIVE_ZERO),
                     value if fits(&value, ty) => Ok(self.boxes.push(value)),
                     _ => Err(WRONG_TYPE),
                 };
@@ -162,7 +165,6 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
             }
             (size @ 1..=8, _) => {
                 let valid = match ty {
-                    Some(_) if keeps_signs => of_double(f64::NEG_INFINITY)..=NEGATIVE_ZERO,
                     Some(ty) => plain_words(ty).ok_or(WRONG_TYPE)?,
                     None if layout.can_fail() || layout.is_signed => 0..=Word::MAX,
                     // The first count is of the row's records.

@@ -126,7 +126,7 @@ impl<'a> Evaluation<'a> {
         let (Self { kept, .. }, first) = (self, columns.len());
         let (keys, payload) = columns.words.split_at_mut(self.keys.len());
         for (words, values) in keys.iter_mut().zip(&self.keys) {
-            append_words(values, kept, words, dictionary);
+            append_words(values, kept, words, dictionary, word::of_key_double);
         }
         let (layout, is_signed) = (
             &relation.layout,
@@ -157,10 +157,7 @@ impl<'a> Evaluation<'a> {
         let end = counts[0].len();
         counts.iter_mut().for_each(|words| words.resize(end, 0));
         for (words, (_, argument)) in extremes.iter_mut().zip(measured) {
-            append_words(&argument.values, kept, words, dictionary);
-        }
-        for (words, (_, argument)) in extremes.iter_mut().zip(measured).take(layout.latest) {
-            keep_signs_of_zeros(&argument.values, kept, &mut words[first..]);
+            append_words(&argument.values, kept, words, dictionary, word::of_double);
         }
         if let Some(failures) = extremes.get_mut(measured.len()) {
             kept.append(failures, |_| NULL);
@@ -284,14 +281,6 @@ impl Kept {
         }
     }
 
-    /// The reverse of [`Self::position`].
-    fn record(&self, position: usize) -> usize {
-        match self {
-            Self::All(_) => position,
-            Self::Only(records) => records[position] as usize,
-        }
-    }
-
     /// Appends something for each, given its number.
     #[inline(always)]
     fn append<T>(&self, out: &mut Vec<T>, mut item: impl FnMut(usize) -> T) {
@@ -327,6 +316,7 @@ fn append_words(
     kept: &Kept,
     words: &mut Vec<Word>,
     dictionary: &mut Dictionary,
+    of_double: impl Fn(f64) -> Word,
 ) {
     let first = words.len();
     match array.data_type() {
@@ -357,9 +347,7 @@ fn append_words(
         }
         DataType::Date32 => kept
             .append_values::<Date32Type, _>(array, words, NULL, |days| word::of_int(days.into())),
-        DataType::Float64 => {
-            kept.append_values::<Float64Type, _>(array, words, NULL, word::of_double)
-        }
+        DataType::Float64 => kept.append_values::<Float64Type, _>(array, words, NULL, of_double),
         DataType::Boolean if array.null_count() == 0 => {
             let flags = array.as_boolean();
             kept.append(words, |record| word::of_int(flags.value(record).into()));
@@ -380,19 +368,6 @@ fn append_each(array: &dyn Array, kept: &Kept, words: &mut Vec<Word>, dictionary
     kept.append(words, |record| {
         dictionary.intern(&Value::from_array(array, record))
     });
-}
-
-/// Gives each -0 among the words of these records its own word.
-fn keep_signs_of_zeros(array: &dyn Array, kept: &Kept, words: &mut [Word]) {
-    if !array.data_type().is_floating() {
-        return;
-    }
-    let zeros = words.iter_mut().enumerate();
-    for (position, word) in zeros.filter(|(_, word)| **word == word::of_double(0.0)) {
-        if word::is_negative_zero(&Value::from_array(array, kept.record(position))) {
-            *word = word::NEGATIVE_ZERO;
-        }
-    }
 }
 
 fn append_sums(array: &dyn Array, kept: &Kept, sums: &mut Vec<ExactSum>) {

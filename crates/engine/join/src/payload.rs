@@ -28,7 +28,7 @@ use skewproof_query::{Argument, Expr, Function, Type, Value, View};
 
 use crate::storage::{Row, RowMut, Width};
 use crate::weight::WIDE_WORDS;
-use crate::word::{Boxes, NULL, Word, can_be_boxed, in_order, is_boxed};
+use crate::word::{Boxes, NULL, Word, can_be_boxed, is_boxed, of_double};
 
 /// Among a layout's counters: the combinations of good records that failed across aliases.
 pub(crate) const FAILED: usize = usize::MAX;
@@ -302,7 +302,8 @@ impl PayloadLayout {
     fn is_later(&self, words: impl Fn(usize) -> [Word; 2], boxes: &Boxes) -> bool {
         let columns = (self.extremes_at()..).zip(&self.extremes[..self.latest]);
         let mut orders = columns.clone().map(|(at, column)| {
-            match words(at).map(|word| in_order(word, column.ty)) {
+            let is_negative_zero = |word| word == of_double(-0.0) && column.ty.is_float();
+            match words(at).map(|word| word + Word::from(is_negative_zero(word))) {
                 // NULL is the least word.
                 [a, b] if a == NULL || b == NULL || !(is_boxed(a) || is_boxed(b)) => a.cmp(&b),
                 [a, b] => boxes.compare(a, b, column.ty),
@@ -311,7 +312,7 @@ impl PayloadLayout {
         let signs = || {
             columns
                 .map(|(at, _)| words(at))
-                .map(|[a, b]| a.cmp(&b))
+                .map(|[a, b]| b.cmp(&a))
                 .find(|order| order.is_ne())
         };
         orders.find(|order| order.is_ne()).or_else(signs) == Some(Ordering::Greater)

@@ -12,6 +12,7 @@
 //! ```
 //!
 //! A value's integer is its digits, days or microseconds. A double's is the bits of its size, with its sign.
+//! NaN has the integer after that of infinity, and -0 has the next.
 //!
 //! Columns are found by what they hold, so a cell's layout can change. Pages of stored format 25 have no
 //! header, and never begin with two zeros, since no empty page is saved.
@@ -21,12 +22,13 @@ use serde::{Deserialize, Serialize};
 use skewproof_query::{Type, Value, Variable};
 
 use crate::plan::Relation;
-use crate::word::{Boxes, SIGN, Word, are_plain, fits, of_int, plain_words};
+use crate::word::{Boxes, INFINITY, SIGN, Word, are_plain, fits, of_int, plain_words};
 use crate::{Inputs, Malformed, Program};
 
 const HAS_HEADER: [u8; 2] = [0, 0];
 const ENCODING: u8 = 1;
 const VALUES: u8 = 9;
+const NEGATIVE_ZERO: i64 = INFINITY + 2;
 const DAMAGED: Malformed = Malformed("a saved page is cut short, or has a value of another type");
 const OTHER_COLUMNS: Malformed = Malformed("a saved page has other columns than its view");
 
@@ -88,8 +90,8 @@ impl Inputs {
             let words = Vec::from_iter(rows.iter().map(|row| words[*row])).into_iter();
             match column.value_type() {
                 None => put_numbers(out, words),
-                Some(_) if are_plain(words.clone()) => {
-                    let integers = words.map(|word| (word ^ SIGN).cast_signed());
+                Some(ty) if are_plain(words.clone()) => {
+                    let integers = words.map(|word| integer_of(word, ty));
                     put_numbers(out, integers.map(|n| (n << 1 ^ n >> 63).cast_unsigned()));
                 }
                 Some(ty) => {
@@ -147,6 +149,22 @@ fn take_header(bytes: &mut &[u8], wanted: &[Column]) -> Result<Vec<usize>, Malfo
     places.filter(|_| has_all).ok_or(OTHER_COLUMNS)
 }
 
+/// The integer that is saved for a plain word.
+fn integer_of(word: Word, ty: Type) -> i64 {
+    match (word ^ SIGN).cast_signed() {
+        -1 if ty.is_float() => NEGATIVE_ZERO,
+        integer => integer + i64::from(integer < 0 && ty.is_float()),
+    }
+}
+
+/// The reverse of [`integer_of`].
+fn word_of(integer: i64, ty: Type) -> Word {
+    of_int(match integer {
+        NEGATIVE_ZERO if ty.is_float() => -1,
+        _ => integer.wrapping_sub(i64::from(integer < 0 && ty.is_float())),
+    })
+}
+
 /// Writes each number in as many bytes as the greatest needs.
 fn put_numbers(out: &mut Vec<u8>, numbers: impl ExactSizeIterator<Item = u64> + Clone) {
     let size = numbers.clone().fold(1, |bits, it| bits | it).ilog2() as usize / 8 + 1;
@@ -179,7 +197,7 @@ fn take_column(
                 return Ok(numbers.collect());
             };
             let integer = |n: u64| (n >> 1 ^ (n & 1).wrapping_neg()).cast_signed();
-            let words = Vec::from_iter(numbers.map(integer).map(of_int));
+            let words = Vec::from_iter(numbers.map(integer).map(|it| word_of(it, ty)));
             let valid = plain_words(ty).ok_or(DAMAGED)?;
             let are_valid = words.iter().all(|word| valid.contains(word));
             are_valid.then_some(words).ok_or(DAMAGED)

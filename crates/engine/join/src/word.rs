@@ -3,8 +3,8 @@
 //! A number's word is its bits, arranged so that words order as the numbers do. The lowest 2^32
 //! words are set aside: zero is NULL, and the others name *boxed* values, kept in a [`Dictionary`].
 //! Text is boxed, and so is a number that is too wide or whose word would fall in that range.
-//! Under one dictionary, values of one type are equal exactly when their words are, with one
-//! exception: [`NEGATIVE_ZERO`].
+//! Under one dictionary, values of one type are equal exactly when their words are, except that
+//! -0 has the word just below that of 0. Only extremes use it: a key has [one zero](of_key_double).
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
@@ -22,9 +22,7 @@ pub(crate) type Word = u64;
 
 pub(crate) const NULL: Word = 0;
 pub(crate) const SIGN: u64 = 1 << 63;
-const INFINITY: i64 = f64::INFINITY.to_bits().cast_signed();
-/// The double -0 in a table's column, after the word of NaN. Everywhere else it has the word of 0.
-pub(crate) const NEGATIVE_ZERO: Word = (INFINITY + 2).cast_unsigned() ^ SIGN;
+pub(crate) const INFINITY: i64 = f64::INFINITY.to_bits().cast_signed();
 const CHUNK: usize = 1024;
 
 /// Whether the word is a value by itself: neither NULL nor boxed.
@@ -62,7 +60,7 @@ pub(crate) fn of_int(int: i64) -> Word {
     int.cast_unsigned() ^ SIGN
 }
 
-/// A double's word, which is always plain. All NaNs share one, as do the two zeros.
+/// A double's word, which is always plain. All NaNs share one.
 #[inline]
 pub(crate) fn of_double(double: f64) -> Word {
     let size = double.abs().to_bits().cast_signed();
@@ -70,22 +68,14 @@ pub(crate) fn of_double(double: f64) -> Word {
     of_int(select_unpredictable(
         double.is_nan(),
         INFINITY + 1,
-        (size ^ sign) - sign,
+        size ^ sign,
     ))
 }
 
-/// Whether a table's column holds the value as [`NEGATIVE_ZERO`].
-pub(crate) fn is_negative_zero(value: &Value) -> bool {
-    value.is_identical(&Value::Double(-0.0))
-}
-
-/// The word that orders as the value of this one does.
+/// The same in a key, where both zeros are 0.
 #[inline]
-pub(crate) fn in_order(word: Word, ty: Type) -> Word {
-    match word {
-        NEGATIVE_ZERO if ty.is_float() => of_double(0.0),
-        _ => word,
-    }
+pub(crate) fn of_key_double(double: f64) -> Word {
+    of_double(double + 0.0)
 }
 
 /// The plain words that stand for values of a type.
@@ -184,11 +174,10 @@ impl Boxes {
         let int = (word ^ SIGN).cast_signed();
         match ty {
             Type::SmallInt | Type::Int | Type::BigInt => Value::Int(int),
-            Type::Double | Type::Real if word == NEGATIVE_ZERO => Value::Double(-0.0),
             Type::Double | Type::Real => Value::Double(if int > INFINITY {
                 f64::NAN
             } else {
-                f64::from_bits(int.unsigned_abs() | !word & SIGN)
+                f64::from_bits((int ^ int >> 63).cast_unsigned() | !word & SIGN)
             }),
             Type::Boolean => Value::Boolean(int != 0),
             Type::Decimal { scale, .. } => Value::Decimal {
@@ -254,8 +243,11 @@ impl Dictionary {
         (self.words).shrink_to(2 * self.words.len(), |&(hash, _)| widen(hash));
     }
 
-    /// The value's word, unless it would be boxed and has not been seen.
+    /// The value's word in a key, unless it would be boxed and has not been seen.
     pub fn find(&self, value: &Value) -> Option<Word> {
+        if let Value::Double(double) = value {
+            return Some(of_key_double(*double));
+        }
         // Equal decimals of different scales belong to different columns, and print differently.
         let scale = |value: &Value| match value {
             Value::Decimal { scale, .. } => *scale,
@@ -275,10 +267,12 @@ impl Dictionary {
     /// The same for a value that competes to be a minimum, a maximum or the least failure. Of it and
     /// the value that it meets, one may be left unused.
     pub fn intern_extreme(&mut self, value: &Value) -> Word {
-        self.find(value).unwrap_or_else(|| {
-            self.new_extremes += 1;
-            self.add(value.clone())
-        })
+        of_plain(value)
+            .or_else(|| self.find(value))
+            .unwrap_or_else(|| {
+                self.new_extremes += 1;
+                self.add(value.clone())
+            })
     }
 
     /// How many values [`Self::intern_extreme`] has added since [`Self::retain`].

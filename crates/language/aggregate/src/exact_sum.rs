@@ -4,7 +4,7 @@
 //! The digits stay inline while 128 bits hold them, which is so unless the terms differ in size
 //! by some twenty decimal places. Rounding happens once, when the sum is read.
 //!
-//! Infinities are counted beside the finite terms, so every term can be subtracted again.
+//! Infinities and negative zeros are counted beside the finite terms, so every term can be subtracted again.
 
 use num_bigint::{BigInt, Sign};
 use num_traits::{Signed, ToPrimitive, Zero};
@@ -31,6 +31,15 @@ enum Form {
     Narrow { digits: Digits, exponent: i16 },
     Wide { digits: Box<BigInt>, exponent: i16 },
     NotFinite(Box<Parts>),
+    WithZeros(Box<WithZeros>),
+}
+
+/// A sum in which some terms are -0. Neither field has this form itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct WithZeros {
+    rest: ExactSum,
+    /// How many they are, which is not zero.
+    zeros: ExactSum,
 }
 
 /// Any sum, in a form that is slow but general.
@@ -94,6 +103,26 @@ impl ExactSum {
         }
     }
 
+    fn with_zeros(rest: Self, zeros: Self) -> Self {
+        match zeros.is_zero() {
+            true => rest,
+            false => Self(Form::WithZeros(Box::new(WithZeros { rest, zeros }))),
+        }
+    }
+
+    /// How many terms are -0, if any is.
+    fn zeros(&self) -> Option<&Self> {
+        match &self.0 {
+            Form::WithZeros(both) => Some(&both.zeros),
+            _ => None,
+        }
+    }
+
+    /// Whether each of its `terms` is -0, which is the only way for a sum of doubles to be -0.
+    pub fn is_negative_zero(&self, terms: u128) -> bool {
+        (self.zeros()).is_some_and(|zeros| *zeros == Self::narrow(1, 0).times(terms))
+    }
+
     fn from_parts(parts: Parts) -> Self {
         if parts.not_finite().is_some() {
             return Self(Form::NotFinite(Box::new(parts)));
@@ -121,6 +150,7 @@ impl ExactSum {
             Form::Narrow { digits, exponent } => (BigInt::from(digits.0), *exponent),
             Form::Wide { digits, exponent } => (BigInt::clone(digits), *exponent),
             Form::NotFinite(parts) => return Parts::clone(parts),
+            Form::WithZeros(both) => return both.rest.parts(),
         };
         Parts {
             digits,
@@ -150,6 +180,8 @@ impl ExactSum {
             let zeros = mantissa.trailing_zeros();
             let digits = i128::from(mantissa >> zeros) * i128::from(sign);
             self.add(&Self::narrow(digits, exponent + zeros as i16));
+        } else if term.is_sign_negative() {
+            self.add(&Self::with_zeros(Self::default(), Self::narrow(1, 0)));
         }
     }
 
@@ -167,6 +199,22 @@ impl ExactSum {
 
     #[cold]
     fn add_wide(&mut self, other: &Self) {
+        match (&mut self.0, &other.0) {
+            (Form::WithZeros(own), Form::WithZeros(more)) => {
+                own.rest.add(&more.rest);
+                own.zeros.add(&more.zeros);
+                if own.zeros.is_zero() {
+                    *self = std::mem::take(&mut own.rest);
+                }
+                return;
+            }
+            (Form::WithZeros(own), _) => return own.rest.add(other),
+            (_, Form::WithZeros(_)) => {
+                let own = std::mem::replace(self, other.clone());
+                return self.add(&own);
+            }
+            _ => {}
+        }
         let (a, b) = (self.parts(), other.parts());
         let infinities = [0, 1].map(|sign| &a.infinities[sign] + &b.infinities[sign]);
         let (a, b, exponent) = align((a.digits, a.exponent), (b.digits, b.exponent));
@@ -193,6 +241,9 @@ impl ExactSum {
         {
             return Self::narrow(digits, exponent);
         }
+        if let Form::WithZeros(both) = &self.0 {
+            return Self::with_zeros(both.rest.weighted(weight), both.zeros.weighted(weight));
+        }
         Self::from_parts(self.parts().times(&weight.into()))
     }
 
@@ -215,12 +266,18 @@ impl ExactSum {
         {
             return Self::narrow(digits, exponent);
         }
+        if let Form::WithZeros(both) = &self.0 {
+            return Self::with_zeros(both.rest.times(copies), both.zeros.times(copies));
+        }
         Self::from_parts(self.parts().times(&copies.into()))
     }
 
     /// Whether no term was NaN or infinite.
     pub fn is_finite(&self) -> bool {
-        !matches!(self.0, Form::NotFinite(_))
+        match &self.0 {
+            Form::WithZeros(both) => both.rest.is_finite(),
+            form => !matches!(form, Form::NotFinite(_)),
+        }
     }
 
     /// The nearest double, ties to even. It is infinite if the sum is too large.
@@ -229,6 +286,7 @@ impl ExactSum {
             Form::Narrow { digits, exponent } => scale(digits.0 as f64, i32::from(*exponent)),
             Form::Wide { digits, exponent } => round(digits, i32::from(*exponent)),
             Form::NotFinite(parts) => parts.not_finite().unwrap_or(f64::NAN),
+            Form::WithZeros(both) => both.rest.to_double(),
         }
     }
 
@@ -264,13 +322,17 @@ impl ExactSum {
     }
 }
 
-/// Sums are equal if their values are, whichever infinities lie behind those.
+/// Sums are equal if their values are, whichever infinities lie behind those, and they have as many
+/// negative zeros.
 impl PartialEq for ExactSum {
     fn eq(&self, other: &Self) -> bool {
         if let (Some((a, x)), Some((b, y))) = (self.as_narrow(), other.as_narrow())
             && x == y
         {
             return a == b;
+        }
+        if self.zeros() != other.zeros() {
+            return false;
         }
         match (self.parts().into_finite(), other.parts().into_finite()) {
             (Ok(a), Ok(b)) => {

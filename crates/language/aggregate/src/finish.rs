@@ -129,6 +129,9 @@ fn sum_or_mean(aggregate: &Aggregate, total: &ExactSum, values: Count) -> Result
     let places = places_of(aggregate);
     match aggregate.ty {
         Type::Text => Ok(total.to_text()),
+        Type::Double if aggregate.function == Function::Sum && total.is_negative_zero(values) => {
+            Ok(Value::Double(-0.0))
+        }
         Type::Double => {
             let sum = total.to_double();
             if total.is_finite() && sum.is_infinite() {

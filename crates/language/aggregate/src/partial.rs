@@ -1,7 +1,7 @@
 //! What some of a group's joining combinations add up to.
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Aggregate, Argument, Function, Value, View};
+use skewproof_query::{Aggregate, Argument, ExactRow, Function, Value, View};
 
 use crate::running::MAX_ORDINARY_COUNT;
 use crate::{ExactSum, GroupFailures};
@@ -11,7 +11,7 @@ use crate::{ExactSum, GroupFailures};
 pub type Count = u128;
 
 /// One aggregate's share of a [`Partial`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub enum State {
     /// `COUNT(*)`, `COUNT(DISTINCT)` and percentiles, which follow from the count and from the keys.
     Implied,
@@ -30,6 +30,32 @@ pub enum State {
     Max(Value),
     /// One value of the greatest record. A [`Partial`] merges all such states together.
     Latest(Value),
+}
+
+/// States are equal only if no reader could tell their values apart, as it could 0 and -0.
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Implied, Self::Implied) => true,
+            (Self::Count(a), Self::Count(b)) => a == b,
+            (
+                Self::Sum { total, values },
+                Self::Sum {
+                    total: other,
+                    values: others,
+                },
+            ) => values == others && total == other,
+            (Self::Min(a), Self::Min(b))
+            | (Self::Max(a), Self::Max(b))
+            | (Self::Latest(a), Self::Latest(b)) => exact(a) == exact(b),
+            _ => false,
+        }
+    }
+}
+
+/// The value in an order that has -0 below 0, so that an extreme never depends on what came first.
+fn exact(value: &Value) -> ExactRow<&[Value]> {
+    ExactRow(std::slice::from_ref(value))
 }
 
 impl State {
@@ -69,10 +95,12 @@ impl State {
                 total.add(&term.times(copies));
                 *values = values.saturating_add(copies);
             }
-            Self::Min(least) if matches!(least, Value::Null) || value < least => {
+            Self::Min(least) if matches!(least, Value::Null) || exact(value) < exact(least) => {
                 *least = value.clone()
             }
-            Self::Max(most) if matches!(most, Value::Null) || value > most => *most = value.clone(),
+            Self::Max(most) if matches!(most, Value::Null) || exact(value) > exact(most) => {
+                *most = value.clone()
+            }
             Self::Min(_) | Self::Max(_) | Self::Latest(_) => {}
         }
     }
@@ -150,15 +178,6 @@ impl Partial {
         if let Some(failures) = &other.failure {
             self.fail(failures);
         }
-    }
-
-    /// Whether its greatest record is [identical](Value::is_identical) to another partial's. In equal
-    /// partials, one may have 0 where the other has -0.
-    pub fn has_record_of(&self, other: &Self) -> bool {
-        (self.states.iter().zip(&other.states)).all(|pair| match pair {
-            (State::Latest(a), State::Latest(b)) => a.is_identical(b),
-            _ => true,
-        })
     }
 
     /// The values of the greatest record, each in a form that sorts NULL first.

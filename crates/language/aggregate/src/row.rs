@@ -126,7 +126,8 @@ impl Failure {
     pub fn of_group(view: &View, key: &[Value], error: &SqlError) -> Self {
         let name = |index: usize| {
             let mut columns = view.outputs.iter().zip(&view.columns);
-            let column = columns.find(|(output, _)| output.as_column() == Some(index));
+            let column =
+                columns.find(|(output, _)| output.for_comparing().as_column() == Some(index));
             let variable = view.keys[index]
                 .as_column()
                 .map(|at| &view.variables[at].name);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use skewproof_query::{Value, View};
+use skewproof_query::{ExactRow, Value, View};
 
 use crate::{Count, Partial, State};
 
@@ -13,13 +13,15 @@ use crate::{Count, Partial, State};
 /// than a BIGINT holds.
 pub(crate) const MAX_ORDINARY_COUNT: Count = 1 << 64;
 
+type Multiset = BTreeMap<ExactRow<[Value; 1]>, usize>;
+
 /// Merges partials, each of which has a name of type `K`.
 #[derive(Debug)]
 pub struct RunningPartial<K> {
     ordinary: Partial,
     /// For each minimum and maximum, how many partials have each value. It is empty unless they
     /// can recede.
-    extremes: Vec<BTreeMap<Value, usize>>,
+    extremes: Vec<Multiset>,
     /// The partials that cannot be subtracted, because they have a failure or a huge count.
     unusual: BTreeMap<K, Partial>,
 }
@@ -45,7 +47,7 @@ impl<K: Ord> RunningPartial<K> {
         self.ordinary.merge(partial);
         for (values, state) in self.extremes.iter_mut().zip(&partial.states) {
             if let Some(value) = extreme(state) {
-                *values.entry(value.clone()).or_default() += 1;
+                *values.entry(value).or_default() += 1;
             }
         }
     }
@@ -74,11 +76,17 @@ impl<K: Ord> RunningPartial<K> {
                 }
                 (State::Min(least), _, Some(values)) => {
                     remove_extreme(values, gone);
-                    *least = values.keys().next().cloned().unwrap_or_default();
+                    *least = values
+                        .keys()
+                        .next()
+                        .map_or(Value::Null, |it| it.0[0].clone());
                 }
                 (State::Max(most), _, Some(values)) => {
                     remove_extreme(values, gone);
-                    *most = values.keys().next_back().cloned().unwrap_or_default();
+                    *most = values
+                        .keys()
+                        .next_back()
+                        .map_or(Value::Null, |it| it.0[0].clone());
                 }
                 _ => {}
             }
@@ -107,20 +115,22 @@ fn is_unusual(partial: &Partial) -> bool {
     partial.failure.is_some() || partial.count > MAX_ORDINARY_COUNT
 }
 
-fn extreme(state: &State) -> Option<&Value> {
+fn extreme(state: &State) -> Option<ExactRow<[Value; 1]>> {
     match state {
-        State::Min(value) | State::Max(value) if !value.is_null() => Some(value),
+        State::Min(value) | State::Max(value) if !value.is_null() => {
+            Some(ExactRow([value.clone()]))
+        }
         _ => None,
     }
 }
 
-fn remove_extreme(values: &mut BTreeMap<Value, usize>, state: &State) {
+fn remove_extreme(values: &mut Multiset, state: &State) {
     if let Some(value) = extreme(state)
-        && let Some(copies) = values.get_mut(value)
+        && let Some(copies) = values.get_mut(&value)
     {
         *copies -= 1;
         if *copies == 0 {
-            values.remove(value);
+            values.remove(&value);
         }
     }
 }

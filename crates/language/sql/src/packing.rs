@@ -33,6 +33,7 @@ impl Packing {
     pub fn carry(&mut self, values: &[Expr]) {
         values.iter().for_each(|value| self.separate_by(value));
         (values.iter()).for_each(|value| self.separate_by(&as_stored(value)));
+        (values.iter().filter_map(zero_sign)).for_each(|sign| self.separate_by(&sign));
     }
 
     fn add(&mut self, mut key: SortKey) {
@@ -62,8 +63,17 @@ impl Packing {
         let stored = as_stored(value);
         let index = self.position(&stored).unwrap_or(self.len());
         let index = Expr::Literal(Value::Int(index as i64), Type::Int);
-        Expr::Call(Operator::Unpack, vec![packed.clone(), index], stored.ty()).cast(value.ty())
+        let field = Expr::Call(Operator::Unpack, vec![packed.clone(), index], stored.ty());
+        match zero_sign(value) {
+            Some(sign) => field.with_zero_sign(self.unpack(packed, &sign), 1),
+            None => field.cast(value.ty()),
+        }
     }
+}
+
+/// The further field of a double, whose own field has one zero so that it sorts as in SQL.
+fn zero_sign(value: &Expr) -> Option<Expr> {
+    (value.can_be_negative_zero()).then(|| Expr::negative_zeros([value]))
 }
 
 fn as_stored(value: &Expr) -> Expr {

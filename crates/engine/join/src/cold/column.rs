@@ -182,7 +182,8 @@ fn decimal_digits(words: &[Word]) -> Option<(Form, Vec<Word>)> {
                 return Some(NULL);
             }
             let int = (word ^ SIGN).cast_signed();
-            let size = (f64::from_bits(int.unsigned_abs()) * POWERS_OF_TEN[places] + 0.5) as i64;
+            let size =
+                (f64::from_bits((int ^ int >> 63) as u64) * POWERS_OF_TEN[places] + 0.5) as i64;
             Some(of_int(size * int.signum())).filter(|digits| of_digits(*digits, places) == word)
         };
         let all = Option::from_iter(words.iter().map(digits))?;
@@ -195,7 +196,6 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::word::NEGATIVE_ZERO;
 
     /// Checks that the words come back, and returns their size.
     fn packed_bytes(words: &[Word], is_float: bool) -> usize {
@@ -213,7 +213,7 @@ mod tests {
     fn any_words_come_back_exactly() {
         let mut rng = StdRng::seed_from_u64(0);
         let doubles = [f64::NAN, f64::INFINITY, -1e300, 0.1, -2.5, 0.0, 9.3e18].map(of_double);
-        let edges = [&[NULL, 1, 2, SIGN, u64::MAX, NEGATIVE_ZERO], &doubles[..]].concat();
+        let edges = [&[NULL, 1, 2, SIGN, u64::MAX, of_double(-0.0)], &doubles[..]].concat();
         for _ in 0..20_000 {
             let (base, shift) = (
                 edges[rng.random_range(0..edges.len())],

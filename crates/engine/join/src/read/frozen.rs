@@ -13,7 +13,7 @@ use super::{FactorRow, Measure, Reading, as_double, as_type};
 use crate::FIRST_FROZEN_ID;
 use crate::cold::{Address, Cold, RecordReader, Sought, Tier};
 use crate::storage::{Block, STRIDE};
-use crate::word::{Boxes, NEGATIVE_ZERO, NULL, Word, is_plain};
+use crate::word::{Boxes, NULL, Word, is_plain};
 
 /// The root factor's segments at one version.
 #[derive(Clone, Copy)]
@@ -51,7 +51,7 @@ impl Bounds<'_> {
     pub fn of(&self, measure: &Measure) -> Option<[Value; 2]> {
         let root = self.reading.relation(0);
         let values = |words: [Word; 2], ty| {
-            let is_ordered = words[1] == NULL || (is_plain(words[0]) && words[1] != NEGATIVE_ZERO);
+            let is_ordered = words[1] == NULL || is_plain(words[0]);
             is_ordered.then(|| words.map(|word| Boxes::default().value(word, ty)))
         };
         let counts = |position: usize| {

@@ -66,9 +66,10 @@ fn direction(key: &SortKey) -> Direction {
     }
 }
 
-/// Rewrites an expression over the view's columns as one over its group keys and aggregates.
+/// Rewrites an expression over the view's columns as one over its group keys and aggregates, which
+/// has equal values.
 pub(super) fn unfold(view: &View, expr: &Expr) -> Expr {
-    expr.substitute(&mut |column, _| view.outputs[column].clone())
+    (expr.substitute(&mut |column, _| view.outputs[column].clone())).for_comparing()
 }
 
 pub(super) fn needs_only_keys(view: &View, expr: &Expr) -> bool {

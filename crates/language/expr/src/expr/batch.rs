@@ -141,6 +141,9 @@ fn kernel(operator: Operator, operands: &[Operand], ty: Type, rows: usize) -> Op
         (Operator::And, _) => reduce(operands.iter().map(booleans), boolean::and_kleene),
         (Operator::Or, _) => reduce(operands.iter().map(booleans), boolean::or_kleene),
         (Operator::Try, [operand]) => return operand.spread(rows),
+        (Operator::NegativeZeros, _) => {
+            return super::zero_signs::of_arrays(operands.iter().map(|it| it.spread(rows)), rows);
+        }
         (Operator::Not, [operand]) => boolean::not(&booleans(operand)?).ok(),
         (Operator::IsNull, [operand]) => boolean::is_null(&operand.array).ok(),
         (Operator::Compare(comparison), [left, right]) => compare(comparison, left, right),

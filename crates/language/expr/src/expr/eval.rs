@@ -103,6 +103,7 @@ fn call<R: Columns + ?Sized>(
             )
         }
         (Operator::Pack, _) => pack(values),
+        (Operator::NegativeZeros, _) => super::zero_signs::of_values(values),
         (Operator::Array(function), _) => {
             let values = values.collect::<Result<Vec<_>, _>>()?;
             row.spend(|| cost::of_call(operator, &values, ty))?;
@@ -166,6 +167,10 @@ fn strict(operator: Operator, values: &[Value], ty: Type) -> Result<Value, SqlEr
         (Operator::Statistic(function), _) => function.apply(values, ty),
         (Operator::OneRow, [Value::Boolean(true)]) => Err(SqlError::several_rows()),
         (Operator::OneRow, [_]) => Ok(Value::Boolean(true)),
+        (Operator::SignedZero, [Value::Double(double), Value::Int(signs), Value::Int(bits)]) => {
+            let is_negative = *double == 0.0 && signs & bits != 0;
+            Ok(Value::Double(if is_negative { -0.0 } else { *double }))
+        }
         (Operator::Math(function), _) => function.apply(values, ty),
         (Operator::Text(function), _) => function.apply(values),
         (Operator::Time(function), _) => function.apply(values, ty),

@@ -27,6 +27,7 @@ mod stepwise;
 mod string;
 mod time;
 mod unit;
+mod zero_signs;
 mod zone;
 mod zoned;
 

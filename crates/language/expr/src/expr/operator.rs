@@ -63,6 +63,10 @@ pub enum Operator {
     OneRow,
     /// A cast or a function, in a time zone other than UTC.
     Zoned(super::Zoned),
+    /// A BIGINT with a bit for each argument, lowest first, that is set if it is -0. Never NULL.
+    NegativeZeros,
+    /// Its first argument, or -0 if that is a zero and the two others have a bit in common.
+    SignedZero,
 }
 
 /// How two values are compared.

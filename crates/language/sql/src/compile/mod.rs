@@ -19,7 +19,7 @@ use sqlparser::ast;
 
 use crate::bind::{AggregateCall, Named};
 use crate::grouping::Group;
-use crate::{Aggregate, Argument, Catalog, SqlError, View, position_or_push};
+use crate::{Aggregate, Argument, Catalog, Function, SqlError, View, position_or_push};
 use from::{Reads, Sources};
 use predicates::Predicates;
 pub(crate) use ranked::{RankBound, rank_call};
@@ -144,6 +144,9 @@ fn plain_argument(call: &AggregateCall, sources: &Sources, variables: &mut Varia
             alias,
             expr: sources.0[alias].localize(argument),
         },
+        Reads::Several if call.function != Function::Count => {
+            Argument::Across(variables.shown(argument))
+        }
         Reads::Several => Argument::Across(variables.across(argument)),
     }
 }

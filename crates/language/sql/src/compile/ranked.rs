@@ -126,8 +126,8 @@ impl Ranked {
         };
         syntax::refuse([(!binder.aggregates().is_empty(), "QUALIFY")])?;
 
-        let is_carried =
-            |expr: &Expr| *expr != RANK && !expr.is_constant() && !grouped_by.contains(expr);
+        let is_key = |expr: &Expr| grouped_by.contains(expr) && !expr.can_be_negative_zero();
+        let is_carried = |expr: &Expr| *expr != RANK && !expr.is_constant() && !is_key(expr);
         let values = items.iter().map(|item| item.expr.clone());
         packing.carry(&Vec::from_iter(values.filter(is_carried)));
         for item in items.iter_mut().filter(|item| is_carried(&item.expr)) {

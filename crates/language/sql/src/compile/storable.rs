@@ -8,10 +8,14 @@
 //!   one of several equal values must be shown, it is the least text, which no plan can change.
 //! - A sum is split into sums of parts that have a fixed scale, and the largest scale is kept beside them.
 //!
+//! A key has one zero, so the sign of a double that is listed or grouped by is kept beside it. A bag has
+//! one more key for the signs of each source's doubles. A group shows -0 if all its rows have that.
+//!
 //! Each rewrite gives what the state keeps, and a *formula* that computes the original from that.
 
 use std::ops::RangeInclusive;
 
+use super::from::Sources;
 use crate::bind::{AggregateCall, FIRST_AGGREGATE};
 use crate::{
     Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, TimeFunction,
@@ -25,6 +29,9 @@ const PART_SCALE: u8 = 24;
 /// of the last two then stay within 128 bits, where they are fast.
 const PLACES_IN_PART: u8 = MAX_PRECISION / 2;
 
+/// A bag with more keys than this may have no room for those of signs, so it lists doubles as text.
+const MAX_KEYS_BESIDE_SIGNS: usize = 48;
+
 /// What a view's state keeps. As in the binder, a formula reads aggregate `i` as `FIRST_AGGREGATE + i`.
 #[derive(Default)]
 pub(super) struct Storable {
@@ -35,7 +42,12 @@ pub(super) struct Storable {
 }
 
 impl Storable {
-    pub fn new(shape: Shape, keys: &[Expr], aggregates: &[AggregateCall]) -> Self {
+    pub fn new(
+        sources: &Sources,
+        shape: Shape,
+        keys: &[Expr],
+        aggregates: &[AggregateCall],
+    ) -> Self {
         let mut state = Self::default();
         for (index, call) in aggregates.iter().enumerate() {
             let formula = state.aggregate(call);
@@ -44,7 +56,9 @@ impl Storable {
                 .push((Expr::Column(FIRST_AGGREGATE + index, call.ty), formula));
         }
         for key in keys {
-            if key.ty().is_stored() {
+            let has_sign = key.can_be_negative_zero();
+            let has_room = shape != Shape::Bag || keys.len() <= MAX_KEYS_BESIDE_SIGNS;
+            if key.ty().is_stored() && (has_room || !has_sign) {
                 state.keys.push(key.clone());
                 continue;
             }
@@ -59,7 +73,37 @@ impl Storable {
             }
             state.formulas.push((key.clone(), text.cast(key.ty())));
         }
+        state.keep_signs_of_keys(sources, shape);
         state
+    }
+
+    fn keep_signs_of_keys(&mut self, sources: &Sources, shape: Shape) {
+        let doubles = self.keys.iter().filter(|key| key.can_be_negative_zero());
+        let mut doubles = Vec::from_iter(doubles.cloned());
+        while let Some(source) = doubles.first().map(|key| sources.read_by(key)) {
+            let alike =
+                Vec::from_iter(doubles.extract_if(.., |key| sources.read_by(key) == source));
+            let signs = Expr::negative_zeros(&alike);
+            for (bit, key) in alike.into_iter().enumerate() {
+                let formula = match shape {
+                    Shape::Bag => key.clone().with_zero_sign(signs.clone(), 1 << bit),
+                    _ => self.with_sign(key.clone(), Function::Min, &key),
+                };
+                self.formulas.push((key, formula));
+            }
+            self.keys.extend((shape == Shape::Bag).then_some(signs));
+        }
+    }
+
+    /// `chosen`, which is one of a group's `values`, as -0 if it is a zero and all of those are -0, or
+    /// any is. The former takes the `Min` of their signs, and the latter the `Max`.
+    fn with_sign(&mut self, chosen: Expr, of_signs: Function, values: &Expr) -> Expr {
+        let sign = self.keep(of_signs, Expr::negative_zeros([values]));
+        let none = Expr::Literal(Value::Int(0), Type::BigInt);
+        chosen.with_zero_sign(
+            Expr::call(Operator::Coalesce, vec![sign, none], Type::BigInt),
+            1,
+        )
     }
 
     /// An output or HAVING, in terms of what is kept.
@@ -99,6 +143,13 @@ impl Storable {
         if let (Function::Sum, Type::Real, Some(real)) = (call.function, call.ty, &call.argument) {
             let sum = self.keep(Function::Sum, real.clone().cast(Type::Double));
             return sum.cast(Type::Real);
+        }
+        if let (Function::Min | Function::Max | Function::Percentile(_), true, Some(values)) =
+            (call.function, call.distinct, &call.argument)
+            && values.can_be_negative_zero()
+        {
+            let chosen = self.push(call.clone());
+            return self.with_sign(chosen, Function::Max, values);
         }
         let Some(argument) = call
             .argument

@@ -57,14 +57,20 @@ impl<'a> Variables<'a> {
         self.carry(expr, false)
     }
 
+    /// [`Self::across`] for a value that is shown, so that the sign of its zero matters.
+    pub fn shown(&mut self, expr: &Expr) -> Expr {
+        self.carry(expr, true)
+    }
+
     /// [`Self::across`] for a part of an expression. `sign_shows` if what is around it can tell -0 from 0.
     fn carry(&mut self, expr: &Expr, sign_shows: bool) -> Expr {
-        let sign_shows = sign_shows && expr.ty().is_float();
+        let sign_shows = sign_shows && expr.can_be_negative_zero();
         match (self.sources.read_by(expr), expr) {
-            // A variable has one zero, and a text has both.
-            (Reads::One(source), _) if !expr.can_fail() && sign_shows => self
-                .variable(source, &expr.clone().cast(Type::Text))
-                .cast(expr.ty()),
+            // A variable has one zero.
+            (Reads::One(source), _) if !expr.can_fail() && sign_shows => {
+                let sign = self.variable(source, &Expr::negative_zeros([expr]));
+                self.carry(expr, false).with_zero_sign(sign, 1)
+            }
             (Reads::One(source), _) if !expr.can_fail() && expr.ty().is_stored() => {
                 let variable = self.variable(source, unwidened(expr));
                 widen_or_relabel(variable, expr.ty())
@@ -176,6 +182,7 @@ impl<'a> Variables<'a> {
 fn tells_zeros_apart(operator: Operator, args: &[Expr], ty: Type) -> bool {
     match operator {
         Operator::Math(MathFunction::Atan) => args.len() == 2,
+        Operator::NegativeZeros => true,
         Operator::Cast | Operator::Text(_) => ty.is_string(),
         _ => false,
     }

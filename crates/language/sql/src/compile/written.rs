@@ -79,7 +79,7 @@ impl Bound {
         for term in order.iter().filter(|_| shape != Shape::Bag) {
             group.rewrite(&term.expr)?;
         }
-        let state = Storable::new(shape, &keys, &binder.aggregates()[..needed]);
+        let state = Storable::new(&join.sources, shape, &keys, &binder.aggregates()[..needed]);
         let items = items.into_iter().map(|item| Named {
             expr: state.rewrite(&item.expr),
             ..item

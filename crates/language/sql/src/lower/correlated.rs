@@ -172,7 +172,7 @@ impl Block<'_, '_> {
         // Values that are equal, such as 1.0 and 1.00, may still have different answers.
         for value in values.clone() {
             let ty = self.lowering.type_of(&value, &self.relations);
-            if matches!(ty, Some(Type::Numeric | Type::Interval | Type::Array(_))) {
+            if ty.is_some_and(|ty| ty.is_float() || !ty.is_stored()) {
                 values.push(expression(&format!("CAST({value} AS text)"))?);
             }
         }

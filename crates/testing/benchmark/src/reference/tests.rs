@@ -148,8 +148,7 @@ async fn every_recorded_case_gets_the_answer_of_postgresql() {
         };
         let found = answer_or_error(definitions, inserts, &query).await;
         let rows = expected.split_once(':').map_or(expected, |(_, rows)| rows);
-        // A view lists -0 as 0.
-        if found != rows.replace("(-0)", "(0)") {
+        if found != rows {
             wrong.push(format!("{case} => {found}, not {expected}"));
         }
     }
