@@ -74,6 +74,13 @@ def test_bench_checks_the_engineers_own_views(tmp_path):
     assert report["team_staleness"]["never_shown"] == 0
 
 
+def test_bench_checks_every_view_of_the_varied_mix(tmp_path):
+    teams = ["--team-views", 40, "--team-mix", "varied", "--team-range", "1m"]
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 5000, *teams)
+    assert report["checks"][-1]["whole"] and report["checks"][-1]["rows_compared"] > 50
+    assert report["team_views"]["refused"] == 0 and report["team_views"]["longest_creation_ms"] > 0
+
+
 def test_bench_checks_and_times_the_dashboards_that_poll(tmp_path):
     report = bench(tmp_path, "--feed", "lifecycle", "--rate", 10000, "--pollers", 10, "--flood", 1)
     assert report["pollers"]["answered"] > 0 and report["pollers"]["unanswered"] == 0

@@ -42,6 +42,13 @@ impl RecentRange {
         Duration::from_secs(self.seconds / STEPS)
     }
 
+    /// A range that is about `divisor` times as short.
+    #[must_use]
+    pub fn divided_by(self, divisor: u64) -> Self {
+        let seconds = (self.seconds / STEPS).div_ceil(divisor) * STEPS;
+        Self { seconds }
+    }
+
     /// How long the feed must run until the range is full and records have begun to leave it.
     pub fn time_to_fill(self) -> Duration {
         Duration::from_secs(self.seconds) + self.step()

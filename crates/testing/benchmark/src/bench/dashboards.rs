@@ -108,14 +108,6 @@ impl Dashboards {
                 None,
             );
         }
-        for sql in trial.teams.queries() {
-            open(
-                "team views",
-                Kind::Team,
-                Box::new(move |_| sql.clone()),
-                None,
-            );
-        }
         let pollers = (0..polling).map(|number| {
             let phase = POLL_EVERY * number as u32 / polling as u32;
             poll(trial.clone(), question(number).1, cue.subscribe(), phase)

@@ -17,6 +17,7 @@ use super::meter::{Meter, Migration, Sample};
 use super::pollers::PollFigures;
 use super::search::Attempt;
 use super::staleness::{Quantiles, Staleness, p99_after_step};
+use super::teams::TeamFigures;
 use super::trial::{Observed, Trial};
 
 #[derive(Serialize)]
@@ -77,9 +78,10 @@ pub struct Figures {
     pub p99_over_log_floor: Option<f64>,
     #[serde(flatten)]
     pub staleness: Staleness,
-    /// The same for the team views' subscribers together, and the p99 of the worst of them.
+    /// The same for the early team views' subscribers together, and the p99 of the worst of them.
     pub team_staleness: Option<Staleness>,
     pub worst_team_view_p99_ms: Option<u64>,
+    pub team_views: Option<TeamFigures>,
     /// The p99 of the second after each step of the range, and the greatest of them.
     pub p99_ms_after_steps: Vec<u64>,
     pub worst_p99_ms_after_a_step: Option<u64>,
@@ -128,11 +130,10 @@ impl Figures {
         let totals = &trial.producers.totals;
         let staleness_of =
             |notes| Staleness::measure(&trial.feed, measured.clone(), arrivals, notes);
-        let (staleness, teams) = (
-            staleness_of(&observed.subscribers),
-            &observed.team_subscribers,
-        );
-        let team_p99s = teams.chunks(1).map(|one| staleness_of(one).overall.p99_ms);
+        let team_views = TeamFigures::measure(trial, arrivals, &observed.engineers);
+        let early = observed.engineers.into_iter().take(trial.teams.early());
+        let teams = &Vec::from_iter(early.map(|it| it.notes));
+        let staleness = staleness_of(&observed.subscribers);
         let run = trial.warm_up..trial.micros;
         let steps =
             (trial.range.iter()).flat_map(|it| it.steps(trial.feed.first_ts(), run.clone()));
@@ -170,7 +171,8 @@ impl Figures {
             injected_faults: fault_outcomes(observed.faults, &staleness.p99_ms_by_second),
             staleness,
             team_staleness: (!teams.is_empty()).then(|| staleness_of(teams)),
-            worst_team_view_p99_ms: team_p99s.max(),
+            worst_team_view_p99_ms: team_views.as_ref().map(|it| it.worst_view_p99_ms),
+            team_views,
             worst_p99_ms_after_a_step: p99_ms_after_steps.iter().copied().max(),
             p99_ms_after_steps,
             views,

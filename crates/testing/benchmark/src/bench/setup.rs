@@ -25,6 +25,8 @@ pub async fn create_schema(trial: &Trial, retention: Option<Duration>) -> Result
             "{name} has records already; the benchmark needs it empty"
         );
     }
+    let for_range = trial.range.map(|range| range.time_to_fill() + range.step());
+    let retention = retention.or(trial.teams.retention().max(for_range));
     let mut created = Vec::new();
     for definition in schema::definitions(trial.feed.settings()) {
         let name = definition.name;
@@ -40,10 +42,7 @@ pub async fn create_schema(trial: &Trial, retention: Option<Duration>) -> Result
             Err(error) => return Err(error).context(format!("creating {name}")),
         }
     }
-    trial
-        .teams
-        .create(&connection, &trial.feed, &trial.shapes)
-        .await?;
+    trial.teams.create(&connection, trial).await?;
     trial.pollers.create(&connection, trial.range).await?;
     Ok(created)
 }

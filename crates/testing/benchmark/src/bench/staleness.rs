@@ -14,7 +14,7 @@ use super::questions::Kind;
 use super::timeline::Arrival;
 
 /// The staleness of a record that never showed.
-const NEVER_MS: u64 = 3_600_000;
+pub const NEVER_MS: u64 = 3_600_000;
 const WINDOW_SECONDS: usize = 10;
 /// A feed's start, which is reported apart from the rest.
 const FIRST_SECONDS: usize = 5;

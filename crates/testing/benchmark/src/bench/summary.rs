@@ -157,6 +157,24 @@ impl Display for Figures {
             line(out, "  team views", teams.overall)?;
             line(out, "p99 of the worst team view", format!("{worst} ms"))?;
         }
+        if let Some(views) = &self.team_views {
+            let (median, most) = (views.median_view_p99_ms, views.p99_view_p99_ms);
+            line(
+                out,
+                "  of half, and of 99% of them",
+                format!("{median} ms, {most} ms"),
+            )?;
+            line(
+                out,
+                "team views over 2 s, refused",
+                format!("{}, {}", views.views_over_2_s, views.refused),
+            )?;
+            line(
+                out,
+                "longest CREATE during the run",
+                format!("{} ms", views.longest_creation_ms),
+            )?;
+        }
         if let Some(worst) = self.worst_p99_ms_after_a_step {
             let steps = self.p99_ms_after_steps.len();
             let value = format!("{worst} ms at the worst of {steps} steps");

@@ -22,10 +22,10 @@ use super::faults::Fault;
 use super::floor::Floor;
 use super::meter::Meter;
 use super::pollers::{self, PollFigures, Pollers};
-use super::questions::{self, Kind, Shape};
+use super::questions::{self, Shape};
 use super::range;
 use super::report::{Figures, Report};
-use super::teams::{TeamReading, Teams};
+use super::teams::{Engineers, TeamReading, Teams, Watched};
 use super::timeline::{self, SharedTimeline, Timeline};
 use super::{Args, setup};
 
@@ -60,7 +60,7 @@ pub struct Trial {
 pub struct Observed {
     pub timeline: Timeline,
     pub subscribers: Vec<Notes>,
-    pub team_subscribers: Vec<Notes>,
+    pub engineers: Vec<Watched>,
     team_reading: Option<TeamReading>,
     pub polls: Histogram<u64>,
     pub pollers: Option<PollFigures>,
@@ -89,7 +89,7 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
             args.sending.clone(),
             &cluster,
         )?),
-        teams: Teams::draw(args.teams, &feed, shapes[0], warm_up)?,
+        teams: Teams::draw(args.teams, &feed, &shapes, warm_up)?,
         pollers: Pollers::draw(args.polling, &feed, &shapes, warm_up)?,
         shapes,
         timeline: SharedTimeline::default(),
@@ -166,6 +166,10 @@ impl Trial {
         let dashboards =
             Dashboards::open(self, args.dashboards as usize, args.subscribers as usize)?;
         until("the dashboards did not open", || dashboards.have_reached(0)).await?;
+        let engineers = Engineers::start(self);
+        engineers
+            .await_version(self.teams.early(), 0, PATIENCE)
+            .await;
         let mut meter = Meter::default();
         meter.read(self).await?;
 
@@ -186,15 +190,20 @@ impl Trial {
             outcome = run => outcome?,
             never = self.keep_metering(start, &mut meter) => match never {},
         };
-        let team_reading = self.persist(async |c| self.teams.read(c).await).await?;
+        engineers
+            .await_version(usize::MAX, complete_version, PATIENCE)
+            .await;
+        let team_reading = self
+            .persist(async |c| self.teams.read(c, self.range).await)
+            .await?;
         let read = team_reading.as_ref().map_or(0, |reading| reading.version);
         until("the dashboards fell behind", || {
             dashboards.have_reached(read)
         })
         .await?;
         let (subscribers, polls) = dashboards.close().await?;
-        let (team_subscribers, subscribers) =
-            (subscribers.into_iter()).partition(|notes| notes.kind == Kind::Team);
+        engineers.await_version(usize::MAX, read, QUIET).await;
+        let engineers = engineers.finish().await;
         // Counters reach the system tables by heartbeat.
         sleep(Duration::from_millis(500)).await;
         meter.read(self).await?;
@@ -205,7 +214,7 @@ impl Trial {
         Ok(Observed {
             timeline,
             subscribers,
-            team_subscribers,
+            engineers,
             team_reading,
             polls,
             pollers,
@@ -269,7 +278,7 @@ impl Trial {
                 .await?,
         );
         if let Some(reading) = &observed.team_reading {
-            checks.push(reading.check(self, &observed.team_subscribers).await?);
+            checks.push(reading.check(self, &observed.engineers).await?);
         }
         let held = self
             .persist(async |client| Prefix::read(client).await)

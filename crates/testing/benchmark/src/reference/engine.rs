@@ -120,6 +120,17 @@ impl Engine {
         Ok(rows)
     }
 
+    /// Adds a table of these rows, divided so that all threads can scan it.
+    pub fn add_rows(&self, name: &str, rows: &RecordBatch) -> Result<()> {
+        const BATCH_ROWS: usize = 8192;
+        let (mut parts, count) = (vec![Vec::new(); self.parallelism()], rows.num_rows());
+        for (number, first) in (0..count).step_by(BATCH_ROWS).enumerate() {
+            parts[number % self.parallelism()]
+                .push(rows.slice(first, BATCH_ROWS.min(count - first)));
+        }
+        self.add_table(name, rows.schema(), parts)
+    }
+
     /// Adds a table whose parts are in memory.
     pub fn add_table(
         &self,

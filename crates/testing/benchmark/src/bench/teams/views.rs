@@ -11,6 +11,7 @@ use skewproof_load::range::RecentRange;
 use skewproof_load::schema;
 
 use super::super::questions::Shape;
+use super::TeamView;
 use crate::reference::engine::aggregated_first;
 
 /// Which of the views to create.
@@ -25,6 +26,8 @@ pub enum Mix {
     /// Only a view of each job's peak, which reads `peaks`, and from two views up, each owner's top ten
     /// over that. `peaks` must be one of the run's views, with no range.
     Chained,
+    /// Hundreds of shapes over streams that have a retention. A fifth are made during the run.
+    Varied,
 }
 
 /// One of Corvane's streams, and the alias by which every view knows it.
@@ -84,9 +87,8 @@ const TEMPLATES: [(Body, &[Parameter]); 10] = {
     ]
 };
 
-/// One engineer's view.
-pub struct TeamView {
-    pub name: String,
+/// What was drawn for one engineer's view.
+struct Drawn {
     body: Body,
     /// Each is a condition that starts with a column of its stream.
     filters: Vec<(Input, String)>,
@@ -108,7 +110,14 @@ impl Parameter {
 }
 
 /// Draws `count` views, of which `mix` keeps some. Their keys are of records from about `micros`.
-pub fn draw(feed: &Feed, shape: &Shape, micros: u64, count: usize, mix: Mix) -> Vec<TeamView> {
+pub fn draw(
+    feed: &Feed,
+    shape: &Shape,
+    micros: u64,
+    count: usize,
+    mix: Mix,
+    range: RecentRange,
+) -> Vec<TeamView> {
     let random = &mut SmallRng::seed_from_u64(feed.settings().seed);
     let (joins, from_templates) = (count / 40, count * 3 / 4);
     let mut drawn = Vec::new();
@@ -150,7 +159,7 @@ pub fn draw(feed: &Feed, shape: &Shape, micros: u64, count: usize, mix: Mix) -> 
         drawn.push((peak(fact, column, "job_id", Some(joined)), filters));
     }
     match mix {
-        Mix::All => {}
+        Mix::All | Mix::Varied => {}
         Mix::Chained => {
             let chain = [Body::OverPeaks, Body::TopOfOwners].into_iter().take(count);
             drawn = chain.map(|body| (body, Vec::new())).collect();
@@ -158,10 +167,16 @@ pub fn draw(feed: &Feed, shape: &Shape, micros: u64, count: usize, mix: Mix) -> 
         Mix::Templates => drawn.truncate(from_templates),
         Mix::Unfiltered => drawn = TEMPLATES.map(|(body, _)| (body, Vec::new())).into(),
     }
-    let named = |(number, (body, filters))| TeamView {
-        name: format!("team_{number}"),
-        body,
-        filters,
+    let named = |(number, (body, filters))| {
+        let drawn = Drawn { body, filters };
+        let (with, reference) = drawn.reference(feed);
+        TeamView::new(
+            number,
+            &drawn.query(feed, range),
+            &with,
+            &reference,
+            &drawn.order(),
+        )
     };
     drawn.into_iter().enumerate().map(named).collect()
 }
@@ -175,7 +190,7 @@ fn key_of(dimension: Input) -> &'static str {
 }
 
 /// The SELECT of one of the main views.
-fn main_query(feed: &Feed, view: &str) -> &'static str {
+pub fn main_query(feed: &Feed, view: &str) -> &'static str {
     let mut definitions = schema::definitions(feed.settings());
     (definitions.find(|definition| definition.name == view)).map_or("", |it| it.sql)
 }
@@ -192,9 +207,9 @@ fn top_of_owners(job_peaks: &str, order: &str) -> String {
     )
 }
 
-impl TeamView {
-    /// The statement that creates it.
-    pub fn definition(&self, feed: &Feed, range: RecentRange) -> String {
+impl Drawn {
+    /// Its SELECT.
+    fn query(&self, feed: &Feed, range: RecentRange) -> String {
         let filters = self.filters.iter();
         let filters = filters.map(|(Input(_, alias), filter)| format!("{alias}.{filter}"));
         let mut conditions: Vec<_> = filters.collect();
@@ -205,16 +220,10 @@ impl TeamView {
                 query.to_owned()
             }
             Body::OverPeaks => {
-                return format!(
-                    "CREATE MATERIALIZED VIEW {} AS SELECT job_id, MAX(max_cpu) AS peak, \
-                     COUNT(*) AS machines FROM peaks GROUP BY 1",
-                    self.name
-                );
+                let query = "SELECT job_id, MAX(max_cpu) AS peak, COUNT(*) AS machines FROM peaks";
+                return format!("{query} GROUP BY 1");
             }
-            Body::TopOfOwners => {
-                let query = top_of_owners("team_0", "peak");
-                return format!("CREATE MATERIALIZED VIEW {} AS {query}", self.name);
-            }
+            Body::TopOfOwners => return top_of_owners("team_0", "peak"),
             Body::Peak { of, by, joined } => {
                 let (Input(stream, alias), column) = of;
                 conditions.push(range.condition(alias));
@@ -228,24 +237,22 @@ impl TeamView {
             }
         };
         let filtered = format!("WHERE {} GROUP BY", conditions.join(" AND "));
-        let query = query.replace("GROUP BY", &filtered);
-        format!("CREATE MATERIALIZED VIEW {} AS {query}", self.name)
+        query.replace("GROUP BY", &filtered)
     }
 
-    /// What its subscriber watches, if the view goes by this name.
-    pub fn top(&self, name: &str) -> String {
-        let order = match self.body {
+    /// The order in which its subscriber watches it.
+    fn order(&self) -> String {
+        match self.body {
             Body::Main(_) => "max_cpu DESC, machine_id, job_id".to_owned(),
             Body::OverPeaks => "peak DESC, job_id".to_owned(),
             Body::TopOfOwners => "peak DESC, job_id, owner".to_owned(),
             Body::Peak { by, .. } => format!("peak DESC, {by}"),
-        };
-        format!("SELECT * FROM {name} ORDER BY {order} LIMIT 20")
+        }
     }
 
-    /// The same for the reference, over streams that have only the records in the range. Each stream
-    /// is aggregated before it is joined, since the joins are too large to enumerate.
-    pub fn reference(&self, feed: &Feed) -> String {
+    /// A WITH clause and a query for the reference, over streams that have only the records in the range.
+    /// Each stream is aggregated before it is joined, since the joins are too large to enumerate.
+    fn reference(&self, feed: &Feed) -> (String, String) {
         let job_peaks = || {
             format!(
                 "SELECT job_id, unranked(MAX(ranked(max_cpu))) AS peak, COUNT(*) AS machines \
@@ -278,7 +285,6 @@ impl TeamView {
             let conditions: String = own.map(|(_, filter)| format!(" AND {filter}")).collect();
             format!("{0} AS (SELECT * FROM {0} WHERE true{conditions})", input.0)
         });
-        let top = self.top(&format!("({view}) v"));
-        format!("WITH {} {top}", filtered.join(", "))
+        (format!("WITH {} ", filtered.join(", ")), view)
     }
 }
