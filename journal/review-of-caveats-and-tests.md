@@ -20,10 +20,10 @@ The warnings and limits in the README, the changelog and `docs/` were read for a
 
 ## What remains
 
-Each of these has [a test that is expected to fail](../tests/known_issues/test_known_issues_differences.py).
+These remained after the review. All have since been fixed.
 
 - **`'a '::varchar = 'a'::char(3)` is false**, and true in PostgreSQL. The binder cannot even refuse it, because a `VARCHAR` has no type of its own.
-- **A view's own rows [have 0 for -0](bug-negative-zero.md#what-remains).**
+- **A view's own rows [have 0 for -0](bug-negative-zero.md#views).**
 - **A `USING` column [can have other trailing zeros](bug-small-differences.md#using).**
 
 ## Changed tests
