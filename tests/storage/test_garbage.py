@@ -1,13 +1,9 @@
 """The checkpoint store shrinks again, whatever has been left in it. See journal/inventory.md."""
 
-import contextlib
-import http.client
-import http.server
-import threading
-
 from support.checkpoints import QUICK, S3, Counts, checkpoints, objects
-from support.harness import CSV, PATIENCE, Cluster, eventually, patiently
+from support.harness import CSV, Cluster, eventually, patiently
 from support.paused_copy import PausedCopy, bytes_under
+from support.s3_proxy import s3_proxy
 
 
 def test_replaced_checkpoints_are_deleted_while_an_archiving_waits_for_damaged_input(tmp_path):
@@ -51,44 +47,11 @@ def test_a_statement_that_stalls_leaves_the_store_and_is_not_acknowledged_withou
         assert copy.in_doubt
 
 
-@contextlib.contextmanager
-def without_bulk_deletion(port):
-    """The port of a proxy for the S3 server at `port`, which refuses DeleteObjects."""
-
-    class Proxy(http.server.BaseHTTPRequestHandler):
-        def forward(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if self.command == "POST":
-                self.send_error(400, "NotImplemented")
-                return
-            with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=PATIENCE)) as server:
-                server.request(self.command, self.path, body, dict(self.headers))
-                answer = server.getresponse()
-                self.send_response_only(answer.status)
-                for name, value in answer.getheaders():
-                    if name.lower() != "transfer-encoding":
-                        self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(answer.read())
-
-        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 256
-
-    with Server(("127.0.0.1", 0), Proxy) as proxy:
-        threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        try:
-            yield proxy.server_port
-        finally:
-            proxy.shutdown()
-
-
 def test_garbage_is_deleted_from_a_bucket_without_bulk_deletion(tmp_path, request):
     server, settings = S3(tmp_path), tmp_path / "s3.settings"
     server.start()
     request.addfinalizer(server.stop)
-    with without_bulk_deletion(server.port) as port:
+    with s3_proxy(server.port, lambda method, _: 400 if method == "POST" else None) as port:
         settings.write_text(settings.read_text().replace(f":{server.port}", f":{port}"))
         with Cluster(tmp_path / "cluster", *QUICK, *server.flags, workers=2) as cluster:
             counts = Counts(cluster)

@@ -37,11 +37,11 @@ pub async fn needed_by(state: &ControlState, store: &Store, backups: &Store) -> 
     needed.extend(state.needed_trim_points().flat_map(|it| &it.partitions));
     let views = state.needed_checkpoints().flat_map(|it| it.views.values());
     let manifests = BTreeSet::from_iter(views.flat_map(|it| &it.manifests).copied());
-    needed.extend(&manifests);
-    let reads = stream::iter(manifests).map(|blob| store.get::<Manifest>(blob));
+    needed.extend(manifests.iter().map(|it| it.blob));
+    let reads = stream::iter(manifests).map(|address| Manifest::read(store, address));
     let mut reads = reads.buffer_unordered(BLOBS_AT_ONCE);
     while let Some(manifest) = reads.try_next().await? {
-        needed.extend(manifest.into_values());
+        needed.extend(manifest.extents().map(|it| it.blob));
     }
     let all = needed.into_iter().collect();
     Ok(Needed { all, of_history })

@@ -4,9 +4,9 @@
 //! can be loaded into any plan. It also holds the state of each input partition, which is mainly
 //! its duplicate filter.
 //!
-//! The data itself is in blobs in object storage. A cell's *manifest* is a blob that lists the
+//! The data itself is in blobs in object storage. A cell's *manifest* lists the
 //! cell's pages. An unchanged page is not written again, and the new manifest points to the old
-//! blob instead. The control log holds only the addresses of the manifests and the partition
+//! extent instead. The control log holds only the addresses of the manifests and the partition
 //! states. A checkpoint exists from the moment that those addresses are logged, so a partly written
 //! one is never visible.
 
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-pub use skewproof_checkpoint::Blob;
+pub use skewproof_checkpoint::{Blob, Extent};
 use skewproof_hypercube::Plan;
 
 use crate::{CellId, Position, Version, ViewId};
@@ -49,8 +49,8 @@ pub struct ViewCheckpoint {
     /// The plan that the view had when it was saved.
     pub plan: Arc<Plan>,
     /// The manifest of each cell of the plan.
-    pub manifests: Vec<Blob>,
-    /// The total size of the blobs that the manifests refer to.
+    pub manifests: Vec<Extent>,
+    /// The total size of the extents that the manifests refer to.
     pub bytes: u64,
 }
 
@@ -73,7 +73,7 @@ pub struct Saved {
     pub part: CheckpointPart,
     /// The address of the manifest or partition state with the size of the whole part, or the
     /// reason for the failure.
-    pub outcome: Result<(Blob, u64), String>,
+    pub outcome: Result<(Extent, u64), String>,
     /// For the state of a partition, each stream's id and how many of its records it counts.
     pub records: Vec<(u64, u64)>,
     /// The same for the bytes that they take in the log.
@@ -89,7 +89,7 @@ impl Saved {
     pub fn new(
         version: Version,
         part: CheckpointPart,
-        outcome: Result<(Blob, u64), String>,
+        outcome: Result<(Extent, u64), String>,
     ) -> Self {
         Self {
             version,

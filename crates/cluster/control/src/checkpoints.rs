@@ -23,7 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::View;
 
-use crate::{Blob, Checkpoint, ControlState, Origin, StepEnd, Subject, Version, ViewId};
+use crate::{Blob, Checkpoint, ControlState, Origin, StepEnd, Subject, Unchanged, Version, ViewId};
 
 /// How many checkpoints each subject keeps: the newest, and one to fall back on.
 pub(crate) const KEPT: usize = 2;
@@ -59,6 +59,9 @@ pub enum CheckpointChange {
     Complete {
         /// The parts that were saved.
         checkpoint: Checkpoint,
+        /// The further views, which are as they were in their bases.
+        #[serde(default)]
+        unchanged: Unchanged,
         /// The reason for each view that was not saved.
         failures: BTreeMap<Subject, String>,
     },
@@ -263,9 +266,11 @@ impl ControlState {
         let checkpoints = Arc::make_mut(&mut self.checkpoints);
         match change {
             CheckpointChange::Complete {
-                checkpoint,
+                mut checkpoint,
+                unchanged,
                 failures,
             } => {
+                unchanged.restore(&mut checkpoint, &checkpoints.kept);
                 self.checkpoint_attempt = None;
                 (self.retention).note(&checkpoint, &self.catalog, self.clock_micros);
                 checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));

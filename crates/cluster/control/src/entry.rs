@@ -324,7 +324,7 @@ impl Hold {
 pub struct CheckpointAttempt {
     /// The views to save. Each has the version of its base checkpoint, whose unchanged pages need
     /// not be written again, or `None` if it must be saved in full.
-    pub bases: Arc<BTreeMap<ViewId, Option<Version>>>,
+    pub bases: Arc<crate::Bases>,
     /// Cells spread their writing over this long, so that the store sees no burst.
     pub spread_ms: u32,
 }

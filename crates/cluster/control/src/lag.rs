@@ -293,7 +293,7 @@ impl ControlState {
         // Only an attempt that waits for these cells is cancelled. Otherwise views that keep failing
         // could keep every checkpoint from completing.
         self.checkpoint_attempt.take_if(|(cut, _)| {
-            (cut.checkpoint_attempt.as_ref()).is_none_or(|it| it.bases.contains_key(&view))
+            (cut.checkpoint_attempt.as_ref()).is_none_or(|it| it.bases.of(view).is_some())
         });
         Arc::make_mut(&mut self.lagging).remove(&view);
         let layout = self.edit_layout();

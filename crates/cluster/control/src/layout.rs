@@ -147,7 +147,7 @@ pub enum HistorySource {
         /// The checkpoint's version.
         version: Version,
         /// Each manifest, and the aliases whose pages may hold rows for a new cell.
-        manifests: Vec<(Blob, Vec<usize>)>,
+        manifests: Vec<(crate::Extent, Vec<usize>)>,
     },
     /// The records of one input partition, replayed from the log.
     Replay {

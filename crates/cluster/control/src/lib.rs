@@ -20,6 +20,7 @@
 
 mod audit;
 mod backups;
+mod bases;
 mod builds;
 mod checkpoint;
 mod checkpoints;
@@ -55,8 +56,9 @@ mod turns;
 
 pub use audit::Audit;
 pub use backups::BACKUP_LEASE;
+pub use bases::{Bases, Unchanged};
 pub use builds::Migration;
-pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Saved, Subject, ViewCheckpoint};
+pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Extent, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
 pub use definitions::{Definition, Definitions, OUTDATED};
 pub use derived::DerivedRows;

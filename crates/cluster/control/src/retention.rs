@@ -554,6 +554,7 @@ mod tests {
             let failures = BTreeMap::new();
             state.change_checkpoints(CheckpointChange::Complete {
                 checkpoint,
+                unchanged: Default::default(),
                 failures,
             });
             state.change_checkpoints(CheckpointChange::Verify(version));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Blob, Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Grid,
+    Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Extent, Grid,
     HistorySource, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject,
     TimeChange, ViewId, WorkerId,
 };
@@ -242,7 +242,7 @@ fn take_over(
                     needed_manifests(checkpoint, view, &build.grid.plan, &wanted)
                         .map(|(_, manifest)| manifest),
                 );
-                let still_needed = |(blob, _): &(Blob, _)| Some((*blob, needed.get(blob)?.clone()));
+                let still_needed = |(it, _): &(Extent, _)| Some((*it, needed.get(it)?.clone()));
                 *manifests = manifests.iter().filter_map(still_needed).collect();
             }
         }
@@ -325,7 +325,7 @@ pub fn resync(state: &ControlState, view: ViewId, grid: &Grid) -> Option<Change>
 
 /// How much of a grid to build anew.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Extent {
+pub enum Scope {
     /// Only the cells that lose rows under the new plan. The others are repartitioned in place.
     Disturbed,
     Whole,
@@ -338,12 +338,12 @@ pub fn migrate(
     view: ViewId,
     old: &Grid,
     Proposal { plan, reason }: Proposal,
-    extent: Extent,
+    scope: Scope,
 ) -> Option<Change> {
     let places = loads.spread(plan.cells(), Some(old))?;
     let disturbed = old.plan.disturbed_by(&plan);
     let is_kept = |cell: usize| {
-        extent == Extent::Disturbed
+        scope == Scope::Disturbed
             && disturbed.get(cell) == Some(&false)
             && old.cells[cell].worker == places[cell]
     };
@@ -560,7 +560,7 @@ fn needed_manifests(
     view: &View,
     plan: &Plan,
     wanted: &[CellIndex],
-) -> impl Iterator<Item = (CellIndex, (Blob, Vec<usize>))> {
+) -> impl Iterator<Item = (CellIndex, (Extent, Vec<usize>))> {
     let (saved, graph) = (&checkpoint.views[&view.id], join_graph(view));
     let owners = |alias| saved.plan.owners(&graph, alias, plan, wanted);
     let owners: Vec<_> = (0..graph.aliases.len()).map(owners).collect();

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Archiving, Blob, Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart, ControlState,
-    Cut, Deployment, HistorySource, Node, StepEnd, Subject, Version, ViewCheckpoint, ViewId,
-    timing,
+    Archiving, Bases, Blob, Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart,
+    ControlState, Cut, Deployment, HistorySource, Node, Placement, StepEnd, Subject, Unchanged,
+    Version, ViewCheckpoint, ViewId, timing,
 };
 
 use crate::janitor::{Archived, Findings};
@@ -60,7 +60,7 @@ impl CheckpointSchedule {
     /// to end before it takes partitions. It does not wait for one that is slow, or that never starts.
     pub fn needs_calm(&self, now: Duration, interval: Duration) -> bool {
         let patience = match self.running {
-            Some(_) => interval / 3 + timing::SLOW_CHECKPOINT,
+            Some(_) => spread(interval) + timing::SLOW_CHECKPOINT,
             None => timing::CHECKPOINT_RETRY_PAUSE,
         };
         self.interruptions >= INTERRUPTIONS_ALLOWED && now - self.started_at < patience
@@ -146,6 +146,11 @@ impl CheckpointSchedule {
     }
 }
 
+/// The time over which an attempt's work is spread. A longer one would leave a recovery more to replay.
+fn spread(interval: Duration) -> Duration {
+    interval / 2
+}
+
 /// The attempt to start at `cut`, if one is possible and there is something new to save.
 pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<CheckpointAttempt> {
     let (layout, checkpoints) = (&state.layout, &state.checkpoints);
@@ -185,8 +190,8 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
                 .named()
                 .all(|it| it.serving().is_none() || it.is_stopped()));
     (possible && !is_current).then(|| CheckpointAttempt {
-        bases: Arc::new(bases),
-        spread_ms: (interval / 3).as_millis().try_into().unwrap_or(u32::MAX),
+        bases: Arc::new(Bases::new(layout.views.keys().copied(), &bases)),
+        spread_ms: spread(interval).as_millis().try_into().unwrap_or(u32::MAX),
     })
 }
 
@@ -198,41 +203,43 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     let reports: BTreeMap<_, _> = (reports.filter(|saved| saved.version == cut.version))
         .map(|saved| (saved.part, saved))
         .collect();
-    // Collects the outcomes of some parts. The result is `None` while one is still awaited and none
-    // has failed.
-    let gather = |parts: Vec<CheckpointPart>| {
-        let outcomes = Vec::from_iter(parts.iter().filter_map(|part| reports.get(part)));
-        match outcomes.iter().map(|it| it.outcome.clone()).collect() {
-            Ok::<Vec<_>, _>(saved) if saved.len() < parts.len() => is_late.then(|| {
-                Err(format!(
-                    "it was not saved within {:?}",
-                    timing::CHECKPOINT_TIMEOUT
-                ))
-            }),
-            ended => Some(ended),
-        }
-    };
+    let unchanged = liveness.all().map(|(_, heard)| &heard.report.unchanged);
+    let unchanged = unchanged.filter(|(version, _)| *version == cut.version);
+    let unchanged = BTreeMap::from_iter(unchanged.flat_map(|(_, cells)| cells).copied());
+    let outcome = |part| Some(reports.get(&part)?.outcome.clone());
+    let gather = |parts| gather(parts, is_late);
     let partitions = match gather(
         (0..cut.positions.len() as u32)
-            .map(CheckpointPart::Partition)
+            .map(|partition| outcome(CheckpointPart::Partition(partition)))
             .collect(),
     )? {
-        Ok(partitions) => partitions.into_iter().map(|(blob, _)| blob).collect(),
+        Ok(partitions) => partitions.into_iter().map(|(it, _)| it.blob).collect(),
         Err(why) => return Some(CheckpointChange::Fail(why)),
     };
     let (mut views, mut failures) = (BTreeMap::new(), BTreeMap::new());
-    for id in cut.checkpoint_attempt.as_ref()?.bases.keys() {
-        let grid = layout.views.get(id).and_then(|it| it.grid_at(cut.version));
+    let bases = &cut.checkpoint_attempt.as_ref()?.bases;
+    for (id, view) in &layout.views {
         let is_awaited = state.layout.needs_checkpoints(*id) && !state.lagging.contains_key(id);
-        let Some(grid) = grid.filter(|_| is_awaited) else {
+        let grid = view.grid_at(cut.version).filter(|_| is_awaited);
+        let Some((grid, base)) = grid.zip(bases.of(*id)) else {
             continue;
         };
-        match gather(
-            grid.cells
-                .iter()
-                .map(|cell| CheckpointPart::Cell(cell.id))
-                .collect(),
-        )? {
+        let mut kept = state.checkpoints.all().iter();
+        let base = kept.find(|it| Some(it.version) == base);
+        let base = base.and_then(|it| it.views.get(id));
+        let of_cell = |(index, cell): (usize, &Placement)| match unchanged.get(&cell.id) {
+            Some(bytes) => {
+                let manifest = base.and_then(|it| Some((*it.manifests.get(index)?, *bytes)));
+                Some(manifest.ok_or_else(|| "its last checkpoint has been given up".into()))
+            }
+            None => outcome(CheckpointPart::Cell(cell.id)),
+        };
+        let is_unchanged = grid.cells.iter().all(|it| unchanged.contains_key(&it.id));
+        if let Some(base) = base.filter(|base| is_unchanged && base.plan == grid.plan) {
+            views.insert(*id, base.clone());
+            continue;
+        }
+        match gather(grid.cells.iter().enumerate().map(of_cell).collect())? {
             Ok(cells) => {
                 let saved = ViewCheckpoint {
                     plan: grid.plan.clone(),
@@ -249,7 +256,7 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     let earlier = (earlier.flat_map(|it| &it.outlasting))
         .filter(|id| state.layout.views.contains_key(id) && !views.contains_key(id));
     let outlasting = reports.values().flat_map(|saved| &saved.outlasting);
-    let checkpoint = Checkpoint {
+    let mut checkpoint = Checkpoint {
         version: cut.version,
         time_micros: cut.time_micros,
         positions: cut.positions.clone(),
@@ -260,9 +267,24 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
         views,
     };
     Some(CheckpointChange::Complete {
+        unchanged: Unchanged::take_from(&mut checkpoint, state.checkpoints.all()),
         checkpoint,
         failures,
     })
+}
+
+/// Collects the outcomes of some parts. The result is `None` while one is still awaited and none has failed.
+fn gather<T>(
+    parts: Vec<Option<Result<T, String>>>,
+    is_late: bool,
+) -> Option<Result<Vec<T>, String>> {
+    let (count, limit) = (parts.len(), timing::CHECKPOINT_TIMEOUT);
+    match Result::<Vec<_>, _>::from_iter(parts.into_iter().flatten()) {
+        Ok(saved) if saved.len() < count => {
+            is_late.then(|| Err(format!("it was not saved within {limit:?}")))
+        }
+        ended => Some(ended),
+    }
 }
 
 /// The sum of the numbers for each stream.
@@ -295,7 +317,7 @@ fn conclude_archiving(
     if written.iter().all(|(_, bytes)| *bytes == 0) {
         written.clear();
     }
-    let archives = written.into_iter().map(|(index, _)| index).collect();
+    let archives = written.into_iter().map(|(index, _)| index.blob).collect();
     let (positions, partitions) = Option::from_iter(reports.iter().map(|it| it.end))?;
     let end = StepEnd {
         positions,

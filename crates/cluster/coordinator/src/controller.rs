@@ -21,7 +21,7 @@ use skewproof_join::join_graph;
 use skewproof_net::PlanStatus;
 use skewproof_query::{Value, View};
 
-use crate::builds::Extent;
+use crate::builds::Scope;
 use crate::gauges::Gauges;
 use crate::laggards::Laggards;
 use crate::liveness::Liveness;
@@ -430,14 +430,14 @@ impl ViewController {
         let deferred = self.deferred.take().filter(|it| it.plan != *grid.plan);
         let may_plan = review.stability.since_change >= timing::STABLE_BEFORE_PLANNING
             && review.liveness.now >= self.next_planning;
-        let (proposal, extent) = match deferred {
-            Some(deferred) => (Some(deferred), Extent::Whole),
-            None if may_plan => (self.propose(review, grid), Extent::Disturbed),
-            None => (None, Extent::Disturbed),
+        let (proposal, scope) = match deferred {
+            Some(deferred) => (Some(deferred), Scope::Whole),
+            None if may_plan => (self.propose(review, grid), Scope::Disturbed),
+            None => (None, Scope::Disturbed),
         };
         let loads = &mut review.loads;
         match proposal {
-            Some(proposal) => builds::migrate(loads, self.view, grid, proposal, extent),
+            Some(proposal) => builds::migrate(loads, self.view, grid, proposal, scope),
             None => may_plan.then(|| builds::even_out(loads, self.view, grid))?,
         }
     }

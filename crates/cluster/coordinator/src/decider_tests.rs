@@ -71,11 +71,12 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 
 /// Logs a checkpoint of `view` in the leader's name.
 fn save(state: &mut ControlState, view: ViewId) {
-    let blob = (STORED.decode(&STORED.encode(&(1, 2, 3, 4, 5)))).expect("it is five numbers");
+    let blob: skewproof_control::Blob =
+        (STORED.decode(&STORED.encode(&(1, 2, 3, 4, 5)))).expect("it is five numbers");
     let grid = state.layout.views[&view].serving().expect("it is built");
     let saved = ViewCheckpoint {
         plan: grid.plan.clone(),
-        manifests: vec![blob; grid.cells.len()],
+        manifests: vec![skewproof_control::Extent::from(blob); grid.cells.len()],
         bytes: 0,
     };
     let cut = state.cuts.back().expect("there is a version");
@@ -92,6 +93,7 @@ fn save(state: &mut ControlState, view: ViewId) {
     let failures = BTreeMap::new();
     let complete = CheckpointChange::Complete {
         checkpoint,
+        unchanged: Default::default(),
         failures,
     };
     let decision = Decision {

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use skewproof_checkpoint::{Error, Listing, Store, Unavailable};
-use skewproof_control::{Blob, CheckpointChange, ControlState, Subject, Version, timing};
+use skewproof_control::{Blob, CheckpointChange, ControlState, Extent, Subject, Version, timing};
 use skewproof_follower::Archive;
 use skewproof_log::Log;
 use skewproof_transfer::{Blobs, Manifest};
@@ -39,6 +39,7 @@ use tokio::time::Instant;
 use crate::inventory::Inventory;
 use crate::marker;
 use crate::reservations::Reservations;
+use crate::survivors::{Survivors, survivors};
 use crate::writers::Strangers;
 
 /// How much one pass reads in order to find damage in blobs that nothing else is reading.
@@ -65,7 +66,7 @@ pub struct Janitor {
     reservations: Reservations,
     inventory: Inventory,
     /// The blobs that each kept manifest refers to.
-    manifests: BTreeMap<Blob, BTreeSet<Blob>>,
+    manifests: BTreeMap<Extent, BTreeSet<Blob>>,
     /// The segments of each archive that is in use, or is about to be.
     archives: BTreeMap<Blob, Vec<Blob>>,
     /// The blobs that the current cycle of scrubbing has not yet read.
@@ -146,8 +147,10 @@ impl Janitor {
         self.inventory.look_up(&store, needed).await?;
         faults.extend(self.scrub(&store, &uses).await);
 
+        let survivors = survivors(&store, state, (&self.manifests, &faults)).await?;
         let listing = &self.inventory.listing;
-        let is_newest_whole = judge(state, (listing, marked), &uses, &faults, found);
+        let damage = (&faults, &survivors);
+        let is_newest_whole = judge(state, (listing, marked), &uses, damage, found);
         // A marker makes a loss of whatever is missing. That may still be in the original of a copy,
         // or on a disk that is not mounted. Views can be saved again, but archives cannot.
         if marked.is_none()
@@ -237,14 +240,14 @@ impl Janitor {
         state: &ControlState,
     ) -> BTreeMap<Blob, Error> {
         let mut wanted = needed_manifests(state);
-        self.manifests.retain(|blob, _| wanted.remove(blob));
-        let read = |blob| async move { (blob, store.get::<Manifest>(blob).await) };
+        self.manifests.retain(|address, _| wanted.remove(address));
+        let read = |address| async move { (address, Manifest::read(store, address).await) };
         let mut reads = stream::iter(wanted).map(read).buffered(READS_AT_ONCE);
         let mut faults = BTreeMap::new();
-        while let Some((blob, manifest)) = reads.next().await {
-            match manifest {
-                Ok(pages) => drop(self.manifests.insert(blob, pages.into_values().collect())),
-                Err(error) => drop(faults.insert(blob, error)),
+        while let Some((address, manifest)) = reads.next().await {
+            match manifest.map(|it| it.extents().map(|extent| extent.blob).collect()) {
+                Ok(packs) => drop(self.manifests.insert(address, packs)),
+                Err(error) => drop(faults.insert(address.blob, error)),
             }
         }
         faults
@@ -286,7 +289,8 @@ impl Janitor {
         for checkpoint in checkpoints {
             for (view, saved) in &checkpoint.views {
                 let pages = (saved.manifests.iter()).filter_map(|it| self.manifests.get(it));
-                for blob in pages.flatten().chain(&saved.manifests) {
+                let own = saved.manifests.iter().map(|it| &it.blob);
+                for blob in BTreeSet::from_iter(pages.flatten().chain(own)) {
                     note(blob, Subject::View(*view), checkpoint.version);
                 }
             }
@@ -299,16 +303,17 @@ impl Janitor {
         if Instant::now() < self.next_scrub {
             return Vec::new();
         }
-        self.next_scrub = Instant::now() + timing::STORE_SWEEP_INTERVAL;
         self.to_scrub.retain(|blob| uses.contains_key(blob));
         if self.to_scrub.is_empty() {
             self.to_scrub.extend(uses.keys());
         }
         let (mut chosen, mut bytes) = (Vec::new(), 0);
         while let Some(blob) = self.to_scrub.pop_front_if(|_| bytes < SCRUB_BYTES) {
-            bytes += blob.bytes().clamp(MIN_BYTES_COUNTED, SCRUB_BYTES);
+            bytes += blob.bytes().max(MIN_BYTES_COUNTED);
             chosen.push(blob);
         }
+        let sweeps = u32::try_from(bytes / SCRUB_BYTES).unwrap_or(1).max(1);
+        self.next_scrub = Instant::now() + timing::STORE_SWEEP_INTERVAL * sweeps;
         chosen
     }
 }
@@ -340,7 +345,7 @@ async fn check_archives(
     Ok(CheckpointChange::Archived(version, indexes))
 }
 
-fn needed_manifests(state: &ControlState) -> BTreeSet<Blob> {
+fn needed_manifests(state: &ControlState) -> BTreeSet<Extent> {
     let views = state.needed_checkpoints().flat_map(|it| it.views.values());
     views.flat_map(|view| &view.manifests).copied().collect()
 }
@@ -361,7 +366,7 @@ fn judge(
     state: &ControlState,
     (listing, marked): (&Listing, Option<Version>),
     uses: &Uses,
-    faults: &BTreeMap<Blob, Error>,
+    (faults, survivors): (&BTreeMap<Blob, Error>, &Survivors),
     found: &mut Findings,
 ) -> bool {
     let checkpoints = &state.checkpoints;
@@ -376,6 +381,17 @@ fn judge(
         }
         for &(subject, version) in uses.get(blob).into_iter().flatten() {
             let is_newest = checkpoints.newest_version(subject) == Some(version);
+            if let Subject::View(view) = subject
+                && survivors.contains(&(*blob, view, version))
+            {
+                // Its extents there have lost their parity, so it is saved again in full.
+                let can_save = state.layout.needs_checkpoints(view);
+                if is_newest && can_save && checkpoints.trusted(subject).is_some() {
+                    let distrust = CheckpointChange::Distrust(subject, version);
+                    changes.entry((subject, version)).or_insert(distrust);
+                }
+                continue;
+            }
             is_newest_whole &= !is_newest;
             let change = match fault {
                 // The origin cannot be discarded, and only a new view would miss it.

@@ -50,6 +50,7 @@ mod starvation;
 mod store_access;
 mod stored;
 mod stuck_sharing;
+mod survivors;
 mod suspects;
 mod twins;
 mod views;

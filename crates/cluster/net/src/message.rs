@@ -402,6 +402,8 @@ pub struct NodeReport {
     pub sources: Vec<SourceReport>,
     /// Parts of the latest checkpoint attempt that have been saved, or have failed.
     pub saved: Vec<Saved>,
+    /// That attempt's version, and the cells that are as they were in their bases, with their saved sizes.
+    pub unchanged: (Version, Vec<(CellId, u64)>),
     /// How many damaged objects of checkpoints it has repaired.
     pub repairs: u64,
     /// Rises while some read of the checkpoint store keeps failing, long after it began.

@@ -89,7 +89,7 @@ impl Archiver {
             None => self.blobs.write(self.task.version, archive).await?,
         };
         let part = CheckpointPart::Archive(self.partition);
-        let mut saved = Saved::new(self.task.version, part, Ok((written, bytes)));
+        let mut saved = Saved::new(self.task.version, part, Ok((written.into(), bytes)));
         saved.end = Some(end);
         if self.task.step_bytes.is_some() {
             let seen = self.blobs.read::<PartitionState>(end.1).await?.seen;

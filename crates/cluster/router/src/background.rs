@@ -164,7 +164,7 @@ impl Background {
             let saved = Saved {
                 version,
                 part: CheckpointPart::Partition(index),
-                outcome: outcome.map(|blob| (blob, blob.bytes())),
+                outcome: outcome.map(|blob| (blob.into(), blob.bytes())),
                 records,
                 input_bytes,
                 outlasting,

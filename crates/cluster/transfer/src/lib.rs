@@ -18,7 +18,8 @@ mod pace;
 mod routing;
 mod sender;
 
-pub use checkpoint::blobs::{Blobs, Manifest};
+pub use checkpoint::blobs::Blobs;
+pub use checkpoint::manifest::Manifest;
 pub use checkpoint::restorer::Restorer;
 pub use checkpoint::saver::{Base, Saver};
 pub use export::{export, plan_transfer};

@@ -12,7 +12,11 @@ use skewproof_control::ControlState;
 const MAX_DEPTH: usize = u16::MAX as usize;
 
 /// What has changed since format 25, in order. Each step edits the state with [`crate::tree`].
-const STEPS: &[fn(&mut Value) -> Result<()>] = &[forget_lost_workers, forget_failed_definitions];
+const STEPS: &[fn(&mut Value) -> Result<()>] = &[
+    forget_lost_workers,
+    forget_failed_definitions,
+    list_bases_as_runs,
+];
 
 /// A failed CREATE no longer keeps its name, and nobody waits for an answer across an upgrade.
 fn forget_failed_definitions(state: &mut Value) -> Result<()> {
@@ -20,6 +24,18 @@ fn forget_failed_definitions(state: &mut Value) -> Result<()> {
         drop(crate::tree::take(it, "broken"))
     });
     crate::tree::set(state, "answers", Value::Array(Vec::new()));
+    Ok(())
+}
+
+/// A checkpoint attempt lists runs of views, and each view becomes a run of its own.
+fn list_bases_as_runs(state: &mut Value) -> Result<()> {
+    crate::tree::visit(state, "**.checkpoint_attempt.bases", &mut |bases| {
+        if let Value::Map(bases) = bases {
+            for (view, base) in bases {
+                *base = Value::Array(vec![view.clone(), base.clone()]);
+            }
+        }
+    });
     Ok(())
 }
 

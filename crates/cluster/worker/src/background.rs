@@ -5,12 +5,11 @@
 //! applying versions meanwhile.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_checkpoint::Store;
 use skewproof_control::{
-    Blob, CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Saved, Version,
+    CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Saved, Version,
     ViewId, WorkerId,
 };
 use skewproof_hypercube::Routes;
@@ -30,9 +29,11 @@ pub struct Background {
     jobs: Jobs<Job, Finished>,
     /// What each cell saved in recent attempts. The next attempt names the one that became a
     /// checkpoint, and uses it as its base.
-    bases: BTreeMap<(CellId, Version), Arc<Base>>,
+    bases: BTreeMap<(CellId, Version), Base>,
     /// The version of the newest checkpoint attempt.
     attempt: Version,
+    /// How many cells are being saved for it.
+    saving: usize,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +44,7 @@ enum Job {
 
 enum Finished {
     HistorySource(SourceReport),
-    Save(CellId, Version, Result<(Blob, Base), String>),
+    Save(CellId, Version, Result<Base, String>),
 }
 
 impl Background {
@@ -56,6 +57,7 @@ impl Background {
             jobs: Jobs::default(),
             bases: BTreeMap::new(),
             attempt: 0,
+            saving: 0,
         }
     }
 
@@ -171,9 +173,11 @@ impl Background {
 
     /// Notes that a checkpoint is to be taken at `version`, and ends any earlier attempt.
     pub fn begin_attempt(&mut self, version: Version) {
-        self.attempt = version;
+        (self.attempt, self.saving) = (version, 0);
         self.jobs.retain(|job| !matches!(job, Job::Save(_)));
-        self.endpoint.report().saved.clear();
+        let mut report = self.endpoint.report();
+        report.saved.clear();
+        report.unchanged = (version, Vec::new());
     }
 
     /// Saves `cell` as of the version that it has just applied, if `attempt` wants it. A cell that
@@ -186,7 +190,7 @@ impl Background {
         attempt: &CheckpointAttempt,
     ) -> Option<()> {
         let (view, version) = cells.applied_by(cell).filter(|it| it.1 == self.attempt)?;
-        let base = *attempt.bases.get(&view)?;
+        let base = attempt.bases.of(view)?;
         let grid = layout.views.get(&view)?.grid_at(version)?;
         let index = grid.cells.iter().position(|it| it.id == cell)?;
         let (program, pages) = cells.snapshot(cell, version)?;
@@ -195,13 +199,14 @@ impl Background {
             pace: self.pace.clone(),
             program,
             plan: grid.plan.clone(),
-            index,
+            cell: (cell, index),
             version,
             spread: Duration::from_millis(attempt.spread_ms.into()),
         };
         (self.bases).retain(|(of, saved_at), _| *of != cell || Some(*saved_at) == base);
         let base = base.and_then(|base| self.bases.get(&(cell, base)));
         let saving = self.pace.charged(view, saver.save(pages, base.cloned()));
+        self.saving += 1;
         self.jobs.start(Job::Save(cell), async move {
             Finished::Save(cell, version, saving.await)
         });
@@ -213,16 +218,22 @@ impl Background {
         match (&mut self.jobs).await {
             Finished::HistorySource(report) => self.endpoint.report().sources.push(report),
             Finished::Save(cell, version, saved) => {
-                let outcome = saved.map(|(manifest, base)| {
-                    let bytes = base.bytes();
-                    self.bases.insert((cell, version), Arc::new(base));
-                    (manifest, bytes)
+                let outcome = saved.map(|base| {
+                    let outcome = (base.address, base.bytes());
+                    self.bases.insert((cell, version), base);
+                    outcome
                 });
-                let part = CheckpointPart::Cell(cell);
-                self.endpoint
-                    .report()
-                    .saved
-                    .push(Saved::new(version, part, outcome));
+                let (mut report, part) = (self.endpoint.report(), CheckpointPart::Cell(cell));
+                match outcome {
+                    Ok((old, bytes)) if old.blob.version < version => {
+                        report.unchanged.1.push((cell, bytes));
+                    }
+                    outcome => report.saved.push(Saved::new(version, part, outcome)),
+                }
+                self.saving -= 1;
+                if self.saving > 0 {
+                    return;
+                }
             }
         }
         self.endpoint.hurry_report();

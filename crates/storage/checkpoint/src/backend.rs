@@ -3,6 +3,7 @@
 //! Requests run on the store's own threads, not on their caller's. A worker's own thread thus does
 //! no signing and no TLS, and a disk that hangs uses up no thread that anything else needs.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +23,8 @@ use crate::{Objects, Store, Unavailable, marker, stamp};
 /// Threads for files, encoding and decoding. They must be few, because the allocator keeps pages of
 /// every size for each thread, which comes to about 35 MiB for one that handles objects.
 const BLOCKING_THREADS: usize = 4;
-/// A thread that ends gives those pages back, so none is kept from one checkpoint to the next.
-const IDLE_THREAD_ENDS_AFTER: Duration = Duration::from_millis(200);
+/// They last from one checkpoint to the next, since a new thread's pages must all be cleared again.
+const IDLE_THREAD_ENDS_AFTER: Duration = Duration::from_secs(60);
 
 /// Where checkpoints are kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -227,6 +228,18 @@ impl Objects for Backend {
                     Ok(Some(stamp::read_object(found.bytes().await?, seconds)))
                 }
                 Ok(found) => Ok(Some(found.bytes().await?)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error.into()),
+            }
+        })
+        .await
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, Unavailable> {
+        let (objects, key) = (self.objects().await?, key.into());
+        self.run(async move {
+            match objects.get_range(&key, range).await {
+                Ok(bytes) => Ok(Some(bytes)),
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 Err(error) => Err(error.into()),
             }

@@ -1,7 +1,7 @@
 //! How a value becomes objects, and objects become a value again. No I/O happens here.
 //!
-//! A value is encoded with postcard and compressed as an LZ4 frame. Those bytes are cut into *data
-//! shards* of equal length, the last padded with zeros. Each run of up to [`STRIPE_WIDTH`] data
+//! A value is encoded with postcard and compressed as an LZ4 frame. Those bytes, or the extents of a pack,
+//! are cut into *data shards* of equal length, the last padded with zeros. Each run of up to [`STRIPE_WIDTH`] data
 //! shards is followed by a *parity shard*, their XOR, and together they are a *stripe*. Any one
 //! shard of a stripe is the XOR of the others. A small blob has one data shard, so its parity is
 //! simply a second copy; a large blob pays an eighth.
@@ -20,6 +20,7 @@
 //! covers the format, so damage to that byte is not mistaken for the work of another release.
 
 use std::io::{Error, Read};
+use std::ops::Range;
 
 use bytes::Bytes;
 use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
@@ -41,10 +42,10 @@ pub struct Blob {
     pub version: u64,
     /// Tells it from all other blobs of that version.
     pub(crate) id: u64,
-    length: u64,
-    data_shards: u32,
+    pub(crate) length: u64,
+    pub(crate) data_shards: u32,
     /// The CRC-32 of all its compressed bytes.
-    checksum: u32,
+    pub(crate) checksum: u32,
 }
 
 /// What an object turned out to hold.
@@ -86,7 +87,21 @@ impl Blob {
         (0..=width).map(move |place| (stripe, place))
     }
 
-    fn shard_length(&self) -> u64 {
+    /// The objects that hold these of its bytes, and where each has them.
+    pub(crate) fn objects_in(
+        self,
+        bytes: Range<u64>,
+    ) -> impl Iterator<Item = (String, Range<u64>)> {
+        let (length, end) = (self.shard_length().max(1), bytes.end.min(self.length));
+        (bytes.start / length..end.div_ceil(length)).map(move |shard| {
+            let place = (shard as u32 / STRIPE_WIDTH, shard as u32 % STRIPE_WIDTH);
+            let within = |at: u64| 1 + at.saturating_sub(shard * length).min(length);
+            let name = shard_name(self.name(), place);
+            (name, within(bytes.start)..within(end.max(bytes.start)))
+        })
+    }
+
+    pub(crate) fn shard_length(&self) -> u64 {
         self.length.div_ceil(self.data_shards.max(1).into())
     }
 }
@@ -112,7 +127,7 @@ pub(crate) fn encode(
     value: &impl Serialize,
     most_shard_bytes: usize,
 ) -> (Blob, Vec<(String, Bytes)>) {
-    let mut bytes = pack(value);
+    let bytes = pack(value);
     let data_shards = bytes.len().div_ceil(most_shard_bytes);
     let blob = Blob {
         version,
@@ -121,21 +136,36 @@ pub(crate) fn encode(
         data_shards: u32::try_from(data_shards).expect("no value in memory is that large"),
         checksum: crc32fast::hash(&bytes),
     };
-    let shard_length = blob.shard_length() as usize;
-    bytes.resize(data_shards * shard_length, 0);
+    (blob, objects(blob, vec![bytes.into()]))
+}
+
+/// The name and content of each object of a blob whose bytes are these extents, end to end.
+pub(crate) fn objects(blob: Blob, extents: Vec<Bytes>) -> Vec<(String, Bytes)> {
+    let full = 1 + blob.shard_length() as usize;
+    let (mut extents, mut extent) = (extents.into_iter(), Bytes::new());
+    let mut next_body = || {
+        let mut body = Vec::with_capacity(full + 4);
+        body.push(FORMAT);
+        while body.len() < full {
+            body.extend_from_slice(&extent.split_to(extent.len().min(full - body.len())));
+            if extent.is_empty() {
+                extent = (extents.next()).unwrap_or_else(|| vec![0; full - body.len()].into());
+            }
+        }
+        body
+    };
     let mut objects = Vec::new();
-    let stripes = bytes.chunks(STRIPE_WIDTH as usize * shard_length);
-    for (names, data) in blob.stripes().zip(stripes) {
-        let parity = xor(data.chunks(shard_length));
-        for (name, shard) in names
-            .into_iter()
-            .zip(data.chunks(shard_length).chain([&parity[..]]))
-        {
-            let object = seal(&name, shard);
-            objects.push((name, object));
+    for names in blob.stripes() {
+        let data = Vec::from_iter(names[1..].iter().map(|_| next_body()));
+        let mut parity = xor(data.iter().map(Vec::as_slice));
+        parity[0] = FORMAT;
+        for (name, mut body) in names.into_iter().zip(data.into_iter().chain([parity])) {
+            body.reserve_exact(4);
+            body.extend(checksum(&name, &body).to_le_bytes());
+            objects.push((name, body.into()));
         }
     }
-    (blob, objects)
+    objects
 }
 
 /// A value, encoded and compressed.

@@ -4,6 +4,8 @@
 //! keeps that address (in Skewproof, the control log) decides what counts as saved, so the storage
 //! needs no conditional writes and no locks.
 //!
+//! Many small values share one blob, a *pack*, in which each has the address of an [`Extent`].
+//!
 //! Once input has been trimmed, a checkpoint is its only copy. So the store promises:
 //!
 //! 1. A blob of any size can be saved. It is split into objects of a bounded size.
@@ -20,6 +22,7 @@
 //! crate decides what to save, and the coordinator decides what to delete.
 
 mod backend;
+mod extent;
 mod folder;
 mod format;
 mod listing;
@@ -30,11 +33,21 @@ mod s3;
 mod spread;
 mod stamp;
 mod store;
+mod usage;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use backend::{Location, open};
+pub use extent::{Extent, Part};
 pub use format::Blob;
 pub use listing::Listing;
 pub use objects::{MemoryObjects, Objects, Unavailable};
 pub use reservation::{BlobName, Reservation};
 pub use spread::Spread;
+pub use store::packing::{Lifetime, PackWriter, PendingExtent};
 pub use store::{Error, Store};
+pub use usage::{Claim, PackUsage};
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,7 +1,8 @@
 //! What a [`Store`](crate::Store) needs from object storage.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,6 +20,15 @@ pub trait Objects: Send + Sync + 'static {
 
     /// An object's bytes, or `None` if there is no such object.
     async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable>;
+
+    /// Some of an object's bytes. If it is too short, there are fewer, or an error.
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, Unavailable> {
+        let part = |all: Bytes| {
+            let within = |at: u64| at.min(all.len() as u64) as usize;
+            all.slice(within(range.start)..within(range.end))
+        };
+        Ok(self.get(key).await?.map(part))
+    }
 
     /// Whether there is such an object.
     async fn exists(&self, key: &str) -> Result<bool, Unavailable> {
@@ -39,7 +49,7 @@ pub struct MemoryObjects(Mutex<BTreeMap<String, Bytes>>);
 impl MemoryObjects {
     /// Every object, for a test to inspect or damage.
     pub fn contents(&self) -> MutexGuard<'_, BTreeMap<String, Bytes>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::lock(&self.0)
     }
 }
 

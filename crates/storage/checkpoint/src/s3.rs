@@ -11,7 +11,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector};
 use object_store::prefix::PrefixStore;
 use object_store::signer::Signer;
-use object_store::{ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ClientOptions, ObjectStore, RetryConfig};
 
 use crate::backend::delete_together;
 
@@ -95,11 +95,16 @@ fn settings_in_environment() -> impl Iterator<Item = (AmazonS3ConfigKey, String)
 pub fn open(url: &str, settings: Option<&Path>) -> io::Result<(Vec<Bucket>, String)> {
     let place = url.trim_start_matches("s3://");
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    // Callers try again themselves, and must hear of an outage soon enough to report it.
+    // A store that throttles a third of all requests fails one in 20,000 of these. Callers try again
+    // themselves, and hear of an outage after about a second, which is soon enough to report it.
     let retry = RetryConfig {
-        max_retries: 2,
+        max_retries: 8,
         retry_timeout: Duration::from_secs(5),
-        ..RetryConfig::default()
+        backoff: BackoffConfig {
+            init_backoff: Duration::from_millis(25),
+            max_backoff: Duration::from_millis(500),
+            base: 2.5,
+        },
     };
     let mut builder = (AmazonS3Builder::from_env().with_bucket_name(bucket)).with_retry(retry);
     let mut given = Vec::from_iter(settings_in_environment());

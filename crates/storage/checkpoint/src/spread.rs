@@ -8,6 +8,7 @@
 //! The store has a marker only if every server has the right one, and without a marker nothing counts
 //! as damaged (see `store.rs`).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -59,6 +60,10 @@ impl Objects for Spread {
             Some((!stamp::is_restored(bytes), marker::version(bytes)?))
         };
         Ok(found.into_iter().min_by_key(version).flatten())
+    }
+
+    async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Option<Bytes>, Unavailable> {
+        self.0[self.place(key)].get_range(key, range).await
     }
 
     async fn exists(&self, key: &str) -> Result<bool, Unavailable> {

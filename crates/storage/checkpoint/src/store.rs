@@ -9,6 +9,8 @@
 //! only a store whose marker is as recent as a blob can show that the blob is damaged.
 
 mod copying;
+mod extents;
+pub(crate) mod packing;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -23,12 +25,14 @@ use tokio::runtime::Handle;
 use crate::format::{self, Blob, FORMAT, Shard};
 use crate::marker::{self, MARKER};
 use crate::reservation::ANNOUNCEMENT;
-use crate::{BlobName, Listing, Objects, Reservation, Unavailable};
+use crate::{BlobName, Listing, Objects, PackUsage, Reservation, Unavailable};
 
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
 pub(crate) const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
-/// The same for listing all of a cluster's objects, which a bucket does a thousand at a time.
+/// A large object has one more second for each so many bytes.
+const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
+/// The time for listing all of a cluster's objects, which a bucket does a thousand at a time.
 const LIST_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The same for deleting [`BLOBS_A_DELETION`] blobs.
 const DELETE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -72,6 +76,10 @@ pub struct Store {
     objects_read: Arc<AtomicU64>,
     /// The newest version that its user knows of.
     head: u64,
+    /// How long a request for one object may take.
+    timeout: Duration,
+    groups: Arc<packing::Groups>,
+    pack_usage: Arc<PackUsage>,
 }
 
 impl Store {
@@ -86,6 +94,9 @@ impl Store {
             repairs: Arc::default(),
             objects_read: Arc::default(),
             head: u64::MAX,
+            timeout: OBJECT_TIMEOUT,
+            groups: Arc::default(),
+            pack_usage: Arc::default(),
         }
     }
 
@@ -127,6 +138,20 @@ impl Store {
         self
     }
 
+    /// What the users of this store and its clones need of their packs.
+    pub fn pack_usage(&self) -> &PackUsage {
+        &self.pack_usage
+    }
+
+    /// The same store, with the patience for objects of this size.
+    fn for_objects_of(&self, bytes: u64) -> Self {
+        let beyond_usual = bytes.saturating_sub(DEFAULT_SHARD_BYTES as u64);
+        Self {
+            timeout: OBJECT_TIMEOUT + Duration::from_secs(beyond_usual / SLOWEST_BYTES_A_SECOND),
+            ..self.clone()
+        }
+    }
+
     /// How many objects this store and its clones have found and read.
     pub fn objects_read(&self) -> u64 {
         self.objects_read.load(Ordering::Relaxed)
@@ -153,21 +178,26 @@ impl Store {
 
     /// Reads a value, and repairs any damage that it meets on the way.
     pub async fn get<T: DeserializeOwned + Send + 'static>(&self, blob: Blob) -> Result<T, Error> {
-        let mut shards = Vec::new();
+        let shards = self.data_shards(blob).await?;
+        let decoded = self.compute(move || format::decode(blob, &shards)).await?;
+        decoded.map_err(|why| Error::Damaged(format!("a blob of version {}: {why}", blob.version)))
+    }
+
+    async fn data_shards(&self, blob: Blob) -> Result<Vec<Bytes>, Error> {
+        let (store, mut shards) = (self.for_objects_of(blob.shard_length()), Vec::new());
         for names in blob.stripes() {
             let (data, parity) = names.split_at(names.len() - 1);
-            let mut found = self.read_shards(data).await;
+            let mut found = store.read_shards(data).await;
             if found.iter().any(Result::is_err) {
-                found.extend(self.read_shards(parity).await);
+                found.extend(store.read_shards(parity).await);
                 // The read succeeds even if the store is too full to accept the repaired object.
-                if let Some((name, object)) = self.rebuild(blob, &names, &mut found).await? {
-                    let _logged = self.repair(name, object).await;
+                if let Some((name, object)) = store.rebuild(blob, &names, &mut found).await? {
+                    let _logged = store.repair(name, object).await;
                 }
             }
             shards.extend(found.into_iter().take(data.len()).flatten());
         }
-        let decoded = self.compute(move || format::decode(blob, &shards)).await?;
-        decoded.map_err(|why| Error::Damaged(format!("a blob of version {}: {why}", blob.version)))
+        Ok(shards)
     }
 
     /// The bytes that a blob of `value` would hold, for a caller that keeps them elsewhere.
@@ -188,10 +218,11 @@ impl Store {
 
     /// Reads every object of a blob, parity included, and repairs those that need it.
     pub async fn scrub(&self, blob: Blob) -> Result<(), Error> {
+        let store = self.for_objects_of(blob.shard_length());
         for names in blob.stripes() {
-            let mut found = self.read_shards(&names).await;
-            if let Some((name, object)) = self.rebuild(blob, &names, &mut found).await? {
-                self.repair(name, object).await?;
+            let mut found = store.read_shards(&names).await;
+            if let Some((name, object)) = store.rebuild(blob, &names, &mut found).await? {
+                store.repair(name, object).await?;
             }
         }
         Ok(())
@@ -412,7 +443,7 @@ impl Store {
 
     async fn write_verified(&self, name: &str, object: Bytes) -> Result<(), Unavailable> {
         let key = self.key(name);
-        within(OBJECT_TIMEOUT, self.objects.put(&key, object.clone())).await?;
+        within(self.timeout, self.objects.put(&key, object.clone())).await?;
         match self.read(name).await? {
             Some(found) if found == object => Ok(()),
             _ => Err(Unavailable(format!(
@@ -422,7 +453,7 @@ impl Store {
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, Unavailable> {
-        let found = within(OBJECT_TIMEOUT, self.objects.get(&self.key(name))).await?;
+        let found = within(self.timeout, self.objects.get(&self.key(name))).await?;
         (self.objects_read).fetch_add(found.is_some().into(), Ordering::Relaxed);
         Ok(found)
     }

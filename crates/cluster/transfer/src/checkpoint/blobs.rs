@@ -1,28 +1,17 @@
 //! Writes and reads checkpoint blobs for a node, retrying through outages of the store.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Serialize, de::DeserializeOwned};
-use skewproof_checkpoint::{Error, Store};
+use skewproof_checkpoint::{Error, Lifetime, PackUsage, PackWriter, Store, Unavailable};
 use skewproof_control::{Blob, GridId, Version, timing};
 use skewproof_net::{Endpoint, Outcome, SourceReport};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-
-/// A page's alias and its number in the cell.
-pub type PageName = (usize, u32);
-
-/// The content of a blob of pages: encoded inputs by page.
-pub type Pages = Vec<(PageName, Bytes)>;
-
-/// The blob that holds each of a cell's saved pages.
-pub type Manifest = BTreeMap<PageName, Blob>;
 
 /// A node's access to its cluster's part of the store.
 #[derive(Clone)]
@@ -61,13 +50,22 @@ impl Blobs {
             return Ok(blob);
         }
         sleep(timing::FIRST_STORE_RETRY_PAUSE).await;
-        attempt().await.map_err(|error| {
-            tracing::warn!("cannot save a part of checkpoint {version}: {error}");
-            format!(
-                "{} cannot write to the store: {error}",
-                self.endpoint.node().name
-            )
-        })
+        (attempt().await).map_err(|error| self.cannot_write(version, &error))
+    }
+
+    pub(crate) fn cannot_write(&self, version: Version, error: &Unavailable) -> String {
+        tracing::warn!("cannot save a part of checkpoint {version}: {error}");
+        let node = &self.endpoint.node().name;
+        format!("{node} cannot write to the store: {error}")
+    }
+
+    pub(crate) fn pack_writer(&self, group: (Version, Lifetime), spread: Duration) -> PackWriter {
+        let endpoint = self.endpoint.clone();
+        (self.store()).pack_writer(group, spread, move || endpoint.unique())
+    }
+
+    pub(crate) fn pack_usage(&self) -> &PackUsage {
+        self.store.pack_usage()
     }
 
     /// Reads a blob, retrying for as long as the store is unavailable. An error means that the blob
@@ -76,12 +74,20 @@ impl Blobs {
         &self,
         blob: Blob,
     ) -> Result<T, String> {
+        self.retrying(async |store| store.get(blob).await).await
+    }
+
+    /// The same for any kind of read.
+    pub(crate) async fn retrying<T>(
+        &self,
+        read: impl AsyncFn(&Store) -> Result<T, Error>,
+    ) -> Result<T, String> {
         let mut pause = timing::FIRST_STORE_RETRY_PAUSE;
         let overdue_at = Instant::now() + timing::STORE_TIMEOUT;
         loop {
             let head = self.endpoint.report().version;
             let store = self.store().as_of(head);
-            let read = self.report_if_hung(store.get(blob)).await;
+            let read = self.report_if_hung(read(&store)).await;
             self.report_repairs();
             match read {
                 Ok(value) => return Ok(value),
@@ -155,10 +161,19 @@ impl Blobs {
     /// heartbeats say so, and the coordinator can replace the build with one that replays the log.
     pub async fn read_for<T: DeserializeOwned + Send + 'static>(
         &self,
-        (grid, source): (GridId, usize),
+        source: (GridId, usize),
         blob: Blob,
     ) -> Result<T, String> {
-        let mut reading = std::pin::pin!(self.read(blob));
+        (self.retrying_for(source, async |store| store.get(blob).await)).await
+    }
+
+    /// The same for any kind of read.
+    pub(crate) async fn retrying_for<T>(
+        &self,
+        (grid, source): (GridId, usize),
+        read: impl AsyncFn(&Store) -> Result<T, Error>,
+    ) -> Result<T, String> {
+        let mut reading = std::pin::pin!(self.retrying(read));
         if let Ok(read) = timeout(timing::STORE_TIMEOUT, &mut reading).await {
             return read;
         }

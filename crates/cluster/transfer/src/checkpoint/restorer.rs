@@ -4,21 +4,26 @@
 //! checkpoint, that has nearly all its rows, so they cross the network only once, from the store. Other
 //! workers search the saved cells that may hold the rest.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
-use skewproof_control::{Blob, GridId, Subject, Version};
+use skewproof_checkpoint::{Error, Extent, Store};
+use skewproof_control::{GridId, Subject, Version};
 use skewproof_hypercube::Routes;
 use skewproof_join::Program;
 use skewproof_net::Outcome;
 use tokio::time::Instant;
 
-use crate::checkpoint::blobs::{PageName, Pages};
+use crate::checkpoint::manifest::{OldPages, PageName};
 use crate::{Blobs, Manifest, Pace, Routable, StateSender};
 
-/// How many blobs are fetched at once.
+/// Pages are fetched in runs of about this size, and so many runs at once.
+const RUN_BYTES: u64 = 4 << 20;
 const READ_AHEAD: usize = 4;
+
+/// Some pages in one pack, in its order.
+type Run = [(Extent, PageName)];
 
 /// One history source that reads from a checkpoint.
 pub struct Restorer {
@@ -41,7 +46,7 @@ impl Restorer {
     pub async fn restore(
         mut self,
         version: Version,
-        manifests: Vec<(Blob, Vec<usize>)>,
+        manifests: Vec<(Extent, Vec<usize>)>,
     ) -> Outcome {
         let started = Instant::now();
         let carried = self.carry_all(manifests).await;
@@ -57,37 +62,38 @@ impl Restorer {
         }
     }
 
-    async fn carry_all(&mut self, manifests: Vec<(Blob, Vec<usize>)>) -> Result<(), String> {
+    async fn carry_all(&mut self, manifests: Vec<(Extent, Vec<usize>)>) -> Result<(), String> {
         let (blobs, source) = (&self.blobs.clone(), self.source);
-        let mut wanted: BTreeMap<Blob, BTreeSet<PageName>> = BTreeMap::new();
-        let read =
-            async |(blob, aliases)| (blobs.read_for::<Manifest>(source, blob).await, aliases);
+        let mut wanted = Vec::new();
+        let read = async |(address, aliases): (Extent, Vec<usize>)| {
+            let read = async |store: &Store| Manifest::read(store, address).await;
+            (blobs.retrying_for(source, read).await, aliases)
+        };
         let mut manifests = stream::iter(manifests).map(read).buffered(READ_AHEAD);
         while let Some((manifest, aliases)) = manifests.next().await {
-            let aliases: Vec<usize> = aliases;
-            for (name, blob) in (manifest?.into_iter()).filter(|((it, _), _)| aliases.contains(it))
-            {
-                wanted.entry(blob).or_default().insert(name);
-            }
+            let pages = manifest?.pages.into_iter();
+            let pages = pages.filter(|((alias, _), _)| aliases.contains(alias));
+            wanted.extend(pages.map(|(name, page)| (page.content, name)));
         }
+        wanted.sort_unstable();
         // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
         let (sender, mut arrivals) = tokio::sync::mpsc::channel(READ_AHEAD);
         let reading = async move {
-            let read = async |(blob, names)| (blobs.read_for::<Pages>(source, blob).await, names);
-            let wanted = Vec::from_iter(wanted);
-            for batch in wanted.chunks(READ_AHEAD) {
-                for arrival in futures::future::join_all(batch.iter().cloned().map(read)).await {
-                    sender
-                        .send(arrival)
-                        .await
-                        .map_err(|gone| gone.to_string())?;
+            let read = async |run: &&Run| {
+                (blobs.retrying_for(source, async |store| read_run(store, run).await)).await
+            };
+            for batch in runs(&wanted).chunks(READ_AHEAD) {
+                for arrival in futures::future::join_all(batch.iter().map(read)).await {
+                    (sender.send(arrival).await).map_err(|gone| gone.to_string())?;
                 }
             }
             Ok(())
         };
         let delivering = async {
-            while let Some((pages, names)) = arrivals.recv().await {
-                self.carry(pages?, &names).await?;
+            while let Some(pages) = arrivals.recv().await {
+                for ((alias, _), rows) in pages? {
+                    self.carry(alias, &rows).await?;
+                }
             }
             Ok::<(), String>(())
         };
@@ -96,20 +102,46 @@ impl Restorer {
             .map(drop)
     }
 
-    /// Delivers the pages in `names`. The blob's other pages have since been rewritten, or are not
-    /// needed.
-    async fn carry(&mut self, mut pages: Pages, names: &BTreeSet<PageName>) -> Result<(), String> {
-        pages.retain(|(name, _)| names.contains(name));
-        if BTreeSet::from_iter(pages.iter().map(|(name, _)| *name)) != *names {
-            return Err("a blob lacks pages that its manifest lists".into());
-        }
-        for ((alias, _), rows) in pages {
-            let inputs = (self.program.read_saved(alias, &rows)).map_err(|why| why.to_string())?;
-            let routable = Routable::new(self.program.view(), inputs);
-            let split = routable.split(self.state_sender.cells(), &self.routes);
-            self.state_sender.carry(split).await;
-            self.pace.step().await;
-        }
+    async fn carry(&mut self, alias: usize, rows: &[u8]) -> Result<(), String> {
+        let inputs = (self.program.read_saved(alias, rows)).map_err(|why| why.to_string())?;
+        let routable = Routable::new(self.program.view(), inputs);
+        let split = routable.split(self.state_sender.cells(), &self.routes);
+        self.state_sender.carry(split).await;
+        self.pace.step().await;
         Ok(())
     }
+}
+
+/// Divides sorted pages into runs. A blob of stored format 25 can only be read whole.
+fn runs(pages: &Run) -> Vec<&Run> {
+    let mut bytes = 0;
+    let goes_on = |(last, _): &(Extent, _), (next, _): &(Extent, _)| {
+        bytes += last.part.map_or(0, |_| last.bytes());
+        let goes_on = last.blob == next.blob && bytes < RUN_BYTES;
+        bytes *= u64::from(goes_on);
+        goes_on
+    };
+    pages.chunk_by(goes_on).collect()
+}
+
+/// The byte strings that a run's pages consist of.
+async fn read_run(store: &Store, run: &Run) -> Result<OldPages, Error> {
+    let blob = run[0].0.blob;
+    let Some(parts) = Option::<Vec<_>>::from_iter(run.iter().map(|(extent, _)| extent.part)) else {
+        // The blob's other pages have since been rewritten, or are not needed.
+        let mut pages = store.get::<OldPages>(blob).await?;
+        pages.retain(|(name, _)| run.iter().any(|(_, wanted)| wanted == name));
+        return match (run.iter()).all(|(_, wanted)| pages.iter().any(|(name, _)| wanted == name)) {
+            true => Ok(pages),
+            false => Err(Error::Damaged(
+                "a blob lacks pages that its manifest lists".into(),
+            )),
+        };
+    };
+    let mut pages = Vec::new();
+    for ((_, name), content) in run.iter().zip(store.get_parts(blob, &parts).await?) {
+        let strings: Vec<Bytes> = Extent::decode(&content).map_err(Error::Damaged)?;
+        pages.extend(strings.into_iter().map(|bytes| (*name, bytes)));
+    }
+    Ok(pages)
 }

@@ -3,66 +3,79 @@
 //! When several cells hold a copy of a row, only the first of them, its *owner*, saves it. The
 //! checkpoint therefore holds each row once.
 //!
+//! A page is written if it has changed since the cell's base, or if the pack that holds it is being emptied.
+//! A cell that has no such page writes nothing, and reports its old manifest.
+//!
 //! Encoding shares the worker's thread with live versions, and every version waits for the slowest
-//! worker. So each cell encodes its pages at an even pace, and the cells start at different times.
+//! worker. So each cell encodes its pages at an even pace.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{Blob, Version};
-use skewproof_hypercube::{CellIndex, JoinGraph, Plan};
+use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
+use skewproof_control::{Blob, CellId, Version};
+use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{Page, Program, join_graph};
 use tokio::time::{Instant, sleep_until};
 
-use crate::checkpoint::blobs::{PageName, Pages};
+use crate::checkpoint::manifest::{Draft, PageName, SavedPage};
 use crate::{Blobs, Manifest, Pace, Routable, owned_by};
 
-/// A blob ends with the page that takes it past this size. Each costs several requests.
-const BLOB_BYTES: usize = 4 << 20;
+/// About this much of one cell lies side by side in a pack, and can be read in one request.
+const RUN_BYTES: usize = 2 << 20;
 
 /// The record of what a cell saved at some version. A later checkpoint uses it to skip unchanged
 /// pages.
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Base {
     /// The version at which the cell was saved.
     pub version: Version,
-    manifest: Manifest,
-    /// How many pages each blob of the manifest was written with.
-    blobs: BTreeMap<Blob, usize>,
+    /// Where its manifest is. If nothing had changed, that dates from an earlier version.
+    pub address: Extent,
+    manifest: Arc<Manifest>,
+    claim: Arc<Claim>,
 }
 
 impl Base {
-    /// The size of the blobs that it refers to.
+    /// The size of the extents that it refers to.
     pub fn bytes(&self) -> u64 {
-        self.blobs.keys().map(Blob::bytes).sum()
+        self.claim.values().sum::<u64>() - self.address.bytes()
     }
+}
 
-    /// Removes from `pages` those that need not be written again, and lists their existing blobs in
-    /// `next`. Once more than half of a blob's pages have changed, the rest are rewritten too, so
-    /// old blobs take at most about twice the space that is needed.
-    fn carry_over(&self, pages: &mut Vec<Page>, next: &mut Self) {
-        let is_unchanged = |page: &Page| page.changed_at() <= self.version;
-        let blob_of = |page: &Page| self.manifest.get(&name(page)).copied();
-        let mut unchanged: BTreeMap<Blob, usize> = BTreeMap::new();
-        for blob in pages
-            .iter()
-            .filter(|it| is_unchanged(it))
-            .filter_map(blob_of)
-        {
-            *unchanged.entry(blob).or_default() += 1;
-        }
-        next.blobs.clone_from(&self.blobs);
-        (next.blobs).retain(|blob, all| unchanged.get(blob).is_some_and(|left| 2 * left >= *all));
-        pages.retain(|page| match blob_of(page) {
-            _ if !is_unchanged(page) => true,
-            Some(blob) if next.blobs.contains_key(&blob) => {
-                next.manifest.insert(name(page), blob);
-                false
+/// The work of one save.
+#[derive(Default)]
+struct Sorted {
+    /// The pages that stay where they are.
+    draft: Manifest<Draft>,
+    changed: Vec<Page>,
+    /// The unchanged pages that must leave their packs.
+    moved: Vec<Page>,
+}
+
+impl Sorted {
+    fn new(pages: Vec<Page>, base: Option<&Base>, sparse: &BTreeSet<Blob>) -> Self {
+        let mut sorted = Self::default();
+        for page in pages {
+            let Some(base) = base.filter(|base| page.changed_at() <= base.version) else {
+                sorted.changed.push(page);
+                continue;
+            };
+            // An unchanged page that was not saved has no rows that this cell owns.
+            let Some(&SavedPage { content, segment }) = base.manifest.pages.get(&name(&page))
+            else {
+                continue;
+            };
+            match content.part.filter(|_| !sparse.contains(&content.blob)) {
+                Some(part) => {
+                    let content = Draft::Saved(content.blob, part);
+                    (sorted.draft.pages).insert(name(&page), SavedPage { content, segment });
+                }
+                None => sorted.moved.push(page),
             }
-            // An unchanged page that is in no blob has no rows that this cell owns.
-            blob => blob.is_some(),
-        });
+        }
+        sorted
     }
 }
 
@@ -76,82 +89,121 @@ pub struct Saver {
     pub program: Arc<Program>,
     /// The plan that determines which rows the cell owns.
     pub plan: Arc<Plan>,
-    /// The cell's index in that plan.
-    pub index: CellIndex,
+    /// The cell, and its index in that plan.
+    pub cell: (CellId, CellIndex),
     /// The version of the checkpoint attempt.
     pub version: Version,
-    /// The time over which all the view's cells spread their writing.
+    /// The time over which cells spread their writing.
     pub spread: Duration,
 }
 
 impl Saver {
-    /// Saves `pages`, a snapshot of the cell. Returns the manifest's address, and the base for a
-    /// later attempt.
-    pub async fn save(
-        self,
+    /// Saves `pages`, a snapshot of the cell. Returns the base for a later attempt.
+    pub async fn save(self, pages: Vec<Page>, base: Option<Base>) -> Result<Base, String> {
+        let saved = self.save_changes(pages, base).await;
+        let saved = saved.map_err(|why| self.blobs.cannot_write(self.version, &why))?;
+        (self.blobs.pack_usage()).claim(self.cell.0, &saved.claim);
+        Ok(saved)
+    }
+
+    async fn save_changes(
+        &self,
         mut pages: Vec<Page>,
-        base: Option<Arc<Base>>,
-    ) -> Result<(Blob, Base), String> {
+        base: Option<Base>,
+    ) -> Result<Base, Unavailable> {
         // Pages are copied on write while a snapshot holds them, so drop the ones that are not
         // needed at once.
-        let graph = join_graph(self.program.view());
-        let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.index];
+        let (view, version) = (self.program.view(), self.version);
+        let graph = join_graph(view);
+        let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.cell.1];
         let may_own: Vec<bool> = (0..graph.aliases.len()).map(may_own).collect();
         // Rows from other views are not saved, because a snapshot of those views replaces them.
-        let is_logged = |alias: usize| !self.program.view().aliases[alias].stream.is_signed;
-        pages.retain(|page| may_own[page.alias()] && is_logged(page.alias()));
-        let mut saved = Base {
-            version: self.version,
-            ..Base::default()
+        pages.retain(|page| may_own[page.alias()] && !view.aliases[page.alias()].stream.is_signed);
+        let sparse = self.blobs.pack_usage().sparse(version);
+        let Sorted {
+            mut draft,
+            mut changed,
+            mut moved,
+        } = Sorted::new(pages, base.as_ref(), &sparse);
+        let unchanged = |draft: &Manifest<Draft>| {
+            let is_same = |base: &&Base| {
+                !sparse.contains(&base.address.blob)
+                    && draft.pages.len() == base.manifest.pages.len()
+                    && draft.extents().all(|it| matches!(it, Draft::Saved(..)))
+            };
+            let base = base.as_ref().filter(is_same)?.clone();
+            Some(Base { version, ..base })
         };
-        if let Some(base) = base {
-            base.carry_over(&mut pages, &mut saved);
+        if let Some(base) = unchanged(&draft).filter(|_| changed.is_empty()) {
+            return Ok(base);
         }
-        if !self.program.view().ranges.is_empty() {
-            for page in &mut pages {
+        let writer = |lifetime| self.blobs.pack_writer((version, lifetime), self.spread);
+        let (mut short, mut long) = (writer(Lifetime::Short), writer(Lifetime::Long));
+        if !view.ranges.is_empty() {
+            for page in changed.iter_mut().chain(&mut moved) {
                 page.detach();
                 self.pace.step().await;
             }
         }
-        self.write(&graph, pages, &mut saved).await?;
-        let manifest = self.blobs.write(self.version, saved.manifest.clone());
-        Ok((manifest.await?, saved))
+        let (is_settled, pages) = (changed.is_empty(), changed.len() + moved.len());
+        let gap = (short.due() - Instant::now()) / pages.max(1) as u32;
+        self.write(changed, gap, &mut short, &mut draft).await?;
+        self.write(moved, gap, &mut long, &mut draft).await?;
+        if let Some(base) = unchanged(&draft) {
+            return Ok(base);
+        }
+        // A manifest can refer to no open pack but its own.
+        let (first, mut last) = match is_settled {
+            true => (short, long),
+            false => (long, short),
+        };
+        first.finish().await?;
+        let address = last.add_index(|| draft.encode());
+        last.finish().await?;
+        let (address, manifest) = (address.saved().zip(draft.saved())).expect("all has been saved");
+        let mut claim = Claim::new();
+        for extent in manifest.extents().chain([&address]) {
+            *claim.entry(extent.blob).or_default() += extent.bytes();
+        }
+        Ok(Base {
+            version,
+            address,
+            manifest: Arc::new(manifest),
+            claim: Arc::new(claim),
+        })
     }
 
-    /// Writes the pages. The cells' start times are spread over three quarters of `spread`, and each
-    /// cell takes a quarter to finish, so that about as many are writing at every moment.
+    /// Encodes one of the pages in each `gap`, and lists those that have rows in `draft`.
     async fn write(
         &self,
-        graph: &JoinGraph,
         pages: Vec<Page>,
-        saved: &mut Base,
-    ) -> Result<(), String> {
-        let (view, quarter) = (self.program.view(), self.spread / 4);
-        let own_rows = owned_by(graph, &self.plan, self.index);
-        let gap = quarter / pages.len().max(1) as u32;
-        let mut due = Instant::now() + 3 * quarter / self.plan.cells() as u32 * self.index as u32;
+        gap: Duration,
+        writer: &mut PackWriter,
+        draft: &mut Manifest<Draft>,
+    ) -> Result<(), Unavailable> {
+        let (view, mut due) = (self.program.view(), Instant::now());
         let mut pages = pages.into_iter().peekable();
         while pages.peek().is_some() {
-            let (mut content, mut bytes) = (Pages::new(), 0);
-            while let Some(page) = pages.next_if(|_| bytes < BLOB_BYTES) {
+            let own_rows = owned_by(&join_graph(view), &self.plan, self.cell.1);
+            let (mut names, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while let Some(page) = pages.next_if(|_| bytes < RUN_BYTES) {
                 if Instant::now() < due {
                     sleep_until(due).await;
                 }
                 self.pace.step().await;
                 due += gap;
                 let all = Routable::new(view, page.inputs());
-                for rows in all.hand_over(1, &own_rows).save_in_pieces(0) {
-                    bytes += rows.len();
-                    content.push((name(&page), rows));
+                let rows = all.hand_over(1, &own_rows).save_in_pieces(0);
+                if !rows.is_empty() {
+                    let content = Extent::encode(&rows);
+                    bytes += content.len();
+                    names.push((name(&page), None));
+                    run.push(content);
                 }
             }
-            let mut names = Vec::from_iter(content.iter().map(|(name, _)| *name));
-            names.dedup();
-            if !names.is_empty() {
-                let blob = self.blobs.write(self.version, content).await?;
-                tracing::debug!(self.version, self.index, bytes = blob.bytes(), "a blob");
-                saved.blobs.insert(blob, names.len());
-                (saved.manifest).extend(names.into_iter().map(|name| (name, blob)));
+            for ((name, segment), extent) in names.into_iter().zip(writer.add(run).await?) {
+                let content = Draft::Pending(extent);
+                draft.pages.insert(name, SavedPage { content, segment });
             }
         }
         Ok(())

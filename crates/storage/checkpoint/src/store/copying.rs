@@ -23,10 +23,10 @@ impl Store {
 
     /// Reads and checks all of a blob's objects. One that is damaged is rebuilt, but not written back.
     pub async fn objects_of(&self, blob: Blob) -> Result<BlobObjects, Error> {
-        let mut objects = Vec::new();
+        let (store, mut objects) = (self.for_objects_of(blob.shard_length()), Vec::new());
         for names in blob.stripes() {
-            let mut found = self.read_shards(&names).await;
-            self.rebuild(blob, &names, &mut found).await?;
+            let mut found = store.read_shards(&names).await;
+            store.rebuild(blob, &names, &mut found).await?;
             for (name, shard) in names.into_iter().zip(found.into_iter().flatten()) {
                 let object = format::seal(&name, &shard);
                 objects.push((name, object));
@@ -38,7 +38,10 @@ impl Store {
     /// Writes a blob's objects, and reads them back.
     pub async fn put_objects(&self, objects: BlobObjects) -> Result<(), Unavailable> {
         stream::iter(objects.0)
-            .map(|(name, object)| async move { self.write_verified(&name, object).await })
+            .map(|(name, object)| async move {
+                let store = self.for_objects_of(object.len() as u64);
+                store.write_verified(&name, object).await
+            })
             .buffer_unordered(WRITES_AT_ONCE)
             .try_collect()
             .await
