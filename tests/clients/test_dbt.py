@@ -74,7 +74,7 @@ def test_a_renamed_view_keeps_its_readers(cluster):
     cluster.sql("DROP VIEW small")
     with pytest.raises(errors.DuplicateTable):
         cluster.sql("ALTER VIEW tiny RENAME TO numbers")
-    with pytest.raises(errors.FeatureNotSupported, match="renaming a materialized view"):
-        cluster.sql("ALTER MATERIALIZED VIEW kept RENAME TO other")
+    cluster.sql("ALTER MATERIALIZED VIEW kept RENAME TO other")
+    assert cluster.sql("SELECT * FROM other") == [(1,)]
     cluster.sql("DROP VIEW tiny CASCADE")
-    assert cluster.sql("SELECT count(*) FROM pg_class WHERE relname IN ('reader', 'kept')") == [(0,)]
+    assert cluster.sql("SELECT count(*) FROM pg_class WHERE relname IN ('reader', 'kept', 'other')") == [(0,)]

@@ -106,6 +106,50 @@ def test_everything_comes_back_at_one_version_with_the_original_gone(tmp_path, l
         await_batches(cluster, batches)
 
 
+def test_a_restore_adds_input_partitions_and_producers_carry_on(tmp_path, log):
+    """It is done twice, since a producer may then move twice. Each has a gap in its numbers, which it fills at the end."""
+    producers, flags = [f"p{n}" for n in range(12)], FLAGS[:2]
+
+    def send_number(cluster, number):
+        for at, producer in enumerate(producers):
+            cluster.produce("s", producer, number, ndjson([{"n": number * len(producers) + at}]))
+
+    with Cluster(tmp_path / "2", *FLAGS, workers=2) as cluster:
+        stored_work.define(cluster)
+        define(cluster)
+        stored_work.send(cluster, range(2))
+        stored_work.check(cluster, 2)
+        stored_work.suspend(cluster)
+        send_number(cluster, 0)
+        eventually(lambda: stored_work.is_trimmed(cluster))
+        send_number(cluster, 2)
+        cluster.await_rows("SELECT count FROM counts", [(2 * len(producers),)])
+        back_up(cluster, tmp_path / "backups-2")
+    assert "can only add" in run("restore", "--from", tmp_path / "backups-2", "--dir", tmp_path / "1", "--input-partitions", 1, status=1)
+
+    for rounds, before, count, kafka in (3, 2, 3, log), (4, 3, 7, None):
+        more = ["--input-partitions", count, "--checkpoints", tmp_path / f"store-{count}", "--checkpoints-durable"]
+        brokers = ["--kafka", kafka.bootstrap] if kafka else []
+        run("restore", "--from", tmp_path / f"backups-{before}", "--dir", tmp_path / str(count), *more, *brokers)
+        with Cluster(tmp_path / str(count), *flags, *more, workers=2, kafka=kafka) as cluster:
+            numbers = patiently(lambda: cluster.sql("SELECT next_sequence FROM skewproof.producers WHERE stream = 's'"))
+            assert numbers == [(1,)] * len(producers)
+            for number in 0, *range(2, rounds + 1):
+                send_number(cluster, number)
+            stored_work.send(cluster, range(rounds))
+            stored_work.check(cluster, rounds)
+            cluster.await_rows("SELECT count, apart FROM counts", [(rounds * len(producers),) * 2])
+            back_up(cluster, tmp_path / f"backups-{count}")
+            if count == 7:
+                cluster.crash()
+                cluster.start()
+                for number in range(5):
+                    send_number(cluster, number)
+                cluster.await_rows("SELECT * FROM counts", [(60, 60, 59)])
+                stored_work.resume(cluster)
+                stored_work.check(cluster, rounds, {"suspended": stored_work.SUSPENDED})
+
+
 def test_the_cluster_keeps_what_a_slow_backup_needs_and_then_deletes_it(tmp_path):
     store, to = tmp_path / "first/checkpoints", tmp_path / "backups"
     with Cluster(tmp_path / "first", *FLAGS, workers=2) as cluster:

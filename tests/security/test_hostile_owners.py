@@ -31,6 +31,22 @@ def test_an_owner_cannot_supply_the_inner_view_of_anothers_view(secured):
         ann.execute(definition)
 
 
+def test_only_an_administrator_gives_a_view_away_and_only_its_owner_renames_it(secured):
+    secured.sql("CREATE MATERIALIZED VIEW gift AS SELECT k FROM s ORDER BY k LIMIT 3")
+    rename, give = "ALTER MATERIALIZED VIEW gift RENAME TO mine", "ALTER MATERIALIZED VIEW gift OWNER TO "
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        secured.sql(give + "nobody")
+    with secured.connect(user="ann") as ann:
+        for statement in rename, give + "ann", "ALTER STREAM s ADD j INT":
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                ann.execute(statement)
+        secured.sql(give + "ann")
+        assert set(secured.sql("SELECT owner FROM skewproof.views WHERE view LIKE 'gift%'")) == {("ann",)}
+        ann.execute(rename)
+        ann.execute("CREATE OR REPLACE MATERIALIZED VIEW mine AS SELECT k FROM s WHERE k NOT IN (SELECT k + 1 FROM s) ORDER BY k LIMIT 3")
+        ann.execute("DROP MATERIALIZED VIEW mine")
+
+
 def test_an_owners_definitions_do_not_queue_up_in_the_log(secured):
     """Of these definitions, only one can succeed. Each other one that is logged costs every node its compilation."""
     definition = f"CREATE VIEW once AS SELECT 1 AS by_@ FROM wide WHERE 1 IN ({listed(f'c{WIDTH - 1}', 10_000)})"

@@ -10,6 +10,8 @@ from support.suspension import cluster, lose_the_store, resume, state, trim_the_
 RETAINED = "WITH (history = 'retained')"
 LATEST = "SELECT k, item FROM orders o JOIN names USING (k) WHERE item = (SELECT max(item) FROM orders i WHERE i.k = o.k)"
 REPLACE_NAMES = "CREATE OR REPLACE MATERIALIZED VIEW names AS SELECT DISTINCT k FROM people WHERE k > 0"
+# Readers then join on a cast, which they have not saved.
+RETYPE_NAMES = "CREATE OR REPLACE MATERIALIZED VIEW names AS SELECT DISTINCT k::float8 AS k FROM people"
 
 
 def define(cluster, options="", query=LATEST):
@@ -38,10 +40,11 @@ def test_a_view_that_is_replaced_and_its_inner_views_have_the_same_records(clust
     assert cluster.sql("SELECT view FROM skewproof.views") == [("names",)]
 
 
-def test_so_have_those_whose_source_is_replaced(cluster):
+@pytest.mark.parametrize("replace, item", [(REPLACE_NAMES, 50_000), (RETYPE_NAMES, 7)], ids=["inherited", "started-again"])
+def test_so_have_those_whose_source_is_replaced(cluster, replace, item):
     define(cluster, RETAINED)
-    cluster.sql(REPLACE_NAMES)
-    assert after_one_more_order(cluster) == [(1, 7)]
+    cluster.sql(replace)
+    assert after_one_more_order(cluster) == [(1, item)]
 
 
 def test_so_have_those_of_which_only_one_had_lost_its_checkpoints(cluster):
@@ -68,5 +71,5 @@ def test_an_inner_view_that_alone_reads_a_stream_keeps_its_history(cluster):
 def test_a_critical_view_is_not_started_again_because_its_source_is_replaced(cluster):
     define(cluster, "WITH (history = 'retained', priority = 'critical')")
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-        cluster.sql(REPLACE_NAMES)
+        cluster.sql(RETYPE_NAMES)
     assert after_one_more_order(cluster) == [(1, 50_000)]

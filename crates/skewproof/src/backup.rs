@@ -51,6 +51,9 @@ pub struct RestoreArgs {
     /// The version of the backup to restore [default: the newest].
     #[arg(long)]
     version: Option<u64>,
+    /// How many input partitions the new cluster has [default: as many as the original, which is the least].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    input_partitions: Option<u32>,
     #[command(flatten)]
     cluster: StoppedCluster,
 }
@@ -82,12 +85,19 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     }
     let backups = open(&args.from, &args.backup_settings)?;
     let backup = backups.open(args.version).await.with_context(failure)?;
+    let had = backup.state.input_partitions().unwrap_or(1);
+    let partitions = args.input_partitions.unwrap_or(had);
+    ensure!(
+        partitions >= had,
+        "{}: the backup has {had} input partitions, and a restore can only add to them",
+        failure()
+    );
     let _lock = args.cluster.create_dir()?;
     let store = args.cluster.open_store()?;
-    let partitions = backup.state.input_partitions().unwrap_or(1);
     let log = args.cluster.open_log(Some(partitions)).await?;
     let progress = Progress::default();
-    let restoring = skewproof_backup::restore((&backups, &backup), log, &store, &progress);
+    let restoring =
+        skewproof_backup::restore((&backups, &backup), (log, partitions), &store, &progress);
     showing(&progress, restoring).await.with_context(failure)?;
     let version = backup.state.head();
     output::say(format_args!(

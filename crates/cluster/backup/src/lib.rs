@@ -8,6 +8,7 @@
 
 mod blobs;
 mod contents;
+mod handover;
 mod input;
 mod restore;
 mod take;

@@ -19,19 +19,20 @@ use crate::contents::damaged;
 use crate::input::Input;
 use crate::{Backup, Backups, Progress, blobs};
 
-/// Restores one of `backups` into `log`, which must be new, and into `store`.
+/// Restores one of `backups` into `log`, which must be new, and into `store`. The new cluster has
+/// `wanted` input partitions, which must be no fewer than the backup has.
 pub async fn restore(
     (backups, backup): (&Backups, &Backup),
-    log: Arc<dyn Log>,
+    (log, wanted): (Arc<dyn Log>, u32),
     store: &Store,
     progress: &Progress,
 ) -> Result<()> {
     let partitions = backup.state.input_partitions().unwrap_or(0);
     ensure!(
-        log.partitions(Topic::Input) >= partitions,
-        "the backup needs a log with {partitions} input partitions"
+        log.partitions(Topic::Input) >= wanted,
+        "the new cluster needs a log with {wanted} input partitions"
     );
-    let state = backup.state.restored(&begin(&*log, &backup.state).await?);
+    let mut state = backup.state.restored(&begin(&*log, &backup.state).await?);
     let starts = state.input_starts.clone();
     let log = renumbered(log, move || starts.clone());
     let store = store.of_cluster(state.cluster);
@@ -51,6 +52,9 @@ pub async fn restore(
         try_join_all((0..partitions).map(restore)),
         blobs::copy((&backup.blobs, &none), from, (&store, &held), progress),
     )?;
+    if wanted > partitions {
+        crate::handover::widen(&mut state, wanted, &log, &store).await?;
+    }
     // Without a marker, nodes would wait for ever for what the original had lost.
     store.mark(state.head()).await?;
     let snapshot = Vec::from_iter(snapshot_entries(state).iter().map(|it| STORED.encode(it)));

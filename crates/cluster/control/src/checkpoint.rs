@@ -44,8 +44,11 @@ pub struct Checkpoint {
 }
 
 /// One view's part of a checkpoint.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ViewCheckpoint {
+    /// The view whose rows these are, if they have been inherited.
+    #[serde(default)]
+    pub saved_by: Option<Arc<skewproof_query::View>>,
     /// The plan that the view had when it was saved.
     pub plan: Arc<Plan>,
     /// The manifest of each cell of the plan.

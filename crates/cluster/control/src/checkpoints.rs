@@ -195,6 +195,32 @@ impl Checkpoints {
         self.failures.retain(|subject, _| exists(subject));
     }
 
+    /// Adds partitions that were `empty` at every checkpoint, up to `count`.
+    pub(crate) fn widen(&mut self, count: usize, empty: Blob) {
+        for checkpoint in self.kept.iter_mut().map(Arc::make_mut) {
+            checkpoint.positions.resize(count, Default::default());
+            checkpoint.partitions.resize(count, empty);
+        }
+    }
+
+    /// Enters `heir` in every checkpoint of `donor`.
+    pub(crate) fn bequeath(&mut self, donor: &Arc<View>, heir: ViewId) {
+        for checkpoint in self.kept.iter_mut().map(Arc::make_mut) {
+            if let Some(mut saved) = checkpoint.views.get(&donor.id).cloned() {
+                Arc::make_mut(&mut saved)
+                    .saved_by
+                    .get_or_insert_with(|| donor.clone());
+                checkpoint.views.insert(heir, saved);
+            }
+            if checkpoint.outlasting.contains(&donor.id) {
+                checkpoint.outlasting.insert(heir);
+            }
+        }
+        let doubt = self.doubts.get(&Subject::View(donor.id)).copied();
+        self.doubts
+            .extend(doubt.map(|it| (Subject::View(heir), it)));
+    }
+
     /// Adds to the newest checkpoint's [outlasting](Checkpoint::outlasting) views.
     pub(crate) fn note_outlasting(&mut self, views: Vec<ViewId>) {
         if let Some(newest) = self.kept.last_mut() {
@@ -329,6 +355,7 @@ mod tests {
     fn after(rounds: &[&[ViewId]]) -> Checkpoints {
         let mut checkpoints = Checkpoints::default();
         let saved = Arc::new(ViewCheckpoint {
+            saved_by: None,
             plan: Arc::default(),
             manifests: Vec::new(),
             bytes: 0,

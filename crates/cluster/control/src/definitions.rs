@@ -44,7 +44,9 @@ pub struct Definition {
     pub sharing: SharingChange,
     /// The views that it resumes.
     pub resumed: Vec<ViewId>,
-    /// Who owns the views that it creates.
+    /// New views, each with the deployment whose checkpoints it starts from.
+    pub heirs: Vec<(ViewId, ViewId)>,
+    /// Who owns the views that it creates or gives away.
     pub owners: OwnerEdits,
 }
 
@@ -78,10 +80,16 @@ impl ControlState {
 
     /// Applies one definition, without a check of the resulting layout. An error changes nothing.
     pub fn change_catalog(&mut self, definition: Definition) -> Result<(), SqlError> {
-        if definition.epoch != self.catalog_epoch || !self.can_share(&definition.sharing) {
+        let has_donors = (definition.heirs.iter())
+            .all(|(_, it)| self.donor(*it).is_some_and(|donor| donor.view.id == *it));
+        if definition.epoch != self.catalog_epoch
+            || !has_donors
+            || !self.can_share(&definition.sharing)
+        {
             return Err(SqlError::new(OUTDATED, "the catalog has changed meanwhile"));
         }
         (definition.premise.iter()).try_for_each(|premise| self.check_premise(premise))?;
+        let touched = Vec::from_iter(definition.change.views_in(&self.catalog).into_keys());
         let catalog = (self.catalog.changed(definition.change)).ok_or_else(inconsistent)?;
         let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         self.catalog_epoch += 1;
@@ -96,6 +104,13 @@ impl ControlState {
         }
         Arc::make_mut(&mut self.owners).edit(definition.owners);
         self.share(definition.sharing);
+        self.relabel(
+            touched.into_iter(),
+            !before.streams.ptr_eq(&self.catalog.streams),
+        );
+        for (heir, donor) in definition.heirs {
+            self.inherit(heir, donor);
+        }
         for view in definition.resumed {
             self.accept_gap(view);
             if let Some(provider) = self.provider(view) {
@@ -106,6 +121,24 @@ impl ControlState {
         }
         self.review_policies(&before);
         Ok(())
+    }
+
+    /// Gives the deployments the names and retentions that the catalog now has.
+    fn relabel(&mut self, changed: impl Iterator<Item = ViewId>, has_new_streams: bool) {
+        let catalog = self.catalog.clone();
+        let changed = std::collections::BTreeSet::from_iter(changed);
+        let views =
+            (catalog.views().chain(catalog.pending_views())).take_while(|_| !changed.is_empty());
+        for view in views.filter(|it| changed.contains(&it.id)) {
+            (self.edit_layout().views.entry(view.id)).and_modify(|it| it.view = view.clone());
+        }
+        // Shared and retired views are in no catalog.
+        for stream in catalog.streams().filter(|_| has_new_streams) {
+            let views = self.layout.views.values();
+            for view in Vec::from_iter(views.filter_map(|it| it.view.under_retention_of(stream))) {
+                (self.edit_layout().views.entry(view.id)).and_modify(|it| it.view = Arc::new(view));
+            }
+        }
     }
 
     /// The command for `sql` in this state.

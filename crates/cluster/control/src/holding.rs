@@ -153,7 +153,10 @@ impl ControlState {
             let (retention, point) = (stream.retention_micros?, origin?.point);
             let is_trimmed =
                 point.has_records_of(stream.id) && self.age_micros(stream.id) > retention;
-            is_trimmed.then(|| retention.max(point.age(self.clock_micros)))
+            let kept = is_trimmed.then(|| retention.max(point.age(self.clock_micros)));
+            let since = (stream.past.kept_since_micros).filter(|_| point.has_records_of(stream.id));
+            let kept_earlier = since.map(|since| self.time_micros().saturating_sub(since));
+            kept.into_iter().chain(kept_earlier).min()
         });
         let newest = self.checkpoints.newest(Subject::Partitions);
         Start {

@@ -148,6 +148,9 @@ pub enum HistorySource {
         version: Version,
         /// Each manifest, and the aliases whose pages may hold rows for a new cell.
         manifests: Vec<(crate::Extent, Vec<usize>)>,
+        /// The view that saved them, and whose aliases those are, if they have been inherited.
+        #[serde(default)]
+        saved_by: Option<Arc<View>>,
     },
     /// The records of one input partition, replayed from the log.
     Replay {

@@ -31,6 +31,7 @@ mod eras;
 mod format;
 mod halt;
 mod holding;
+mod inheritance;
 mod kept;
 mod lag;
 mod layout;
@@ -53,6 +54,7 @@ mod state;
 mod time;
 pub mod timing;
 mod turns;
+mod widening;
 
 pub use audit::Audit;
 pub use backups::BACKUP_LEASE;
@@ -87,6 +89,7 @@ pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
 pub use time::{Jump, Time, TimeChange};
 pub use turns::Turn;
+pub use widening::{EmptyPartition, Widening};
 
 /// The number of a cut. Versions start at 1; 0 stands for the empty prefix.
 pub type Version = u64;

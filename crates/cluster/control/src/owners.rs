@@ -60,6 +60,9 @@ impl Owners {
                 "only an administrator may change streams and tables",
             ));
         }
+        if defined.given.is_some() {
+            return Err(denied("only an administrator may change an owner"));
+        }
         let is_own = |view: ViewId| self.of(view).is_some_and(|it| it.name == author.name);
         let is_new = |view: ViewId| view > old.last_id;
         let (before, after) = (change.views_in(old), change.views_in(new));
@@ -75,7 +78,7 @@ impl Owners {
             return Err(denied("this would change a view that another user owns"));
         }
         let created = after.keys().copied().filter(|id| is_new(*id));
-        let mut touched = changed.iter().copied().chain(created.clone());
+        let mut touched = changed.iter().copied().chain(created);
         if touched.any(|view| new.options(view).is_critical()) {
             return Err(denied("only an administrator may have a view be critical"));
         }
@@ -91,11 +94,16 @@ impl Owners {
                 view.name
             )));
         }
-        let dropped = before.keys().filter(|id| !after.contains_key(id)).count();
-        let views = old.views().chain(old.pending_views()).map(|it| it.id);
-        let owned = (views.chain(old.plain_views().map(|it| it.id))).filter(|id| is_own(*id));
-        let creates = defined.view.is_some() || new.plain.len() > old.plain.len();
-        if creates && owned.count() + created.count() - dropped > author.max_views as usize {
+        let owned = |catalog: &Catalog| {
+            let added = catalog
+                .pending_views()
+                .filter(|it| catalog.view(&it.name).is_none());
+            let views = catalog.views().chain(added).map(|it| it.id);
+            let ids = views.chain(catalog.plain_views().map(|it| it.id));
+            ids.filter(|id| is_new(*id) || is_own(*id)).count()
+        };
+        let count = owned(new);
+        if count > author.max_views as usize && count > owned(old) {
             let (name, limit) = (&author.name, author.max_views);
             let why = format!("user \"{name}\" has reached its limit of {limit} views");
             return Err(SqlError::new("53400", why));

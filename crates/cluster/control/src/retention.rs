@@ -89,7 +89,7 @@ pub struct Retention {
 }
 
 /// The positions and partition states of a checkpoint, kept as a possible start of the log.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct TrimPoint {
     /// The checkpoint's version. The end of a step has that of the checkpoint which it leads to.
     pub version: Version,
@@ -305,6 +305,39 @@ impl Retention {
             let gaps = (self.trim_points.windows(3)).map(|it| it[0].age(it[2].time_micros));
             let (_, closest) = gaps.zip(1..).min().expect("there are over three points");
             self.trim_points.remove(closest);
+        }
+    }
+
+    /// Adds partitions that were `empty` at every point, up to `count`.
+    pub(crate) fn widen(&mut self, count: usize, empty: crate::EmptyPartition) {
+        let next = self.archiving.as_mut().map(Arc::make_mut);
+        let (next, written) = next.map(|it| (&mut it.point, it.written.as_mut())).unzip();
+        let points = self
+            .origin
+            .iter_mut()
+            .chain(next)
+            .chain(&mut self.trim_points);
+        for point in points.map(Arc::make_mut) {
+            point.positions.resize(count, Position::default());
+            point.partitions.resize(count, empty.state);
+        }
+        let archives = written
+            .flatten()
+            .into_iter()
+            .chain([Arc::make_mut(&mut self.archives)]);
+        for indexes in archives.filter(|it| !it.is_empty()) {
+            indexes.resize(count, empty.archive);
+        }
+    }
+
+    /// Has the next move wait for `heir` if it waits for `donor`.
+    pub(crate) fn await_too(&mut self, donor: ViewId, heir: ViewId) {
+        let awaited = self
+            .archiving
+            .as_mut()
+            .and_then(|it| Arc::make_mut(it).awaited.as_mut());
+        if let Some(awaited) = awaited.filter(|it| it.contains(&donor)) {
+            awaited.insert(heir);
         }
     }
 
@@ -529,6 +562,7 @@ mod tests {
             "CREATE STREAM s (a INT) WITH (retention = '1 ms')",
         );
         let saved = Arc::new(ViewCheckpoint {
+            saved_by: None,
             plan: Arc::default(),
             manifests: Vec::new(),
             bytes: 0,

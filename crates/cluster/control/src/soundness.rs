@@ -61,7 +61,10 @@ impl Layout {
         let is_sound = |(id, deployment): (&u64, &Deployment)| {
             let view = &deployment.view;
             view.id == *id
-                && (known.views.get(id)).map_or_else(|| view.is_sound(), |old| old.view == *view)
+                && (known.views.get(id)).map_or_else(
+                    || view.is_sound(),
+                    |old| old.view == *view || old.view.runs_like(view),
+                )
                 && deployment.has_sound_grids()
         };
         let mut earlier = known.views.iter().peekable();

@@ -123,6 +123,9 @@ pub struct ControlState {
     /// If the cluster was restored from a backup, the offset at which each partition of its log begins.
     #[serde(default)]
     pub input_starts: Arc<[u64]>,
+    /// The restores that have added input partitions, oldest first.
+    #[serde(default)]
+    pub widenings: Vec<crate::Widening>,
     /// Where in the input the tables have forgotten deletions.
     pub(crate) eras: BTreeMap<ViewId, Eras>,
     /// Recent and running migrations, oldest first.

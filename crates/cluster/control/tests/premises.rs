@@ -59,7 +59,7 @@ fn a_discard_has_no_effect_once_its_view_has_been_resumed() {
             suspend(&mut state, V);
         }
         let (mut definition, _) =
-            skewproof_define::compile(&state, None, "DROP MATERIALIZED VIEW v FORCE")
+            skewproof_define::compile(&state, Default::default(), "DROP MATERIALIZED VIEW v FORCE")
                 .expect("it exists");
         definition.premise = Some(premise);
         let command = Command::from(definition);

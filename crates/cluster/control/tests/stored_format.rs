@@ -88,7 +88,8 @@ fn log_of(
     let mut log = Vec::new();
     for (id, sql) in (1..).zip(statements) {
         let state = replayed(&log);
-        let (mut definition, _) = skewproof_define::compile(&state, None, sql).expect(sql);
+        let (mut definition, _) =
+            skewproof_define::compile(&state, Default::default(), sql).expect(sql);
         differently(&state, &mut definition);
         let command = definition.into();
         log.push(STORED.encode(&Entry::Command { id, command }));
@@ -138,7 +139,11 @@ fn views_are_shared_as_the_log_says_whatever_this_build_would_choose() {
 #[test]
 fn a_batch_of_definitions_takes_effect_whole_or_not_at_all() {
     let state = ControlState::default();
-    let compile = |state: &_, sql: &str| skewproof_define::compile(state, None, sql).unwrap().0;
+    let compile = |state: &_, sql: &str| {
+        skewproof_define::compile(state, Default::default(), sql)
+            .unwrap()
+            .0
+    };
     let first = compile(&state, "CREATE STREAM a (k INT)");
     let rival = compile(&state, "CREATE STREAM b (k INT)");
     let second = compile(

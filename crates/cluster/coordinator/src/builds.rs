@@ -231,6 +231,7 @@ fn take_over(
             worker,
             version,
             manifests,
+            ..
         } => {
             let cells = &build.grid.cells;
             let wanted = Vec::from_iter((0..cells.len()).filter(|at| build.is_new(&cells[*at])));
@@ -550,6 +551,7 @@ fn from_checkpoint(
         worker,
         version: checkpoint.version,
         manifests,
+        saved_by: checkpoint.views[&view.id].saved_by.clone(),
     })
 }
 
@@ -563,8 +565,24 @@ fn needed_manifests(
 ) -> impl Iterator<Item = (CellIndex, (Extent, Vec<usize>))> {
     let (saved, graph) = (&checkpoint.views[&view.id], join_graph(view));
     let owners = |alias| saved.plan.owners(&graph, alias, plan, wanted);
-    let owners: Vec<_> = (0..graph.aliases.len()).map(owners).collect();
+    let owners: Vec<_> = match &saved.saved_by {
+        None => (0..graph.aliases.len()).map(owners).collect(),
+        // The saved plan is over another view's variables, so any cell may have rows.
+        Some(donor) => {
+            let bequests = view.inheritance_from(donor);
+            let is_read = |alias| {
+                bequests
+                    .as_ref()
+                    .is_none_or(|all| all.values().any(|it| it.alias == alias))
+            };
+            let aliases = 0..donor.aliases.len();
+            aliases
+                .map(|it| vec![is_read(it); saved.manifests.len()])
+                .collect()
+        }
+    };
     (saved.manifests.iter().enumerate()).filter_map(move |(cell, manifest)| {
+        let view = saved.saved_by.as_deref().unwrap_or(view);
         let is_saved = |alias: &usize| !view.aliases[*alias].stream.is_signed;
         let aliases = (0..owners.len()).filter(is_saved);
         let aliases = Vec::from_iter(aliases.filter(|alias| owners[*alias][cell]));

@@ -242,6 +242,7 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
         match gather(grid.cells.iter().enumerate().map(of_cell).collect())? {
             Ok(cells) => {
                 let saved = ViewCheckpoint {
+                    saved_by: None,
                     plan: grid.plan.clone(),
                     manifests: cells.iter().map(|(manifest, _)| *manifest).collect(),
                     bytes: (cells.iter()).fold(0, |sum, (_, bytes)| bytes.saturating_add(sum)),

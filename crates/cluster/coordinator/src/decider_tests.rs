@@ -75,6 +75,7 @@ fn save(state: &mut ControlState, view: ViewId) {
         (STORED.decode(&STORED.encode(&(1, 2, 3, 4, 5)))).expect("it is five numbers");
     let grid = state.layout.views[&view].serving().expect("it is built");
     let saved = ViewCheckpoint {
+        saved_by: None,
         plan: grid.plan.clone(),
         manifests: vec![skewproof_control::Extent::from(blob); grid.cells.len()],
         bytes: 0,

@@ -3,34 +3,76 @@
 //! Only a gateway runs this, once for each statement, and it logs the results. So the compiler, the
 //! limits and the rules of sharing may all change without touching what is stored. This crate does no I/O.
 
+mod heirs;
 mod kept;
 mod sharing;
 mod trial;
 
+use std::sync::Arc;
+
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
-use skewproof_query::{Catalog, Defined, SqlError, within_effort};
+use skewproof_query::{Catalog, Defined, SqlError, Stream, within_effort};
 
 pub use kept::keeping;
 pub use trial::try_definition;
 
-/// Applies a definition to a copy of `catalog`, unless it is wrong or is not for `author` to make.
-/// `None` stands for an administrator. The definition has no epoch or premise, and shares nothing.
+/// The owner that a user's name stands for. `None` is an administrator.
+pub type FindOwner = dyn Fn(&str) -> Result<Option<Owner>, SqlError> + Send + Sync;
+
+/// Who sends a statement.
+#[derive(Clone, Copy, Default)]
+pub struct Author<'a> {
+    /// `None` stands for an administrator.
+    pub owner: Option<&'a Owner>,
+    /// Knows the other users. Without it, everybody is an administrator.
+    pub users: Option<&'a FindOwner>,
+}
+
+/// Applies a definition to a copy of `catalog`, unless it is wrong or is not for `author` to make. That
+/// catalog and `owners` are those of `state`, or a transaction's. The definition has no epoch or premise,
+/// and shares nothing.
 pub fn try_as(
-    author: Option<&Owner>,
-    catalog: &Catalog,
-    owners: &Owners,
+    author: Author<'_>,
+    state: &ControlState,
+    (catalog, owners): (&Catalog, &Owners),
     sql: &str,
 ) -> Result<(Catalog, Definition, Defined), SqlError> {
-    let (next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
+    let (mut next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
+    let heirs = defined
+        .replacement
+        .and_then(|_| heirs::choose(state, &mut next));
+    note_longer_retentions(state, catalog, &mut next);
     let change = catalog.change_to(&next);
-    if let Some(author) = author {
+    if let Some(author) = author.owner {
         owners.check(author, (catalog, &next), (&change, &defined))?;
         check_owned_name(&defined)?;
+    }
+    let mut owners = owners.edits(author.owner, (catalog, &next), &change);
+    if let Some((name, views)) = &defined.given {
+        let owner = author.users.map_or(Ok(None), |find| find(name))?;
+        if views.is_empty() && owner.is_some() {
+            return Err(SqlError::new(
+                "42501",
+                "only an administrator may own a stream or a table",
+            ));
+        }
+        let pending = next.replacements().iter().flat_map(|it| &it.views);
+        let successors = pending
+            .filter(|(old, _)| views.contains(old))
+            .map(|(_, it)| it.id);
+        owners.extend(
+            views
+                .iter()
+                .copied()
+                .chain(successors)
+                .map(|it| (it, owner.clone())),
+        );
     }
     defined.new_ids = Vec::from_iter(catalog.last_id + 1..=next.last_id);
     let definition = Definition {
         sql: sql.into(),
-        owners: owners.edits(author, (catalog, &next), &change),
+        owners,
+        heirs: heirs.unwrap_or_default(),
         resumed: next.resumed_by(&defined),
         change,
         ..Definition::default()
@@ -41,10 +83,11 @@ pub fn try_as(
 /// What `sql` would do in `state`, for the log and for its author. The caller adds any premise.
 pub fn compile(
     state: &ControlState,
-    author: Option<&Owner>,
+    author: Author<'_>,
     sql: &str,
 ) -> Result<(Definition, Defined), SqlError> {
-    let (next, mut definition, defined) = try_as(author, &state.catalog, &state.owners, sql)?;
+    let (next, mut definition, defined) =
+        try_as(author, state, (&state.catalog, &state.owners), sql)?;
     definition.epoch = state.catalog_epoch;
     definition.sharing = sharing::choose(state, &next, defined.view.as_deref());
     Ok((definition, defined))
@@ -52,7 +95,23 @@ pub fn compile(
 
 /// The command for an administrator's `sql`, with no premise.
 pub fn command(state: &ControlState, sql: &str) -> Result<Command, SqlError> {
-    Ok(compile(state, None, sql)?.0.into())
+    Ok(compile(state, Author::default(), sql)?.0.into())
+}
+
+/// A longer retention does not bring back what the shorter one gave up.
+fn note_longer_retentions(state: &ControlState, before: &Catalog, next: &mut Catalog) {
+    for old in before.streams() {
+        let is_longer =
+            |it: &&Arc<Stream>| it.id == old.id && it.retention_micros > old.retention_micros;
+        if let Some(retention) = old.retention_micros
+            && next.stream(&old.name).filter(is_longer).is_some()
+        {
+            let since = &mut Arc::make_mut(&mut next.streams[&old.name])
+                .past
+                .kept_since_micros;
+            *since = (*since).max(Some(state.time_micros().saturating_sub(retention)));
+        }
+    }
 }
 
 /// A new view takes an existing one for its inner view if that has the name and the text. The owner of

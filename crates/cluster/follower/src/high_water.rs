@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use skewproof_query::{Row, Value, View};
 
 /// For each stream with records in the prefix, the greatest value of each column that could be a
-/// time. Streams without a retention are left out, since their records are never given up.
+/// time. Columns are numbered by slot.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct HighWaterMarks(BTreeMap<u64, Row>);
 
@@ -28,7 +28,7 @@ impl HighWaterMarks {
 
     fn raise(&mut self, stream: u64, values: impl ExactSizeIterator<Item = Value>) {
         let known = self.0.entry(stream).or_default();
-        known.resize(values.len(), Value::Null);
+        known.resize(values.len().max(known.len()), Value::Null);
         for (known, value) in known.iter_mut().zip(values) {
             if !value.is_null() && (known.is_null() || value > *known) {
                 *known = value;

@@ -2,11 +2,13 @@
 //! Checkpoints save it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use arrow::array::{Float64Array, RecordBatch};
 use serde::{Deserialize, Deserializer, Serialize};
 use skewproof_control::Position;
 use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
-use skewproof_query::{Catalog, Input, View};
+use skewproof_query::{Catalog, Input, Marks, Type, View};
 
 use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
@@ -71,19 +73,42 @@ impl PartitionState {
         let may_be_trimmed = |id: u64| {
             known(id).is_none_or(|it| it.retention_micros.is_some() && it.table.is_none())
         };
-        if !fresh.streams().any(|(id, _)| may_be_trimmed(id)) {
+        // Such a stream may be given a retention later.
+        let is_marked =
+            |id: u64| !is_table(id) && known(id).is_some_and(|it| it.past.marks == Marks::Complete);
+        if !fresh
+            .streams()
+            .any(|(id, _)| may_be_trimmed(id) || is_marked(id))
+        {
             return Ok(());
         }
-        let note = |id, position, batch| {
+        let type_of = |id, slot| known(id).and_then(|it| Some(it.columns[it.column_in(slot)?].ty));
+        let is_wanted = |id, slot| {
+            let may_be_time = |ty: Type| ty.is_integer() || ty.is_timestamp() || ty == Type::Date;
+            may_be_trimmed(id) || is_marked(id) && type_of(id, slot).is_none_or(may_be_time)
+        };
+        let note = |id, position, batch: RecordBatch| {
             if may_be_trimmed(id) {
                 let columns =
                     self.dated_ahead
                         .take((id, position), &batch, fresh.logged_micros())?;
                 self.high_water.note(id, &columns);
+            } else if is_marked(id) {
+                // Doubles are costly to decode and are seldom times, so they are taken to be infinite.
+                let columns =
+                    (0..)
+                        .zip(batch.columns())
+                        .map(|(slot, it)| match type_of(id, slot) {
+                            Some(ty) if ty.is_float() => {
+                                Arc::new(Float64Array::from(vec![f64::INFINITY])) as _
+                            }
+                            _ => Arc::clone(it),
+                        });
+                self.high_water.note(id, &Vec::from_iter(columns));
             }
             Ok(())
         };
-        fresh.decode_with_positions(|id, _| may_be_trimmed(id), note)
+        fresh.decode_with_positions(is_wanted, note)
     }
 
     /// Whether every record in the prefix has surely left the ranges of `view` by `time_micros`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_control::{Checked, ControlState, Owner, Premise, ViewId, timing};
-use skewproof_define::compile;
+use skewproof_define::{Author, compile};
 use skewproof_query::{Defined, SqlError, View, quote_identifier};
 use tokio::time::Instant;
 
@@ -12,6 +12,19 @@ use crate::submission::outcome_unknown;
 use crate::{Client, Submission, dropping, halted, readable, transaction};
 
 impl Client {
+    /// Says how to find the owner that `OWNER TO` names. `None` stands for an administrator.
+    pub fn find_owners_with(
+        &self,
+        find: impl Fn(&str) -> Result<Option<Owner>, SqlError> + Send + Sync + 'static,
+    ) {
+        self.0.find_owner.get_or_init(|| Box::new(find));
+    }
+
+    pub(crate) fn author<'a>(&'a self, owner: Option<&'a Owner>) -> Author<'a> {
+        let users = self.0.find_owner.get().map(|it| &**it);
+        Author { owner, users }
+    }
+
     /// Runs one CREATE, ALTER or DROP. For a new or resumed view, returns once it has been
     /// backfilled, and fails if it is suspended instead, or turns out to need trimmed input. A new one
     /// is then dropped again. A replacement returns once it has taken over.
@@ -116,7 +129,7 @@ impl Client {
         loop {
             self.fresh_state().await?;
             let attempt = |state: &ControlState| {
-                let (mut definition, defined) = compile(state, author, sql)?;
+                let (mut definition, defined) = compile(state, self.author(author), sql)?;
                 if let Some(ids) = may_drop {
                     transaction::check_dropped(&state.catalog, &defined, ids)?;
                 }
@@ -163,7 +176,7 @@ impl Client {
                 "DROP MATERIALIZED VIEW {} FORCE",
                 quote_identifier(&view.name)
             );
-            let (mut definition, _) = compile(state, None, &sql)?;
+            let (mut definition, _) = compile(state, Author::default(), &sql)?;
             definition.premise = Some(stoppage.clone());
             Ok((Some(definition), ()))
         };

@@ -6,24 +6,16 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use futures::future::{try_join, try_join_all};
 use skewproof_control::{ControlState, timing};
-use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack, partition_of};
+use skewproof_follower::{home_of, placed_as};
+use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack};
 use skewproof_log::{Log, Partition};
-use skewproof_query::{SqlError, Stream, Table};
+use skewproof_query::{DELETED, SqlError, Stream};
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, halted};
 
 fn dropped() -> Refusal {
     Refusal::Unknown("the stream was dropped meanwhile".into())
-}
-
-/// The producer whose partition takes these records. An ordered table has one partition for all.
-fn placed_as<'a>(stream: &Stream, producer: &'a Producer) -> &'a Producer {
-    static ALL: Producer = Producer::ALL;
-    match stream.table.as_ref().is_some_and(Table::is_ordered) {
-        true => &ALL,
-        false => producer,
-    }
 }
 
 /// What is known of the deletions among some records.
@@ -46,7 +38,9 @@ fn only_shrink<'a>(
         return false;
     };
     let only_deletes = |batch: &RecordBatch| {
-        let flags = batch.column(table.deleted_column()).as_boolean_opt();
+        let flags = batch
+            .column_by_name(DELETED)
+            .and_then(|it| it.as_boolean_opt());
         flags.is_some_and(|flags| flags.true_count() == batch.num_rows())
     };
     (table.is_ordered() || deletions == Deletions::OfRowsRead) && batches.all(only_deletes)
@@ -84,11 +78,15 @@ impl Client {
         let count: u64 = requests.iter().map(|it| it.batch.num_rows() as u64).sum();
         // The caller found the stream in this state or an earlier one, so the cluster's seed has
         // been set.
-        let (stream, seed) = (first.stream, state.catalog.seed());
+        let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
-        let placed_as = placed_as(known, &first.producer);
-        let partition = partition_of(&seed, stream, placed_as, self.input_partitions().await?);
+        let partition = home_of(
+            &state,
+            known,
+            &first.producer,
+            self.input_partitions().await?,
+        );
         let refusal = self.refusal(
             &state,
             known,
@@ -140,6 +138,21 @@ impl Client {
             true => Ok(()),
             false => Err(dropped()),
         }
+    }
+
+    /// Checks, after records have been saved under `known`, that its name and its columns' names have not
+    /// passed to others. This gateway may have been behind, and the records meant for those.
+    pub fn confirm_names(&self, known: &Arc<Stream>) -> Result<(), Refusal> {
+        let (catalog, name) = (self.catalog(), &known.name);
+        let reused = match catalog.stream(name) {
+            Some(now) if now.id != known.id => Some(name.clone()),
+            Some(now) if !Arc::ptr_eq(now, known) => {
+                now.name_reused_since(&known.schema()).map(String::from)
+            }
+            _ => None,
+        };
+        let why = |name| format!("the records were saved under the earlier meaning of \"{name}\"");
+        reused.map_or(Ok(()), |name| Err(Refusal::Unknown(why(name))))
     }
 
     /// The number of input partitions. A new cluster has none until a coordinator has led it.
@@ -196,8 +209,8 @@ impl Client {
         producers: impl Iterator<Item = Producer>,
     ) -> Result<(), SqlError> {
         let count = self.input_partitions().await.map_err(SqlError::internal)?;
-        let seed = self.catalog().seed();
-        let partition = |it| partition_of(&seed, stream.id, placed_as(stream, &it), count);
+        let state = self.0.control.state();
+        let partition = |it| home_of(&state, stream, &it, count);
         let ends = BTreeSet::from_iter(producers.map(partition)).into_iter();
         let ends = ends.map(|partition| Receipt {
             partition,

@@ -112,6 +112,7 @@ struct Shared {
     awaited_fall: falls::AwaitedFall,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     topic_check: OnceLock<TopicCheck>,
+    find_owner: OnceLock<Box<skewproof_define::FindOwner>>,
 }
 
 /// Takes the callers that wait for the next marker to be read back.
@@ -201,6 +202,7 @@ impl Client {
             awaited_fall: falls::AwaitedFall::default(),
             subscribers,
             topic_check: OnceLock::new(),
+            find_owner: OnceLock::new(),
         };
         let client = Self(Arc::new(shared));
         let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();

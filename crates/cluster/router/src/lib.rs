@@ -495,7 +495,14 @@ impl Router {
                 let reply = match (reader.seen_at(*version), question) {
                     (Some(seen), InputQuestion::Producers { since }) => {
                         let earlier = since.and_then(|since| reader.seen_at(since));
-                        Reply::Producers(seen.producers_since(earlier.unwrap_or(&Seen::default())))
+                        let mut moved = seen.producers_since(earlier.unwrap_or(&Seen::default()));
+                        skewproof_follower::retain_residents(
+                            &mut moved,
+                            &self.state,
+                            *partition,
+                            *version,
+                        );
+                        Reply::Producers(moved)
                     }
                     (Some(seen), InputQuestion::Tallies) => Reply::Tallies(seen.tallies()),
                     (None, _) => Reply::Refused(format!("version {version} is no longer held")),

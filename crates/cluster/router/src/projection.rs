@@ -45,9 +45,9 @@ pub fn project_under(
             let records = own.filter(|(id, _)| *id == stream).map(|(_, n)| n).sum();
             if records > 0 {
                 let projector = Projector::of_input(program, input, records, batch_rows);
-                projectors.push((index, stream, projector));
+                projectors.push((index, input.stream, projector));
                 let columns = program.columns_read_from(input).into_iter();
-                read.extend(columns.map(|column| (stream, column)));
+                read.extend(columns.map(|column| (stream, input.stream.slot(column))));
             }
         }
     }
@@ -66,8 +66,8 @@ pub fn project_under(
     let is_read = |stream, column| read.binary_search(&(stream, column)).is_ok();
     for entry in entries {
         entry.decode_with_positions(is_read, |stream, position, batch| {
-            for (index, _, projector) in projectors.iter_mut().filter(|(_, own, _)| *own == stream)
-            {
+            for (index, own, projector) in projectors.iter_mut().filter(|it| it.1.id == stream) {
+                let batch = own.conform(&batch);
                 let view = programs[*index].as_ref().view();
                 let stamp = |table: &Table| table.stamp(&batch, position, era_of(view.id));
                 let stamped = view.table().map(stamp);

@@ -139,6 +139,7 @@ impl Background {
                     worker,
                     version,
                     manifests,
+                    saved_by,
                 } = kind
                 else {
                     continue;
@@ -151,6 +152,7 @@ impl Background {
                     blobs: self.blobs.clone(),
                     pace: self.pace.clone(),
                     program: Program::new(view.clone()),
+                    saved_by: saved_by.clone().map(Program::new),
                     routes: Routes::new(&join_graph(view), &build.grid.plan),
                     state_sender: StateSender::new(endpoint, to, view.clone(), build, source)
                         .in_bulk(),

@@ -44,6 +44,7 @@ mod expiry;
 mod failed;
 mod graph;
 mod heavy;
+mod inherited;
 mod inputs;
 mod netting;
 mod page;

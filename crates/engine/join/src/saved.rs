@@ -34,7 +34,7 @@ const OTHER_COLUMNS: Malformed = Malformed("a saved page has other columns than 
 
 /// What a saved column holds. A `usize` is an index into the view's aggregates.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Column {
+pub(crate) enum Column {
     Key(Variable, Type),
     /// How many records the row stands for.
     Records,
@@ -47,7 +47,7 @@ enum Column {
 
 impl Column {
     /// The columns of an alias's inputs: its words, and then its sums.
-    fn all_of(relation: &Relation) -> Vec<Self> {
+    pub(crate) fn all_of(relation: &Relation) -> Vec<Self> {
         let layout = &relation.layout;
         let keys =
             (relation.keys.iter().zip(&relation.types)).map(|(key, ty)| Self::Key(*key, *ty));

@@ -187,6 +187,7 @@ impl Ingest {
         let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
         if count > 0 {
             let receipt = self.client.save(records).await?;
+            self.client.confirm_names(&stream)?;
             // A request that only waits must not use up the room for other requests' bodies.
             drop(body);
             if let Some(wait) = wait {
@@ -212,11 +213,11 @@ impl Ingest {
             if records.as_ref().is_ok_and(|it| it.batch.num_rows() > 0) {
                 return Ok((stream.clone(), records));
             }
-            tried = Some((stream.id, records));
+            tried = Some((stream.clone(), records));
         }
         let stream = self.stream(&head.stream).await?;
         let records = match tried {
-            Some((id, records)) if id == stream.id => records,
+            Some((tried, records)) if tried == stream => records,
             _ => Box::pin(self.records(head, &stream, body)).await,
         };
         Ok((stream, records))
@@ -274,7 +275,10 @@ impl Ingest {
 
     fn decoder(&self, stream: &Arc<Stream>) -> Arc<StreamDecoder> {
         let mut decoders = lock(&self.decoders);
-        if let Some(decoder) = decoders.get(&stream.id) {
+        if let Some(decoder) = decoders
+            .get(&stream.id)
+            .filter(|it| it.decoder.is_for(stream))
+        {
             return decoder.clone();
         }
         let catalog = self.client.catalog();

@@ -54,6 +54,7 @@ fn stream() -> Stream {
         lengths: Vec::new(),
         topic: None,
         retention_micros: None,
+        past: Default::default(),
         is_signed: false,
         has_small_weights: false,
         branches: Vec::new(),

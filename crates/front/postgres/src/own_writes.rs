@@ -60,7 +60,8 @@ impl OwnWrites {
             }
             Source::Table(_) => return Ok(()),
         };
-        match (draft.and_then(|it| it.change_under(view))).filter(|_| view.table().is_none()) {
+        let draft = draft.filter(|it| view.table().is_none() || it.is_altered_table(view));
+        match draft.and_then(|it| it.change_under(view)) {
             Some(changed) => Err(self.refusal(
                 format_args!("reading materialized view \"{}\"", view.name),
                 format_args!("\"{changed}\""),

@@ -81,6 +81,7 @@ pub(crate) const TABLES: &[SystemTable] = &[
             ("source_state", Text),
             ("source_lag", BigInt),
             ("source_error", Text),
+            ("column_slots", Text),
         ],
         source: RowSource::Streams,
     },
@@ -286,6 +287,7 @@ fn stream(health: &StreamHealth) -> Row {
     let known_count = |number: Option<u64>| number.map_or(Value::Null, count);
     let known_double = |number: Option<f64>| number.map_or(Value::Null, Value::Double);
     let source = health.source.as_ref();
+    let slots = (0..health.stream.columns.len()).map(|at| health.stream.slot(at).to_string());
     vec![
         text(&health.stream.name),
         count(health.stream.id),
@@ -299,6 +301,7 @@ fn stream(health: &StreamHealth) -> Row {
         source.map_or(Value::Null, |source| text(source.state.into())),
         known_count(source.and_then(|source| source.lag)),
         (source.and_then(|source| source.error.as_deref())).map_or(Value::Null, text),
+        text(&Vec::from_iter(slots).join(" ")),
     ]
 }
 

@@ -83,7 +83,8 @@ impl Users {
         })
     }
 
-    fn named(&self, name: &str) -> Option<Arc<User>> {
+    /// The user with this name.
+    pub fn named(&self, name: &str) -> Option<Arc<User>> {
         self.table.borrow().get(name).cloned()
     }
 

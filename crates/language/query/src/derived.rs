@@ -27,6 +27,7 @@ impl View {
             table: None,
             sql: String::new(),
             branches: Vec::new(),
+            past: Default::default(),
         }
     }
 

@@ -60,6 +60,11 @@ fn too_much() -> SqlError {
     SqlError::new("54001", message)
 }
 
+/// Forgets the steps so far, for a statement that goes on to a text which has been accepted before.
+pub fn start_again() {
+    SPENT.set(SPENT.get().map(|_| 0));
+}
+
 /// Whether this thread is inside [`within_effort`].
 pub fn is_counting() -> bool {
     SPENT.get().is_some()

@@ -4,16 +4,19 @@
 //! exported here too.
 
 mod aggregation;
+mod altered;
 mod captured;
 mod catalog;
 mod derived;
 pub mod effort;
+mod inherit;
 mod lookup;
 mod options;
 mod ordered_text;
 pub mod plan;
 mod range;
 mod ranking;
+mod relink;
 mod selection;
 mod shared;
 mod soundness;
@@ -25,10 +28,12 @@ mod union;
 mod view;
 
 pub use aggregation::{Aggregation, GroupedCall};
+pub use altered::{Marks, Past};
 pub use captured::SOURCE_PREFIX;
 pub use catalog::{Catalog, CatalogChange, Defined, PlainView, Replacement};
 use effort::position_or_push;
 pub use effort::within_effort;
+pub use inherit::{Bequest, Inherited};
 pub use options::{History, OnError, Priority, Replicas, ViewOptions};
 pub use ordered_text::{from_ordered_text, ordered_text, sort_key};
 pub use range::RecentRange;

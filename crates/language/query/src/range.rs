@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Expr, Input, Value, Variable, View};
+use crate::{Expr, Input, Marks, Value, Variable, View};
 
 /// Keeps the records whose time is at least `date_bin(step, now(), origin) + shift`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,11 +46,19 @@ impl View {
         self.ranges.iter().filter(move |range| range.alias == alias)
     }
 
-    /// Whether `input` surely keeps, from `now` on, no record whose columns are at most `greatest`.
+    /// Whether `input` surely keeps, from `now` on, no record whose slots are at most `greatest`.
     /// A NULL there stands for a column of which nothing is known.
     pub fn has_outlived(&self, input: Input<'_>, greatest: &[Value], now: i64) -> bool {
+        let slots = (0..input.stream.columns.len()).map(|at| input.stream.slot(at));
+        let row = Vec::from_iter(slots.map(|at| greatest.get(at).cloned().unwrap_or_default()));
+        let is_newer = |at: usize| (1..=input.stream.slot(at)).contains(&greatest.len());
         self.rising_ranges(input).any(|(range, step)| {
-            matches!(step.eval(greatest), Ok(Value::Timestamp(at)) if range.expiry(at) <= now)
+            match step.eval(&row) {
+                Ok(Value::Timestamp(at)) => range.expiry(at) <= now,
+                // A column that was added after those records is NULL in all of them.
+                Ok(Value::Null) => step.columns().into_iter().all(is_newer),
+                _ => false,
+            }
         })
     }
 
@@ -69,6 +77,7 @@ impl View {
     }
 
     /// The ranges of `input` whose time rises with one of its stream's columns, each with that time.
+    /// There are none if the greatest values of those columns are not known.
     fn rising_ranges(&self, input: Input<'_>) -> impl Iterator<Item = (&RecentRange, Expr)> {
         let bindings = &self.aliases[input.alias].bindings;
         self.ranges_of(input.alias).filter_map(move |range| {
@@ -79,7 +88,8 @@ impl View {
                 Some(branch) => step.substitute(&mut |at, _| branch.outputs[at].clone()),
                 None => step.clone(),
             };
-            step.never_falls().then_some((range, step))
+            let is_known = input.stream.past.marks != Marks::Incomplete;
+            (is_known && step.never_falls()).then_some((range, step))
         })
     }
 }

@@ -39,7 +39,10 @@ impl Stream {
                 && are_within(branch.expressions(), branch.stream.columns.len())
                 && (branch.copies).is_none_or(|at| at < branch.stream.columns.len())
         };
-        self.table.as_ref().is_none_or(suits_table) && self.branches.iter().all(suits_branch)
+        [0, width].contains(&self.past.slots.len())
+            && self.past.slots.iter().all(|slot| *slot < self.slots_used())
+            && self.table.as_ref().is_none_or(suits_table)
+            && self.branches.iter().all(suits_branch)
     }
 
     /// The columns of a record as a view sees it, after [`Table::stamp`].
@@ -117,7 +120,7 @@ impl Catalog {
     }
 
     /// Whether every stream and view that `view` reads is here, with the columns that it was
-    /// compiled against. There may be more after those.
+    /// compiled against. There may be more after those, and a stream may have dropped some.
     pub fn has_sources_of(&self, view: &View) -> bool {
         view.streams().all(|read| {
             let is_it = |id: u64, columns: &[Column]| {
@@ -132,7 +135,13 @@ impl Catalog {
                     id < view.id
                         && (self.view(&read.name)).is_some_and(|it| is_it(it.id, &it.columns))
                 }
-                None => (self.stream(&read.name)).is_some_and(|it| is_it(it.id, &it.columns)),
+                None => self.stream(&read.name).is_some_and(|it| {
+                    let has_its_type = |(at, column): (usize, &Column)| {
+                        (it.column_in(read.slot(at)))
+                            .is_none_or(|now| it.columns[now].ty == column.ty)
+                    };
+                    it.id == read.id && read.columns.iter().enumerate().all(has_its_type)
+                }),
             }
         })
     }

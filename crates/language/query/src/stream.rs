@@ -38,14 +38,17 @@ pub struct Stream {
     pub sql: String,
     /// Empty unless it is a [union](crate::Branch), which has the id 0 and is in no catalog.
     pub branches: Vec<crate::Branch>,
+    /// What `ALTER` has left behind.
+    #[serde(default)]
+    pub past: crate::Past,
 }
 
 impl Stream {
     /// The schema of every batch of the stream's records.
     pub fn schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(
-            self.columns.iter().map(Column::field).collect::<Vec<_>>(),
-        ))
+        Arc::new(Schema::new(Vec::from_iter(
+            (0..self.columns.len()).map(|at| self.field(at)),
+        )))
     }
 
     /// Cuts the spaces by which values exceed their [lengths](Self::lengths). `arrays` are the columns

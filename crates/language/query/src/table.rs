@@ -139,6 +139,28 @@ fn true_values(flags: &BooleanArray) -> BooleanBuffer {
 }
 
 impl Stream {
+    /// A table's stream as its view reads it. Records with equal versions are still compared by the columns
+    /// that have been dropped, or a replay could choose another winner than the one that has been shown.
+    fn with_tie_breakers(self: &Arc<Self>) -> Arc<Self> {
+        if self.past.dropped.is_empty() || self.table.as_ref().is_none_or(Table::is_ordered) {
+            return self.clone();
+        }
+        let mut stream = Self::clone(self);
+        for (slot, column) in std::mem::take(&mut stream.past.dropped) {
+            stream.past.slots.push(slot);
+            stream.columns.push(column);
+        }
+        Arc::new(stream)
+    }
+
+    /// The declared columns of such a stream and the dropped ones, which start at `width`, oldest first.
+    fn tie_breakers(&self, width: usize) -> Vec<usize> {
+        let mut all =
+            Vec::from_iter((0..self.declared_columns().len()).chain(width..self.columns.len()));
+        all.sort_by_key(|at| self.slot(*at));
+        all
+    }
+
     /// The columns that its CREATE statement lists.
     pub fn declared_columns(&self) -> &[Column] {
         (self.table.as_ref()).map_or(&self.columns, |table| &table.columns)
@@ -203,6 +225,8 @@ impl View {
     /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the era
     /// of the key's latest deletion or, if it has had none, the negated era of its first put.
     pub fn of_table(stream: &Arc<Stream>, seed: Seed) -> Option<Self> {
+        let width = stream.columns.len();
+        let stream = &stream.with_tie_breakers();
         let table = stream.table.as_ref()?;
         let record = |at: usize| Expr::Column(at, stream.columns[at].ty);
         let position = Expr::Column(stream.columns.len(), Type::BigInt);
@@ -230,13 +254,17 @@ impl View {
             let ty = expr.ty();
             Expr::Column(key.len() + crate::position_or_push(&mut compared, expr), ty)
         };
-        let output = |(at, column): (usize, &Column)| match key.iter().position(|&it| it == at) {
+        let mut output = |(at, column): (usize, &Column)| match key.iter().position(|&it| it == at)
+        {
             // A group's key does not tell -0 from 0, but its record does.
             Some(_) if column.ty.is_float() => keep(record(at)),
             Some(place) => Expr::Column(place, column.ty),
             None if column.ty.is_stored() => keep(record(at)),
             None => from_ordered_text(keep(ordered_text(&record(at))), column.ty),
         };
+        for at in stream.tie_breakers(width) {
+            output((at, &stream.columns[at]));
+        }
         let outputs = Vec::from_iter(columns.iter().enumerate().map(output));
         let aggregate = |function, expr: Expr| Aggregate {
             function,

@@ -1,5 +1,6 @@
 //! The grammar of the statements that change the catalog.
 
+mod alter;
 mod table;
 
 use std::fmt;
@@ -7,8 +8,9 @@ use std::fmt;
 use sqlparser::ast::{self, ColumnOption};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser};
-use sqlparser::tokenizer::Token;
 
+pub(crate) use self::alter::ColumnChange;
+use self::alter::alter;
 use crate::bind::Binder;
 use crate::tokens::Unparsed;
 use crate::tokens::parse_word;
@@ -24,8 +26,9 @@ pub(crate) struct ViewDefinition {
     pub query: Box<ast::Query>,
 }
 
-/// `ALTER TABLE ... SET` or `RESET`.
+/// `SET` or `RESET`, for a table or a stream.
 pub(crate) struct TableSettings {
+    pub kind: Kind,
     pub name: String,
     pub if_exists: bool,
     pub set: Vec<ast::SqlOption>,
@@ -52,6 +55,18 @@ pub(crate) enum Definition {
         options: Option<Vec<ast::SqlOption>>,
     },
     AlterTable(TableSettings),
+    AlterColumns {
+        kind: Kind,
+        name: String,
+        if_exists: bool,
+        changes: Vec<ColumnChange>,
+    },
+    AlterOwner {
+        kind: Kind,
+        name: String,
+        if_exists: bool,
+        owner: String,
+    },
     Rename {
         /// As the statement says. `ALTER TABLE` takes any kind.
         kind: Kind,
@@ -114,6 +129,8 @@ impl Definition {
             alter(parser, Kind::View)
         } else if parser.parse_keywords(&[ALTER, VIEW]) {
             alter(parser, Kind::PlainView)
+        } else if parser.parse_keywords(&[ALTER, STREAM]) {
+            alter(parser, Kind::Stream)
         } else if parser.parse_keywords(&[ALTER, TABLE]) {
             alter(parser, Kind::Table)
         } else if parser.parse_keywords(&[Keyword::REFRESH, MATERIALIZED, VIEW]) {
@@ -163,7 +180,7 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
 }
 
 /// Reads `retention = '2 hours'`, which must be the only option left.
-fn retention(options: &[ast::SqlOption]) -> Result<Option<i64>, SqlError> {
+pub(crate) fn retention(options: &[ast::SqlOption]) -> Result<Option<i64>, SqlError> {
     match options {
         // Retention gains a log that stops growing; the space saved depends on the stream, and has
         // no figure of its own. Off because a new view cannot be built from records that are gone.
@@ -245,48 +262,6 @@ fn view(parser: &mut Parser, or_replace: bool) -> Result<ViewDefinition, Unparse
         column_names,
         options,
         query: parser.parse_query()?,
-    })
-}
-
-fn alter(parser: &mut Parser, kind: Kind) -> Result<Definition, Unparsed> {
-    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
-    let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
-    if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
-        let new_name = syntax::name(&parser.parse_identifier()?);
-        return Ok(Definition::Rename {
-            kind,
-            name,
-            new_name,
-            if_exists,
-        });
-    }
-    if kind == Kind::Table && parser.peek_nth_token_ref(1).token == Token::LParen {
-        let (set, mut reset) = (parser.parse_options(Keyword::SET)?, Vec::new());
-        if set.is_empty() && parse_word(parser, "RESET") {
-            let names = parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?;
-            reset.extend(names.iter().map(syntax::name));
-        }
-        if !(set.is_empty() && reset.is_empty()) {
-            return Ok(Definition::AlterTable(TableSettings {
-                name,
-                if_exists,
-                set,
-                reset,
-            }));
-        }
-    }
-    let action = parser.peek_token();
-    let is_resume = parse_word(parser, "RESUME");
-    if kind != Kind::View || !(is_resume || parser.peek_keyword(Keyword::SET)) {
-        let kind = kind.to_string().to_uppercase();
-        return Err(SqlError::unsupported(format_args!("ALTER {kind} ... {action}")).into());
-    }
-    Ok(Definition::AlterView {
-        name,
-        if_exists,
-        options: (!is_resume)
-            .then(|| parser.parse_options(Keyword::SET))
-            .transpose()?,
     })
 }
 

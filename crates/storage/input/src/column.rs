@@ -55,6 +55,8 @@ enum Values<B> {
         lengths: Words<B>,
         bytes: Block<B>,
     },
+    /// It only keeps the place of a column that has been dropped.
+    Absent,
 }
 
 /// The bytes that `array` takes before compression.
@@ -79,6 +81,15 @@ fn text_of(strings: &StringArray) -> &[u8] {
 }
 
 impl<'a> Column<'a, Bytes> {
+    pub fn absent() -> Self {
+        Self {
+            name: "",
+            nullable: true,
+            validity: None,
+            values: Values::Absent,
+        }
+    }
+
     /// Encodes `parts`, which all have the type of `field`, one after another.
     pub fn encode(field: &'a Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
         let validity = parts.iter().any(|part| part.null_count() > 0).then(|| {
@@ -115,6 +126,7 @@ impl Column<'_, &[u8]> {
             | Values::Timestamp(_)
             | Values::TimestampTz(_) => 8 * rows,
             Values::Decimal { .. } => 16 * rows,
+            Values::Absent => 0,
         }
     }
 
@@ -227,6 +239,7 @@ impl Values<&[u8]> {
                     };
                 array.map_err(Malformed::new)
             }
+            Self::Absent => Ok(Arc::new(NullArray::new(rows.count))),
             Self::Int(words) => rows.array::<Int32Type>(words, |word| word as i32),
             Self::BigInt(words) => rows.array::<Int64Type>(words, |word| word),
             Self::Double(words) => {

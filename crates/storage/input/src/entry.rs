@@ -25,6 +25,8 @@ use crate::{Malformed, Producer, Records, SEQUENCE_LIMIT};
 
 /// The number 4 is taken: it marks a piece of an entry.
 const FORMAT_VERSION: u8 = 3;
+/// The key under which a field names its place among an entry's columns, if that is not its index.
+const SLOT: &str = "slot";
 /// More than fit in an entry, and few enough that no size computed from it overflows.
 const MAX_ROWS: usize = 1 << 28;
 /// A section takes no further request once it has this many rows, so that it is packed and
@@ -130,7 +132,13 @@ fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
     for request in sorted {
         let has_room = rows < FULL_SECTION_ROWS && bytes < FULL_SECTION_BYTES;
         match sections.last_mut() {
-            Some(open) if open[0].stream == request.stream && has_room => open.push(request),
+            Some(open)
+                if open[0].stream == request.stream
+                    && open[0].batch.schema_ref() == request.batch.schema_ref()
+                    && has_room =>
+            {
+                open.push(request)
+            }
             _ => {
                 sections.push(vec![request]);
                 (rows, bytes) = (0, 0);
@@ -163,22 +171,18 @@ pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
 }
 
 fn encode_columns<'a>(requests: &[&'a Records]) -> Result<Vec<Column<'a, Bytes>>, Malformed> {
-    let schema = requests[0].batch.schema_ref();
-    if requests
-        .iter()
-        .any(|request| request.batch.schema_ref() != schema)
-    {
-        return Err(Malformed::new(
-            "one stream's batches differ in their columns",
-        ));
+    let mut columns = Vec::new();
+    for (index, field) in requests[0].batch.schema_ref().fields().iter().enumerate() {
+        let parts = Vec::from_iter(requests.iter().map(|it| it.batch.column(index).as_ref()));
+        let slot = field.metadata().get(SLOT).map(|it| it.parse::<u16>());
+        let slot = slot
+            .transpose()
+            .map_err(Malformed::new)?
+            .map_or(index, usize::from);
+        columns.resize_with(columns.len().max(slot + 1), Column::absent);
+        columns[slot] = Column::encode(field, &parts)?;
     }
-    let encode = |(index, field): (usize, &'a Arc<_>)| {
-        let parts = requests
-            .iter()
-            .map(|request| request.batch.column(index).as_ref());
-        Column::encode(field, &parts.collect::<Vec<_>>())
-    };
-    schema.fields().iter().enumerate().map(encode).collect()
+    Ok(columns)
 }
 
 /// An entry whose manifest has been read and checked.

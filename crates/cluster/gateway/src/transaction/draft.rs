@@ -59,7 +59,15 @@ impl Draft {
     }
 
     pub(super) fn is_new_stream(&self, stream: &Stream) -> bool {
-        (self.tried.base.stream(&stream.name)).is_none_or(|old| old.id != stream.id)
+        stream.id > self.tried.base.last_id
+    }
+
+    /// Whether `view` is that of an existing table, which the transaction has renamed or given other columns.
+    pub fn is_altered_table(&self, view: &View) -> bool {
+        let is_same = |old: &Arc<View>| old.id == view.id && old.columns == view.columns;
+        view.table().is_some()
+            && !view.streams().any(|it| self.is_new_stream(it))
+            && !self.tried.base.view(&view.name).is_some_and(is_same)
     }
 
     /// The name of something that the transaction has defined or written to, and on which the rows of
@@ -93,6 +101,20 @@ impl Changes {
         let before = tried.catalog.clone();
         let defined = self.try_next(&state, &mut tried, &sql).await?;
         let mut held = self.held()?;
+        let mut targets = held
+            .written
+            .iter()
+            .filter_map(|it| before.stream(&it.stream.name));
+        let is_altered = |old: &&Arc<Stream>| {
+            let now = tried.catalog.stream(&old.name);
+            !defined.dropped.contains(&old.id) && now.is_none_or(|it| it.schema() != old.schema())
+        };
+        if let Some(stream) = targets.find(is_altered) {
+            let (noun, name) = (stream.noun(), &stream.name);
+            let what =
+                format_args!("altering {noun} \"{name}\" in a transaction that has written to it");
+            return Err(SqlError::unsupported(what));
+        }
         for written in &mut held.written {
             let named = before.stream(&written.stream.name);
             written.extent.is_dropped |= named.is_some_and(|it| defined.dropped.contains(&it.id));
@@ -167,8 +189,14 @@ impl Changes {
     ) -> Result<Defined, SqlError> {
         let (client, author) = (&self.0.client, self.0.author.as_ref());
         let turn = client.turn_of(author).await?;
-        let (mut catalog, definition, mut defined) =
-            crate::batches::aside(|| try_as(author, &tried.catalog, &tried.owners, sql))?;
+        let (mut catalog, definition, mut defined) = crate::batches::aside(|| {
+            try_as(
+                client.author(author),
+                state,
+                (&tried.catalog, &tried.owners),
+                sql,
+            )
+        })?;
         drop(turn);
         // A view that has never been built is the only record of nothing.
         let built = dropped_from(&tried.base, &defined);

@@ -183,11 +183,13 @@ impl Written {
         let own = &self.stream;
         let is_meant = |it: &&Arc<Stream>| match self.is_new {
             true => it.columns == own.columns && it.lengths == own.lengths && it.table == own.table,
-            false => it.id == own.id,
+            false => it.id == own.id && it.name_reused_since(&own.schema()).is_none(),
         };
         catalog.stream(&own.name).filter(is_meant).ok_or_else(|| {
             let (noun, name) = (own.noun(), &own.name);
-            let why = format!("another session has dropped or created {noun} \"{name}\" meanwhile");
+            let why = format!(
+                "another session has dropped, created or altered {noun} \"{name}\" meanwhile"
+            );
             unsaved(SqlError::new("40001", why))
         })
     }

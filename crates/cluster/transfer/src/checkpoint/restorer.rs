@@ -33,6 +33,8 @@ pub struct Restorer {
     pub pace: Pace,
     /// The compiled view, which decodes the rows.
     pub program: Arc<Program>,
+    /// The view that saved the rows, if they have been inherited.
+    pub saved_by: Option<Arc<Program>>,
     /// The routes of the new cells' plan.
     pub routes: Routes,
     /// Delivers the rows to the new cells.
@@ -103,10 +105,15 @@ impl Restorer {
     }
 
     async fn carry(&mut self, alias: usize, rows: &[u8]) -> Result<(), String> {
-        let inputs = (self.program.read_saved(alias, rows)).map_err(|why| why.to_string())?;
-        let routable = Routable::new(self.program.view(), inputs);
-        let split = routable.split(self.state_sender.cells(), &self.routes);
-        self.state_sender.carry(split).await;
+        let reader = self.saved_by.as_ref().unwrap_or(&self.program);
+        let inputs = reader
+            .read_saved(alias, rows)
+            .and_then(|it| self.program.inherit(reader, it));
+        for inputs in inputs.map_err(|why| why.to_string())? {
+            let routable = Routable::new(self.program.view(), inputs);
+            let split = routable.split(self.state_sender.cells(), &self.routes);
+            self.state_sender.carry(split).await;
+        }
         self.pace.step().await;
         Ok(())
     }

@@ -66,6 +66,11 @@ impl Decoder {
         }
     }
 
+    /// Whether it was made for `stream` as that is now defined.
+    pub fn is_for(&self, stream: &Arc<Stream>) -> bool {
+        self.stream == *stream
+    }
+
     /// The records in `body`. Columns match by name, and one that is left out is NULL.
     pub fn decode(&self, format: Format, body: &Bytes) -> Result<RecordBatch, Rejection> {
         let stream = &self.posted;

@@ -352,12 +352,16 @@ fn author(oversight: &Oversight, rights: &Rights) -> Option<Owner> {
     let Oversight::User(name) = oversight else {
         return None;
     };
+    Some(owner(name, rights))
+}
+
+pub(crate) fn owner(name: &std::sync::Arc<str>, rights: &Rights) -> Owner {
     let quota = rights.create_views;
-    Some(Owner {
+    Owner {
         name: name.clone(),
         max_views: quota.map_or(0, |quota| quota.max_views),
         max_bytes: quota.map_or(0, |quota| u64::from(quota.max_memory_mib) << 20),
-    })
+    }
 }
 
 fn text_column(name: &str) -> Vec<Column> {

@@ -57,6 +57,15 @@ pub async fn serve(
     limits: ConnectionLimits,
 ) -> io::Result<()> {
     let engine = Engine::start()?;
+    if let Some(users) = gate.as_ref().map(|it| it.users.clone()) {
+        client.find_owners_with(move |name| {
+            let unknown = || {
+                skewproof_query::SqlError::new("42704", format!("user \"{name}\" does not exist"))
+            };
+            let user = users.named(name).ok_or_else(unknown)?;
+            Ok((!user.rights.administer).then(|| crate::session::owner(&user.name, &user.rights)))
+        });
+    }
     // This protocol starts TLS only after a greeting, so the listener leaves that to `startup`.
     let mut listener = Listener::limited(listener, None, limits);
     let mut connections = JoinSet::new();

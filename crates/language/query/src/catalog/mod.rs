@@ -61,6 +61,8 @@ pub struct Defined {
     /// The views that go with a stream or a table, unless it was forced. They too may be the only record
     /// of a stream that stays.
     pub cascaded: Vec<Arc<View>>,
+    /// The name of the user to whom it gives some views, and their ids.
+    pub given: Option<(String, Vec<u64>)>,
     /// The id of the [`Replacement`] that it began.
     pub replacement: Option<u64>,
 }
@@ -131,6 +133,25 @@ impl Catalog {
         let direct = (views.into_iter())
             .flat_map(|view| view.streams().map(|read| (&view.name, view.id, &read.name)));
         direct.chain(self.plain_dependencies())
+    }
+
+    /// Puts in place of each materialized view, pending ones too, whatever `edit` returns for it.
+    pub fn edit_views<E>(
+        &mut self,
+        mut edit: impl FnMut(&View) -> Result<Option<View>, E>,
+    ) -> Result<(), E> {
+        for old in self.views.clone().values() {
+            if let Some(new) = edit(old)? {
+                self.views.remove(&old.name);
+                self.views.insert(new.name.clone(), Arc::new(new));
+            }
+        }
+        for (_, view) in self.replacements.iter_mut().flat_map(|it| &mut it.views) {
+            if let Some(new) = edit(view)? {
+                *view = Arc::new(new);
+            }
+        }
+        Ok(())
     }
 
     /// Removes the streams and views that have these ids, whatever reads them.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::retain;
-use crate::{Catalog, Expr, Selection, SqlError, View, ViewOptions};
+use crate::{Catalog, Expr, Selection, SqlError, Stream, View, ViewOptions};
 
 /// For each name, this many earlier ids are remembered, for readers that are still bound to them.
 const FORMER_IDS_KEPT: usize = 16;
@@ -14,9 +14,12 @@ const FORMER_IDS_KEPT: usize = 16;
 /// New definitions that will take the place of the views with the same names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
-    /// The view that the statement named, and then those that read it, in order of id. Each is
-    /// given with the id of the view that it replaces.
+    /// The view that the statement named, and then the others that change with it. Each is given with the
+    /// id of the view that has its name now. For a new inner view, that is the id of the view that gains it.
     pub views: Vec<(u64, Arc<View>)>,
+    /// The stream of a table that gains or loses a column, and so gets a new view.
+    #[serde(default)]
+    pub stream: Option<Arc<Stream>>,
 }
 
 impl Replacement {
@@ -40,18 +43,49 @@ impl Catalog {
     /// This catalog with the views of `replacement` under their names. `None` unless they replace
     /// current views, and leave every materialized view with its sources.
     pub fn after_replacement(&self, replacement: &Replacement) -> Option<Self> {
+        let current = |view: &View| self.view(&view.name).map(|it| it.id);
+        let replaced =
+            BTreeSet::from_iter(replacement.views.iter().filter_map(|it| current(&it.1)));
+        let fits = |(old, view): &(u64, Arc<View>)| match current(view) {
+            Some(id) => id == *old,
+            None => {
+                let name = &view.name;
+                replaced.contains(old)
+                    && self.stream(name).is_none()
+                    && self.plain_view(name).is_none()
+            }
+        };
         let mut after = self.clone();
-        for (old, view) in &replacement.views {
-            let replaced = after.views.insert(view.name.clone(), view.clone());
-            replaced.filter(|it| it.id == *old)?;
-        }
-        Some(after).filter(|after| after.views().all(|it| after.has_sources_of(it)))
+        after.put_in_place(replacement);
+        let exists = |name: &String| self.view(name).is_none() || after.view(name).is_some();
+        let is_whole = after.views().all(|it| after.has_sources_of(it))
+            && after.plain_views().all(|it| it.reads.iter().all(exists));
+        (replacement.views.iter().all(fits) && is_whole).then_some(after)
     }
 
-    /// The view that has taken the place of `view`, if one has.
+    /// Gives the names to the views of `replacement`, and drops the inner views that they do without.
+    fn put_in_place(&mut self, replacement: &Replacement) {
+        let mut spare = BTreeSet::new();
+        for (_, view) in &replacement.views {
+            let old = self.views.insert(view.name.clone(), view.clone());
+            let inner = old.iter().flat_map(|old| old.inner_views());
+            spare.extend(inner.filter(|it| !view.inner_views().contains(it)).cloned());
+        }
+        for name in spare {
+            self.views.remove(&name);
+        }
+        if let Some(stream) = &replacement.stream {
+            self.streams.insert(stream.name.clone(), stream.clone());
+        }
+    }
+
+    /// The view that has taken the place of `view`, if one has. Either may have been renamed.
     pub fn successor(&self, view: &View) -> Option<&Arc<View>> {
-        let was_replaced = self.former_ids.get(&view.name)?.contains(&view.id);
-        self.view(&view.name).filter(|_| was_replaced)
+        if self.view(&view.name).is_some_and(|it| it.id == view.id) {
+            return None;
+        }
+        let (name, _) = (self.former_ids.iter()).find(|(_, ids)| ids.contains(&view.id))?;
+        self.view(name)
     }
 
     /// Has the views of the replacement with this id take over their names. That cancels any other
@@ -64,14 +98,16 @@ impl Catalog {
             let affected = self.plain_views_affected_by(&replacement);
             others.retain(|it| self.plain_views_affected_by(it).is_disjoint(&affected));
             self.replacements = others;
+            for (old, view) in &replacement.views {
+                if self.views.contains_key(&view.name) {
+                    let former = self.former_ids.entry(view.name.clone()).or_default();
+                    former.insert(0, *old);
+                    former.truncate(FORMER_IDS_KEPT);
+                }
+            }
+            self.put_in_place(&replacement);
             if let Some((_, named)) = replacement.views.first() {
                 self.hand_options_down(named);
-            }
-            for (old, view) in replacement.views {
-                let former = self.former_ids.entry(view.name.clone()).or_default();
-                former.insert(0, old);
-                former.truncate(FORMER_IDS_KEPT);
-                self.views.insert(view.name.clone(), view);
             }
             others = std::mem::take(&mut self.replacements);
         }
@@ -124,7 +160,8 @@ impl Catalog {
     /// reads is being replaced, its successor gets them too.
     pub fn set_options(&mut self, view: u64, options: ViewOptions) {
         let readers = (self.replacements.iter()).flat_map(|it| it.views.iter().skip(1));
-        for (_, successor) in readers.filter(|(old, _)| *old == view) {
+        let succeeds = |new: &View| self.views.get(&new.name).is_some_and(|it| it.id == view);
+        for (_, successor) in readers.filter(|(_, new)| succeeds(new)) {
             self.options.insert(successor.id, options);
         }
         self.options.insert(view, options);

@@ -1,4 +1,4 @@
-//! `ALTER MATERIALIZED VIEW`, and how a view's options reach its inner views.
+//! `ALTER`, and how a view's options reach its inner views.
 //!
 //! Inner views hold most of the state of an outer join, a subquery or a ranking, so an option is true
 //! of a view only if they have it too. The exception is `on_error = 'skip'`: they pass their errors
@@ -8,11 +8,15 @@ use std::sync::Arc;
 
 use sqlparser::ast::SqlOption;
 
-use super::{Catalog, Kind, Steps, wrong_kind};
+use super::{Catalog, Kind, Steps, columns, declare, rename, retention, wrong_kind};
+use crate::definition::Definition;
 use crate::{SqlError, View, options};
 
-/// Changes views' options.
+/// Changes what exists.
 pub(super) trait Alter: Sized {
+    /// Applies an ALTER or a REFRESH.
+    fn alter(&mut self, alteration: Definition) -> Result<Defined, SqlError>;
+
     /// Applies `settings` to a view and its inner views. If there are none, this is a RESUME, and the
     /// view is returned.
     fn alter_view(
@@ -24,6 +28,75 @@ pub(super) trait Alter: Sized {
 }
 
 impl Alter for Catalog {
+    fn alter(&mut self, alteration: Definition) -> Result<Defined, SqlError> {
+        let mut defined = Defined::default();
+        match alteration {
+            Definition::AlterView {
+                name,
+                if_exists,
+                options,
+            } => {
+                defined.tag = "ALTER MATERIALIZED VIEW".into();
+                defined.resumed = self.alter_view(&name, if_exists, options)?;
+            }
+            Definition::AlterColumns {
+                kind,
+                name,
+                if_exists,
+                changes,
+            } => {
+                defined.tag = format!("ALTER {kind}").to_uppercase();
+                if !if_exists || self.find(&name).is_some() {
+                    let (stream, mut next) = (self.require_stream(&name)?, self.clone());
+                    defined.replacement = columns::alter(&mut next, stream, changes)?;
+                    *self = next;
+                }
+            }
+            Definition::AlterOwner {
+                kind,
+                name,
+                if_exists,
+                owner,
+            } => {
+                defined.tag = format!("ALTER {kind}").to_uppercase();
+                defined.given = match self.find(&name) {
+                    Some((Kind::PlainView, id)) => Some((owner, vec![id])),
+                    Some((Kind::View, id)) => {
+                        Some((owner, self.family_of(id).iter().map(|it| it.id).collect()))
+                    }
+                    Some(_) => Some((owner, Vec::new())),
+                    None if if_exists => None,
+                    None => return Err(SqlError::no_relation(&name)),
+                };
+            }
+            Definition::AlterTable(settings)
+                if settings.kind == Kind::Stream
+                    || matches!(self.find(&settings.name), Some((Kind::Stream, _))) =>
+            {
+                defined.tag = format!("ALTER {}", settings.kind).to_uppercase();
+                retention::alter(self, settings)?;
+            }
+            Definition::AlterTable(settings) => defined = declare::alter_table(self, settings)?,
+            Definition::Rename {
+                kind,
+                name,
+                new_name,
+                if_exists,
+            } => {
+                defined.tag = format!("ALTER {kind}").to_uppercase();
+                if !if_exists || self.find(&name).is_some() {
+                    *self = rename::renamed(self, &name, &new_name)?;
+                }
+            }
+            Definition::Refresh(name) => {
+                defined.tag = "REFRESH MATERIALIZED VIEW".into();
+                self.alter_view(&name, false, Some(Vec::new()))?;
+            }
+            _ => return Err(SqlError::internal("the statement alters nothing")),
+        }
+        Ok(defined)
+    }
+
     fn alter_view(
         &mut self,
         name: &str,

@@ -4,14 +4,12 @@
 
 use std::sync::Arc;
 
-use sqlparser::ast::SqlOption;
-use sqlparser::keywords::Keyword;
-
+use super::stream_text::{StreamText, name_of};
 use super::{Kind, wrong_kind};
 use crate::definition::TableSettings;
 use crate::{
     Catalog, ChangeFormat, Column, Decimals, Defined, MessageKey, SqlError, Stream, Topic, Type,
-    spelling, syntax, tokens,
+    spelling,
 };
 
 /// Gives a table the options `set`, and takes those in `reset` away. If that changes what it declares,
@@ -25,6 +23,7 @@ pub(super) fn alter_table(
         if_exists,
         set,
         reset,
+        ..
     } = settings;
     let defined = Defined {
         tag: "ALTER TABLE".into(),
@@ -50,10 +49,10 @@ pub(super) fn alter_table(
     }
     let no_topic = || SqlError::new("22023", format!("table \"{name}\" reads no topic"));
     let topic = stream.topic.as_ref().ok_or_else(no_topic)?;
-    let (start, mut options) = split(&stream.sql)?;
-    options.retain(|it| !changed.contains(&name_of(it)));
-    options.extend(set);
-    let list = Vec::from_iter(options.iter().map(SqlOption::to_string)).join(", ");
+    let mut text = StreamText::of(stream)?;
+    text.options.retain(|it| !changed.contains(&name_of(it)));
+    text.options.extend(set);
+    let (sql, mut options) = (text.to_string(), text.options);
     let (format, spelling) = spelling::take(&mut options, stream.declared_columns())?;
     if let Some(name) = options.iter().map(name_of).find(|it| changed.contains(it)) {
         return Err(SqlError::new("22023", format!("{name} is given twice")));
@@ -72,7 +71,7 @@ pub(super) fn alter_table(
             rereads: topic.rereads.checked_add(1).ok_or_else(too_often)?,
             ..next
         }),
-        sql: format!("{start} WITH ({list})"),
+        sql,
         ..Stream::clone(stream)
     };
     catalog.streams.insert(name.to_owned(), Arc::new(altered));
@@ -124,32 +123,5 @@ fn is_read_otherwise(column: &Column, is_whole_key: bool, topics: [&Topic; 2]) -
         Type::Jsonb => differs(topics.map(is_plain)),
         Type::Text | Type::Char(_) => is_whole_key && differs(topics.map(quotes)),
         _ => false,
-    }
-}
-
-/// A CREATE TABLE up to its WITH list, and the options in that.
-fn split(sql: &str) -> Result<(String, Vec<SqlOption>), SqlError> {
-    let source = tokens::split(sql)?.pop();
-    let source = source.ok_or_else(|| SqlError::internal("a table's text does not define it"))?;
-    source.parse(|parser| {
-        parser.expect_keywords(&[Keyword::CREATE, Keyword::TABLE])?;
-        let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
-        let condition = if if_not_exists { "IF NOT EXISTS " } else { "" };
-        let name = parser.parse_object_name(false)?;
-        let (columns, constraints) = parser.parse_columns()?;
-        let parts = (columns.iter().map(ToString::to_string))
-            .chain(constraints.iter().map(ToString::to_string));
-        let start = format!(
-            "CREATE TABLE {condition}{name} ({})",
-            Vec::from_iter(parts).join(", ")
-        );
-        Ok((start, parser.parse_options(Keyword::WITH)?))
-    })
-}
-
-fn name_of(option: &SqlOption) -> String {
-    match option {
-        SqlOption::KeyValue { key, .. } => syntax::name(key),
-        other => other.to_string(),
     }
 }

@@ -48,7 +48,7 @@ fn bare_name(query: &ast::Query, names: &BTreeSet<&str>) -> Option<String> {
 }
 
 /// Whether `query` could come to mean something else if a relation's columns were added to or reordered.
-fn takes_unnamed_columns(query: &ast::Query) -> bool {
+pub(super) fn takes_unnamed_columns(query: &ast::Query) -> bool {
     struct Finder;
 
     fn stop_if(is_found: bool) -> ControlFlow<()> {

@@ -1,12 +1,16 @@
 //! What CREATE, ALTER and DROP do to a [`Catalog`].
 
 mod alter;
+mod columns;
 mod declare;
 mod meaning;
 mod names;
 mod plain;
+mod readers;
 mod rename;
 mod replace;
+mod retention;
+mod stream_text;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +22,6 @@ pub(crate) use self::names::Names;
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
-use self::rename::Rename;
 use self::replace::Replace;
 use crate::compile::{Bound, Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
@@ -245,6 +248,10 @@ impl Steps for Catalog {
                     table,
                     sql,
                     branches: Vec::new(),
+                    past: crate::Past {
+                        marks: crate::Marks::Complete,
+                        ..Default::default()
+                    },
                 };
                 defined = self.create_stream(Arc::new(stream), if_not_exists)?;
             }
@@ -253,28 +260,6 @@ impl Steps for Catalog {
             }
             Definition::View(view) => defined = self.create_view(view, sql, true)?,
             Definition::PlainView(view) => defined = self.create_plain_view(view, sql)?,
-            Definition::AlterView {
-                name,
-                if_exists,
-                options,
-            } => {
-                defined.tag = "ALTER MATERIALIZED VIEW".into();
-                defined.resumed = self.alter_view(&name, if_exists, options)?;
-            }
-            Definition::AlterTable(settings) => defined = declare::alter_table(self, settings)?,
-            Definition::Rename {
-                kind,
-                name,
-                new_name,
-                if_exists,
-            } => {
-                defined.tag = format!("ALTER {kind}").to_uppercase();
-                self.rename(&name, &new_name, if_exists)?;
-            }
-            Definition::Refresh(name) => {
-                defined.tag = "REFRESH MATERIALIZED VIEW".into();
-                self.alter_view(&name, false, Some(Vec::new()))?;
-            }
             Definition::Drop {
                 kind,
                 names,
@@ -290,6 +275,7 @@ impl Steps for Catalog {
                 self.remove(&doomed);
                 defined.dropped = doomed.into_iter().collect();
             }
+            alteration => defined = self.alter(alteration)?,
         }
         if !defined.dropped.is_empty() || !self.replacements.is_empty() {
             self.tidy_replacements();

@@ -1,138 +1,148 @@
-//! `ALTER VIEW ... RENAME TO`, for plain views.
+//! `ALTER ... RENAME TO`.
 //!
-//! Whatever read the view goes on reading it, and not the next view to take its old name. A plain
-//! view's text is bound at each use, so that text is rewritten. A materialized view has the query
-//! written out in it already, and knows its plain views by id.
+//! Whatever read the relation goes on reading it, and not the next one to take its old name. No id changes,
+//! so no view is built again. The relations that are named after it are renamed too.
 
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sqlparser::ast::{self, TableAlias, TableFactor, VisitorMut};
+use sqlparser::ast;
 
-use super::{Catalog, PlainText, PlainView, Steps};
-use crate::definition::Kind;
-use crate::lower::{printed, quoted};
-use crate::{SqlError, quote_identifier, syntax, time_windows, walk};
+use super::readers::{plain_text, reads, redirect, view_text};
+use super::stream_text::StreamText;
+use super::{Catalog, PlainView, Steps};
+use crate::{SqlError, Stream, View};
 
-/// Renames a relation.
-pub(super) trait Rename: Sized {
-    fn rename(&mut self, old: &str, new: &str, if_exists: bool) -> Result<(), SqlError>;
-}
-
-impl Rename for Catalog {
-    fn rename(&mut self, old: &str, new: &str, if_exists: bool) -> Result<(), SqlError> {
-        match self.find(old) {
-            Some((Kind::PlainView, _)) => self.is_free(new, false)?,
-            Some((kind, _)) => {
-                return Err(SqlError::unsupported(format_args!("renaming a {kind}")));
-            }
-            None if if_exists => return Ok(()),
-            None => return Err(SqlError::no_relation(old)),
-        };
-        let renamed = self.plain_views().map(|view| {
-            let view = match view.name == old || view.reads.contains(old) {
-                true => Arc::new(view.after_renaming(old, new)?),
-                false => view.clone(),
+/// `catalog` with the relation `old` called `new`.
+pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog, SqlError> {
+    let names = new_names(catalog, old, new)?;
+    let name_for = |name: &String| names.get(name).unwrap_or(name).clone();
+    let follow = |query: &mut ast::Query| {
+        let changed = names
+            .iter()
+            .filter(|(old, new)| redirect(query, old, new, None));
+        changed.count() > 0
+    };
+    let mut next = catalog.clone();
+    for (old, name) in &names {
+        if let Some(stream) = next.streams.remove(old) {
+            let mut text = StreamText::of(&stream)?;
+            text.name = name.clone();
+            let stream = Stream {
+                sql: text.to_string(),
+                name: text.name,
+                ..Stream::clone(&stream)
             };
-            Ok((view.name.clone(), view))
-        });
-        self.plain = renamed.collect::<Result<_, SqlError>>()?;
-        Ok(())
-    }
-}
-
-/// Follows a relation to its new name.
-trait Renamed: Sized {
-    fn after_renaming(&self, old: &str, new: &str) -> Result<Self, SqlError>;
-}
-
-impl Renamed for PlainView {
-    fn after_renaming(&self, old: &str, new: &str) -> Result<Self, SqlError> {
-        let renamed = |name: &String| if name == old { new } else { name }.to_owned();
-        let (name, mut query) = (renamed(&self.name), self.query()?);
-        Renaming {
-            old,
-            new,
-            hidden_by: 0,
-            enclosing: Vec::new(),
+            next.streams.insert(name.clone(), Arc::new(stream));
         }
-        .visit(&mut query);
-        let columns = self.columns.iter().map(|it| quote_identifier(&it.name));
-        let (columns, query) = (Vec::from_iter(columns).join(", "), printed(&query)?);
-        Ok(Self {
-            sql: format!(
-                "CREATE VIEW {} ({columns}) AS {query}",
-                quote_identifier(&name)
-            ),
-            name,
-            reads: self.reads.iter().map(renamed).collect(),
-            ..self.clone()
-        })
-    }
-}
-
-/// Makes each use of the relation `old` a use of `new`, under the alias that it had.
-struct Renaming<'a> {
-    old: &'a str,
-    new: &'a str,
-    /// How many WITH queries in scope are called `old`.
-    hidden_by: usize,
-    /// For each query that is being visited, its WITH clause, and `hidden_by` outside it.
-    enclosing: Vec<(Option<ast::With>, usize)>,
-}
-
-impl Renaming<'_> {
-    fn visit(&mut self, query: &mut ast::Query) {
-        let ControlFlow::Continue(()) = walk::nodes_mut(query, self);
-    }
-}
-
-impl VisitorMut for Renaming<'_> {
-    type Break = std::convert::Infallible;
-
-    /// A WITH query is in scope only after its own definition, so those are visited here, in order.
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
-        let (mut with, outside) = (query.with.take(), self.hidden_by);
-        for named in with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-            self.visit(&mut named.query);
-            self.hidden_by += usize::from(syntax::name(&named.alias.name) == self.old);
+        if let Some(ids) = next.former_ids.remove(old) {
+            next.former_ids.insert(name.clone(), ids);
         }
-        self.enclosing.push((with, outside));
-        ControlFlow::Continue(())
     }
-
-    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
-        (query.with, self.hidden_by) = self.enclosing.pop().unwrap_or_default();
-        ControlFlow::Continue(())
-    }
-
-    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
-    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
-        if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
-            *factor = windows;
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
-        if let TableFactor::Table {
-            name,
-            alias,
-            args: None,
-            ..
-        } = factor
-            && syntax::relation_name(name).is_ok_and(|name| name == self.old)
-            && (self.hidden_by == 0 || name.0.len() > 1)
+    let streams = next.streams.clone();
+    next.edit_views(|old| {
+        if !names
+            .keys()
+            .any(|name| *name == old.name || reads(catalog, old, name))
         {
-            // With its schema, the new name cannot mean a WITH query.
-            *name = vec![ast::Ident::new("public"), quoted(self.new)].into();
-            alias.get_or_insert_with(|| TableAlias {
-                explicit: true,
-                name: quoted(self.old),
-                at: None,
-                columns: Vec::new(),
-            });
+            return Ok(None);
         }
-        ControlFlow::Continue(())
+        let name = name_for(&old.name);
+        let sql = match streams.get(&name) {
+            Some(table) => table.sql.clone(),
+            None => view_text(old, &name, follow)?,
+        };
+        let mut view = View {
+            name,
+            sql,
+            ..old.clone()
+        };
+        view.edit_streams(|it| it.name = name_for(&it.name));
+        for inner in view.lowered.iter_mut().flat_map(|it| &mut it.inner_views) {
+            *inner = name_for(inner);
+        }
+        Ok::<_, SqlError>(Some(view))
+    })?;
+    for old in catalog.plain_views() {
+        if names
+            .keys()
+            .any(|name| *name == old.name || old.reads.contains(name))
+        {
+            let name = name_for(&old.name);
+            let view = PlainView {
+                sql: plain_text(old, &name, follow)?,
+                name: name.clone(),
+                reads: old.reads.iter().map(name_for).collect(),
+                ..PlainView::clone(old)
+            };
+            next.plain.remove(&old.name);
+            next.plain.insert(name, Arc::new(view));
+        }
     }
+    Ok(next)
+}
+
+/// Fails while the relation with this name waits for a new view.
+pub(super) fn check_is_settled(catalog: &Catalog, name: &str) -> Result<(), SqlError> {
+    match catalog.pending_views().any(|it| it.name == name) {
+        true => Err(SqlError::new(
+            "55006",
+            format!("another statement is still changing \"{name}\""),
+        )),
+        false => Ok(()),
+    }
+}
+
+/// The new name of `old`, and those of its inner views or of the relations that hold its bad records.
+fn new_names(
+    catalog: &Catalog,
+    old: &str,
+    new: &str,
+) -> Result<BTreeMap<String, String>, SqlError> {
+    let (_, id) = catalog
+        .find(old)
+        .ok_or_else(|| SqlError::no_relation(old))?;
+    check_is_settled(catalog, old)?;
+    let is_companion = |stream: &Stream, id| {
+        (stream.topic.as_ref()).is_some_and(|it| [it.rejects, it.rejected()].contains(&id))
+    };
+    let outer = catalog
+        .views()
+        .find(|it| it.inner_views().iter().any(|it| it == old));
+    let source = catalog.streams().find(|it| is_companion(it, id));
+    if let Some(whole) = outer.map(|it| &it.name).or(source.map(|it| &it.name)) {
+        let message = format!("\"{old}\" belongs to \"{whole}\": rename that instead");
+        return Err(SqlError::new("2BP01", message));
+    } else if new.contains('#') && catalog.view(old).is_some() {
+        return Err(SqlError::new(
+            "42602",
+            "# is reserved for the names of inner views",
+        ));
+    }
+    let mut parts = Vec::from_iter(
+        catalog
+            .view(old)
+            .into_iter()
+            .flat_map(|it| it.inner_views()),
+    );
+    if let Some(stream) = catalog.stream(old).filter(|it| it.topic.is_some()) {
+        let all = (catalog.streams().map(|it| (it.id, &it.name)))
+            .chain(catalog.views().map(|it| (it.id, &it.name)));
+        parts.extend(
+            all.filter(|(id, _)| is_companion(stream, *id))
+                .map(|(_, name)| name),
+        );
+    }
+    let mut names = BTreeMap::new();
+    for name in [old]
+        .into_iter()
+        .chain(parts.into_iter().map(String::as_str))
+    {
+        if let Some(ending) = name.strip_prefix(old) {
+            let renamed = format!("{new}{ending}");
+            catalog.is_free(&renamed, false)?;
+            names.insert(name.to_owned(), renamed);
+        }
+    }
+    Ok(names)
 }

@@ -3,15 +3,15 @@
 //! The statement changes no name at once. It adds a [`Replacement`], whose views have ids of their
 //! own and are built beside the old ones. The cluster completes it when they can be read, or cancels
 //! it if they cannot be built. The views that read the replaced one are compiled again and replaced
-//! with it, so that all of them change at the same version. So are the inner views that must start from
-//! the same records as one of those.
+//! with it, so that all of them change at the same version. Each gets all its inner views afresh. Which of
+//! the new views are needless, and which can start from an old one's rows, is for the caller to find.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::meaning::keeps_meaning;
 use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
-use crate::{Column, History, Replacement, SqlError, View};
+use crate::{Column, Replacement, SqlError, View};
 
 /// Begins replacements.
 pub(super) trait Replace: Sized {
@@ -36,14 +36,15 @@ pub(super) trait Replace: Sized {
 
     fn create_view_from(&mut self, sql: &str, is_new: bool) -> Result<Defined, SqlError>;
 
-    /// The statements of the inner views of `view`.
-    fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str>;
+    /// `view` and its inner views, in that order.
+    fn with_inner_views(&self, view: &Arc<View>) -> Vec<Arc<View>>;
 
-    /// The view that `sql` would make in place of `old`, and its history. It must have the same inner views.
-    fn try_in_place_of(&self, old: &View, sql: &str) -> Result<(Arc<View>, History), SqlError>;
+    /// The views that read `old` or one of its inner views, directly or not, oldest first. An inner view
+    /// counts as the view that has it.
+    fn readers_of(&self, old: &Arc<View>) -> Vec<Arc<View>>;
 
-    /// The ids of `old` and of all the views that are built again if `new` replaces it.
-    fn rebuilt_with(&self, old: &View, new: (&View, History)) -> BTreeSet<u64>;
+    /// Adds `replacement`, and cancels the earlier ones that would replace any of the same views.
+    fn begin(&mut self, replacement: Replacement) -> u64;
 }
 
 impl Replace for Catalog {
@@ -56,8 +57,9 @@ impl Replace for Catalog {
 
     fn fits(&self, replacement: &Replacement) -> bool {
         self.after_replacement(replacement)
-            .is_some_and(|mut after| {
-                (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok()
+            .is_some_and(|mut after| match &replacement.stream {
+                Some(stream) => super::columns::suits_plain_views(self, stream),
+                None => (self.rebind_plain_readers_in(&mut after, &replacement.views)).is_ok(),
             })
     }
 
@@ -67,12 +69,15 @@ impl Replace for Catalog {
         views: &[(u64, Arc<View>)],
     ) -> Result<(), SqlError> {
         views.iter().try_for_each(|(_, view)| {
-            after.rebind_plain_readers(&view.name, (self.columns_of(&view.name), &view.columns))
+            after.rebind_plain_readers(
+                &view.name,
+                (self.columns_of(&view.name), view.visible_columns()),
+            )
         })
     }
 
     fn columns_of(&self, view: &str) -> &[Column] {
-        self.view(view).map_or(&[], |it| &it.columns)
+        self.view(view).map_or(&[], |it| it.visible_columns())
     }
 
     fn replace(&mut self, name: &str, sql: &str) -> Result<Defined, SqlError> {
@@ -80,19 +85,29 @@ impl Replace for Catalog {
             (Some((Kind::View, _)), Some(old)) => old.clone(),
             _ => return Err(wrong_kind(name, Kind::View)),
         };
-        let (new, history) = self.try_in_place_of(&old, sql)?;
-        let (ids, mut staged) = (self.rebuilt_with(&old, (&new, history)), self.clone());
-        let mut dependents = Vec::from_iter(self.views());
-        dependents.retain(|view| view.id != old.id && ids.contains(&view.id));
-        dependents.sort_unstable_by_key(|view| view.id);
-        // None of them is left for the new definition to read, which would make a cycle.
-        staged.remove(&ids);
-        let mut defined = staged.create_view_from(sql, true)?;
-        let mut views = Vec::from_iter(defined.view.take().map(|view| (old.id, view)));
-        // The statement has just made its own inner views again.
-        for inner in dependents.extract_if(.., |it| old.inner_views().contains(&it.name)) {
-            views.extend(staged.view(&inner.name).map(|new| (inner.id, new.clone())));
+        let (dependents, mut staged) = (self.readers_of(&old), self.clone());
+        if let Some(outer) = dependents
+            .iter()
+            .find(|it| it.inner_views().contains(&old.name))
+        {
+            let message = format!(
+                "{name} is a part of view {}: replace that instead",
+                outer.name
+            );
+            return Err(SqlError::new("2BP01", message));
         }
+        let doomed = dependents.iter().chain([&old]);
+        let doomed = doomed.flat_map(|it| self.with_inner_views(it));
+        // None of them is left for the new definition to read, which would make a cycle.
+        staged.remove(&doomed.map(|it| it.id).collect());
+        let paired = |staged: &Self, old: &View| {
+            let new = staged.view(&old.name).into_iter();
+            let new = new.flat_map(|it| staged.with_inner_views(it));
+            Vec::from_iter(new.map(|new| (self.view(&new.name).map_or(old.id, |it| it.id), new)))
+        };
+        let mut defined = staged.create_view_from(sql, true)?;
+        defined.view = None;
+        let mut views = paired(&staged, &old);
         for dependent in dependents {
             let again = staged.create_view_from(&dependent.sql, false);
             let again = again.map_err(|error| {
@@ -105,15 +120,17 @@ impl Replace for Catalog {
                 .view
                 .ok_or_else(|| SqlError::internal("a name is taken"))?;
             let query = view_definition(&dependent.sql)?.query;
-            let sources = dependent.sources();
-            for (_, new) in views.iter().filter(|(id, _)| sources.contains(id)) {
+            let family = self.with_inner_views(&dependent);
+            let read =
+                BTreeSet::from_iter(family.iter().flat_map(|it| it.streams()).map(|it| &it.name));
+            for (_, new) in views.iter().filter(|(_, new)| read.contains(&new.name)) {
                 let columns = (self.columns_of(&new.name), &new.columns[..]);
                 keeps_meaning(&new.name, columns, &dependent.name, &query)?;
             }
             // The ids are not enough, since another plain view may lead to the one that was renamed.
             let written_out = |view: &View| view.lowered.as_ref().map(|it| it.query.clone());
-            let reads_another =
-                !dependent.plain_views().is_empty() && written_out(&view) != written_out(dependent);
+            let reads_another = !dependent.plain_views().is_empty()
+                && written_out(&view) != written_out(&dependent);
             if reads_another || view.plain_views() != dependent.plain_views() {
                 let message = format!(
                     "cannot replace view {name}: view {} reads it, and a view that has been renamed",
@@ -121,53 +138,55 @@ impl Replace for Catalog {
                 );
                 return Err(SqlError::new("2BP01", message));
             }
-            staged.options.insert(view.id, self.options(dependent.id));
-            views.push((dependent.id, view));
+            for (old, new) in paired(&staged, &dependent) {
+                let mut options = self.options(old);
+                if self.view(&new.name).is_none() {
+                    options.on_error = staged.options(new.id).on_error;
+                }
+                staged.options.insert(new.id, options);
+                views.push((old, new));
+            }
         }
         self.rebind_plain_readers_in(&mut staged, &views)?;
         (self.last_id, self.options) = (staged.last_id, staged.options);
-        let overlaps = |it: &Replacement| it.views.iter().any(|(old, _)| ids.contains(old));
-        self.replacements.retain(|earlier| !overlaps(earlier));
-        let replacement = Replacement { views };
-        defined.replacement = Some(replacement.id());
-        self.replacements.push(replacement);
+        let stream = None;
+        defined.replacement = Some(self.begin(Replacement { views, stream }));
         Ok(defined)
+    }
+
+    fn begin(&mut self, replacement: Replacement) -> u64 {
+        let (id, replaced) = (replacement.id(), replacement.views.iter());
+        let replaced = BTreeSet::from_iter(replaced.map(|(old, _)| *old));
+        (self.replacements).retain(|it| it.views.iter().all(|(old, _)| !replaced.contains(old)));
+        self.replacements.push(replacement);
+        id
     }
 
     fn create_view_from(&mut self, sql: &str, is_new: bool) -> Result<Defined, SqlError> {
         self.create_view(view_definition(sql)?, sql.into(), is_new)
     }
 
-    fn inner_definitions<'a>(&'a self, view: &'a View) -> Vec<&'a str> {
-        Vec::from_iter(self.inner_views(view).map(|view| view.sql.as_str()))
+    fn with_inner_views(&self, view: &Arc<View>) -> Vec<Arc<View>> {
+        [view]
+            .into_iter()
+            .chain(self.inner_views(view))
+            .cloned()
+            .collect()
     }
 
-    fn try_in_place_of(&self, old: &View, sql: &str) -> Result<(Arc<View>, History), SqlError> {
-        let mut trial = self.clone();
-        trial.remove(&(self.inner_views(old).map(|it| it.id).chain([old.id])).collect());
-        // A replacement swaps views one for one, so it can neither add an inner view nor drop one.
-        let new = (trial.create_view_from(sql, true)?.view)
-            .filter(|new| trial.inner_definitions(new) == self.inner_definitions(old));
-        let what = "CREATE OR REPLACE that adds, changes or removes an inner view";
-        let new = new.ok_or_else(|| SqlError::unsupported(what))?;
-        let history = trial.options(new.id).history;
-        Ok((new, history))
-    }
-
-    fn rebuilt_with(&self, old: &View, new: (&View, History)) -> BTreeSet<u64> {
-        let (mut ids, mut waiting) = (BTreeSet::from([old.id]), vec![(old.id, new)]);
-        let readers = Vec::from_iter(self.views().map(|view| (view, view.sources())));
-        while let Some((id, (view, history))) = waiting.pop() {
-            let mut next = match history {
-                History::Retained => self.starting_with(id, view),
-                History::Complete => Vec::new(),
-            };
-            next.extend((readers.iter().filter(|it| it.1.contains(&id))).map(|it| it.0));
-            for view in next.into_iter().filter(|view| ids.insert(view.id)) {
-                waiting.push((view.id, (view, self.options(view.id).history)));
-            }
-        }
-        ids
+    fn readers_of(&self, old: &Arc<View>) -> Vec<Arc<View>> {
+        let inner = BTreeSet::from_iter(self.views().flat_map(|it| it.inner_views()));
+        let others = (self.views()).filter(|it| it.id != old.id && !inner.contains(&it.name));
+        let mut others = Vec::from_iter(others.filter(|it| it.reads_views()).cloned());
+        others.sort_unstable_by_key(|view| view.id);
+        let mut ids = BTreeSet::from_iter(self.with_inner_views(old).iter().map(|it| it.id));
+        others.retain(|view| {
+            let family = self.with_inner_views(view);
+            let is_reader = family.iter().any(|it| !it.sources().is_disjoint(&ids));
+            ids.extend(family.iter().map(|it| it.id).filter(|_| is_reader));
+            is_reader
+        });
+        others
     }
 }
 

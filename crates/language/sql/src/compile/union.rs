@@ -162,6 +162,7 @@ fn union_of(columns: Vec<Column>, branches: Vec<Branch>) -> Result<Stream, SqlEr
         lengths: Vec::new(),
         topic: None,
         retention_micros: None,
+        past: Default::default(),
         is_signed,
         has_small_weights: (branches.iter())
             .all(|it| it.stream.has_small_weights && it.copies.is_none()),

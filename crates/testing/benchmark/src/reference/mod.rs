@@ -66,7 +66,7 @@ struct Published {
     prefix: Prefix,
     rows: Table,
     definitions: Catalog,
-    stream_ids: BTreeMap<String, u64>,
+    stream_ids: BTreeMap<String, (u64, Vec<usize>)>,
 }
 
 /// Runs the command. A difference is an error.
@@ -100,7 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
         for stream in streams_of(&definitions, view) {
             engine.add_log(
                 stream,
-                published.stream_ids[&stream.name],
+                published.stream_ids[&stream.name].clone(),
                 log.clone(),
                 prefix.clone(),
             )?;
@@ -191,12 +191,13 @@ impl Published {
         let (mut definitions, mut stream_ids) = (Catalog::default(), BTreeMap::new());
         let streams = Table::read(
             client,
-            "SELECT stream, id, definition FROM skewproof.streams",
+            "SELECT stream, id, definition, column_slots FROM skewproof.streams",
         )
         .await?;
-        for [name, id, definition] in streams.rows() {
+        for [name, id, definition, slots] in streams.rows() {
             definitions.apply(definition)?;
-            stream_ids.insert(name.to_owned(), id.parse()?);
+            let slots = Result::from_iter(slots.split_whitespace().map(str::parse))?;
+            stream_ids.insert(name.to_owned(), (id.parse()?, slots));
         }
         let views = "SELECT definition FROM skewproof.views
             WHERE reason IS NULL AND view NOT IN (SELECT stream FROM skewproof.streams)

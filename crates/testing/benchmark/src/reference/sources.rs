@@ -119,22 +119,25 @@ impl Engine {
         })
     }
 
-    /// Adds the stream that has this `id` in the log, with the first copy of each record of `prefix`,
+    /// Adds the stream that has this `id` and these `slots` in the log, with the first copy of each record of `prefix`,
     /// whose producers have their qualified names.
     pub fn add_log(
         &self,
         stream: &Stream,
-        id: u64,
+        (id, slots): (u64, Vec<usize>),
         log: Arc<dyn Log>,
         prefix: Arc<Prefix>,
     ) -> Result<()> {
         let (name, schema) = (stream.name.clone(), stream.schema());
+        let mut logged = stream.clone();
+        logged.past.slots = slots;
         let parts = log.partitions(Topic::Input) as usize;
         self.add_records(stream, parts, move |part| {
             let (name, schema, prefix) = (name.clone(), schema.clone(), prefix.clone());
             let filter = Filter {
                 name,
                 id,
+                logged: logged.clone(),
                 schema,
                 prefix,
                 seen: Prefix::default(),
@@ -168,6 +171,7 @@ impl Engine {
 struct Filter {
     name: String,
     id: u64,
+    logged: Stream,
     schema: SchemaRef,
     prefix: Arc<Prefix>,
     seen: Prefix,
@@ -221,7 +225,8 @@ impl Filter {
                 let held = held.start - shown + first..held.end - shown + first;
                 self.seen.insert(&self.name, producer, held, |new| {
                     let (skipped, rows) = (new.start - first, new.end - new.start);
-                    picked.push(records.batch.slice(skipped as usize, rows as usize));
+                    let batch = records.batch.slice(skipped as usize, rows as usize);
+                    picked.push(self.logged.conform(&batch));
                 });
             }
         }

@@ -251,7 +251,7 @@ async fn the_log_gives_each_record_of_a_prefix_once() -> Result<()> {
     prefix.insert("bids", &producer, 45..50, |_| {});
     engine.add_log(
         catalog.stream("bids").expect("declared"),
-        7,
+        (7, Vec::new()),
         log,
         Arc::new(prefix),
     )?;

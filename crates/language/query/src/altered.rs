@@ -1,0 +1,111 @@
+//! What a stream remembers of its past, so that records of all its shapes can be read together.
+//!
+//! Each column has a *slot*, which is its place in the log's entries. A slot never changes its type and
+//! is never used again, whatever columns are added, dropped or renamed. So an entry can be read under
+//! any definition of its stream, earlier or later: a column that it lacks is NULL. That is why writers,
+//! routers and views need not learn of an `ALTER` at the same moment, and a view never needs to.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::datatypes::{Field, Schema};
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, Stream};
+
+/// The key under which an Arrow field names its slot. The `input` crate reads it.
+const SLOT: &str = "slot";
+
+/// See the [module's documentation](self).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Past {
+    /// The slot of each column. It is empty while those are the columns' own indexes.
+    pub slots: Vec<usize>,
+    /// The columns that have been dropped, each with its slot.
+    pub dropped: Vec<(usize, Column)>,
+    /// For which of its records the routers have noted the greatest times.
+    pub marks: Marks,
+    /// If its retention has been made longer: records that were logged before this time may be gone.
+    pub kept_since_micros: Option<i64>,
+}
+
+/// Only those notes can show that a recent range needs no trimmed record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Marks {
+    /// All if it has a retention, and otherwise none. Streams of stored format 25 have this.
+    #[default]
+    IfRetained,
+    /// All.
+    Complete,
+    /// It is of format 25, and has been given its first retention since.
+    Incomplete,
+}
+
+impl Stream {
+    /// The slot of the column with this index.
+    pub fn slot(&self, column: usize) -> usize {
+        self.past.slots.get(column).copied().unwrap_or(column)
+    }
+
+    /// The index of the column in this slot, unless that has been dropped or is yet to be added.
+    pub fn column_in(&self, slot: usize) -> Option<usize> {
+        match &self.past.slots[..] {
+            [] => (slot < self.columns.len()).then_some(slot),
+            slots => slots.iter().position(|it| *it == slot),
+        }
+    }
+
+    /// How many slots have been given out.
+    pub fn slots_used(&self) -> usize {
+        self.columns.len() + self.past.dropped.len()
+    }
+
+    pub(crate) fn field(&self, column: usize) -> Field {
+        let field = self.columns[column].field();
+        match self.slot(column) {
+            slot if slot == column => field,
+            slot => field.with_metadata(HashMap::from([(SLOT.into(), slot.to_string())])),
+        }
+    }
+
+    /// A name in `schema`, an earlier one of this stream's, that has since passed to another column.
+    pub fn name_reused_since<'a>(&self, schema: &'a Schema) -> Option<&'a str> {
+        let fields = schema.fields().iter().enumerate();
+        let mut slots = fields.map(|(at, field)| {
+            let slot = field.metadata().get(SLOT).and_then(|it| it.parse().ok());
+            (field.name().as_str(), slot.unwrap_or(at))
+        });
+        let (name, _) = slots.find(|&(name, slot)| {
+            self.column_in(slot)
+                .is_none_or(|at| self.columns[at].name != name)
+                && self.columns.iter().any(|it| it.name == name)
+        })?;
+        Some(name)
+    }
+
+    /// Gives this stream's columns to `records`, which were read from an entry and have a column for each
+    /// slot. One without a name stands for a slot that the entry leaves out.
+    pub fn conform(&self, records: &RecordBatch) -> RecordBatch {
+        let fields = records.schema_ref().fields();
+        let is_there = |slot: usize| fields.get(slot).is_some_and(|it| !it.name().is_empty());
+        if self.past.slots.is_empty()
+            && fields.len() == self.columns.len()
+            && (0..fields.len()).all(is_there)
+        {
+            return records.clone();
+        }
+        let columns = self.columns.iter().enumerate();
+        let columns = columns.map(|(at, column)| match self.slot(at) {
+            slot if is_there(slot) => (fields[slot].clone(), records.column(slot).clone()),
+            _ => (
+                Arc::new(column.field().with_nullable(true)),
+                new_null_array(&column.ty.arrow(), records.num_rows()),
+            ),
+        });
+        let (fields, arrays): (Vec<_>, Vec<_>) = columns.unzip();
+        RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)
+            .expect("a stream has a column, and each array has its own field")
+    }
+}

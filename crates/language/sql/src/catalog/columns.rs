@@ -1,0 +1,352 @@
+//! `ADD COLUMN`, `DROP COLUMN` and `RENAME COLUMN`.
+//!
+//! A stream changes at once, and its views stay as they were compiled, since they read it by slot. So does a
+//! table whose column is renamed. But a table's view holds every column. To gain or lose one, the table
+//! gets a new view in a [`Replacement`], and its stream changes when that takes over. The views that read
+//! the table are replaced by copies that read the new one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sqlparser::ast;
+
+use super::meaning::{keeps_meaning, takes_unnamed_columns};
+use super::readers::{plain_text, reads, redirect, view_text};
+use super::rename::check_is_settled;
+use super::stream_text::StreamText;
+use super::{Catalog, MAX_COLUMNS, PlainText, PlainViews, Replace};
+use crate::definition::ColumnChange;
+use crate::lower::quoted;
+use crate::{Past, PlainView, Replacement, SqlError, Stream, View, syntax};
+
+/// Alters the stream `old`, and returns the id of the replacement that this needs, if any. An error may
+/// leave `catalog` half changed.
+pub(super) fn alter(
+    catalog: &mut Catalog,
+    old: &Stream,
+    changes: Vec<ColumnChange>,
+) -> Result<Option<u64>, SqlError> {
+    check_is_settled(catalog, &old.name)?;
+    let new = Arc::new(changes.into_iter().try_fold(old.clone(), changed)?);
+    if *new == *old {
+        return Ok(None);
+    }
+    let before = catalog.clone();
+    check_dropped_columns(&before, old, &new)?;
+    catalog.edit_views(|view| {
+        if view.table().is_some() || !reads(&before, view, &old.name) {
+            return Ok(None);
+        }
+        let sql = view_text(view, &view.name, |query| pin(query, old, &new, true))?;
+        Ok::<_, SqlError>((sql != view.sql).then(|| View {
+            sql,
+            ..view.clone()
+        }))
+    })?;
+    for view in before
+        .plain_views()
+        .filter(|it| it.reads.contains(&old.name))
+    {
+        let view = pinned_plain_view(catalog, view, old, &new)?;
+        catalog.plain.insert(view.name.clone(), Arc::new(view));
+    }
+    match before.view(&old.name) {
+        Some(rows)
+            if (new.slots_used(), new.columns.len()) != (old.slots_used(), old.columns.len()) =>
+        {
+            return Ok(Some(replace_table(catalog, rows, old, new)));
+        }
+        Some(rows) => {
+            let rows = Arc::new(with_column_names(rows, &new));
+            catalog.views.insert(new.name.clone(), rows);
+        }
+        None => {}
+    }
+    catalog.streams.insert(new.name.clone(), new);
+    Ok(None)
+}
+
+/// Whether every plain view would keep its meaning if the stream of that name became `new`.
+pub(super) fn suits_plain_views(catalog: &Catalog, new: &Stream) -> bool {
+    let mut readers = catalog
+        .plain_views()
+        .filter(|it| it.reads.contains(&new.name));
+    catalog.stream(&new.name).is_some_and(|old| {
+        readers.all(|view| {
+            view.query()
+                .is_ok_and(|mut query| !pin(&mut query, old, new, false))
+        })
+    })
+}
+
+fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
+    let (mut text, mut dropped) = (StreamText::of(&old)?, old.past.dropped.clone());
+    let mut slots = Vec::from_iter((0..old.columns.len()).map(|at| old.slot(at)));
+    let error = |code, column: &str, what: &str| {
+        SqlError::new(
+            code,
+            format!("column \"{column}\" of relation \"{}\" {what}", old.name),
+        )
+    };
+    match change {
+        ColumnChange::Add {
+            column,
+            if_not_exists,
+        } => {
+            let name = syntax::name(&column.name);
+            match text.position(&name) {
+                Some(_) if if_not_exists => return Ok(old),
+                Some(_) => return Err(error("42701", &name, "already exists")),
+                None if old.slots_used() >= MAX_COLUMNS => {
+                    return Err(error(
+                        "54011",
+                        &name,
+                        "is one too many, counting those that were dropped",
+                    ));
+                }
+                None => {}
+            }
+            if let Some(option) = column
+                .options
+                .iter()
+                .find(|it| it.option != ast::ColumnOption::Null)
+            {
+                let what = format_args!(
+                    "{option} on a column that is added, and so is NULL in earlier records,"
+                );
+                return Err(SqlError::unsupported(what));
+            }
+            slots.insert(text.columns.len(), old.slots_used());
+            text.columns.push(column);
+        }
+        ColumnChange::Drop { name, if_exists } => match text.position(&name) {
+            None if if_exists => return Ok(old),
+            None => return Err(error("42703", &name, "does not exist")),
+            Some(at)
+                if old
+                    .table
+                    .as_ref()
+                    .is_some_and(|it| it.is_needed_to_delete(at)) =>
+            {
+                return Err(error(
+                    "2BP01",
+                    &name,
+                    "is its version column or part of its primary key",
+                ));
+            }
+            Some(at) => {
+                dropped.push((slots.remove(at), old.columns[at].clone()));
+                text.columns.remove(at);
+            }
+        },
+        ColumnChange::Rename { old: name, new } => {
+            match (text.position(&name), text.position(&new)) {
+                (None, _) => return Err(error("42703", &name, "does not exist")),
+                (_, Some(_)) => return Err(error("42701", &new, "already exists")),
+                (Some(at), None) => {
+                    text.rename_column(at, &new);
+                    if old.table.as_ref().is_some_and(|it| it.version == Some(at)) {
+                        text.set("version_column", Some(new));
+                    }
+                }
+            }
+        }
+    }
+    recompiled(old, &text, slots, dropped)
+}
+
+/// The stream that `text` defines, with the past of `old`.
+fn recompiled(
+    old: Stream,
+    text: &StreamText,
+    mut slots: Vec<usize>,
+    dropped: Vec<(usize, crate::Column)>,
+) -> Result<Stream, SqlError> {
+    if slots.iter().copied().eq(0..slots.len()) && dropped.is_empty() {
+        slots.clear();
+    }
+    let new = Stream {
+        id: old.id,
+        topic: old.topic,
+        retention_micros: old.retention_micros,
+        past: Past {
+            slots,
+            dropped,
+            ..old.past
+        },
+        ..text.compile()?
+    };
+    new.check_captured_version().map(|()| new)
+}
+
+fn in_use(stream: &Stream, columns: &str, view: &str) -> SqlError {
+    let (noun, name) = (stream.noun(), &stream.name);
+    let message =
+        format!("cannot drop column {columns} of {noun} {name} because view {view} depends on it");
+    SqlError::new("2BP01", message)
+}
+
+/// Fails if a materialized view reads a column that `new` lacks.
+fn check_dropped_columns(catalog: &Catalog, old: &Stream, new: &Stream) -> Result<(), SqlError> {
+    let views = catalog.views().chain(catalog.pending_views());
+    for view in views.filter(|it| it.table().is_none() && new.past.dropped != old.past.dropped) {
+        let Some(copy) = view.streams().find(|it| it.name == old.name) else {
+            continue;
+        };
+        // Readers of a table number its columns as the table does.
+        let (numbering, mut gone) = (if copy.is_signed { old } else { copy }, None);
+        View::clone(view).renumber(copy.id, |at| {
+            let slot = numbering.slot(at);
+            gone = gone.or(old
+                .column_in(slot)
+                .filter(|_| new.column_in(slot).is_none()));
+            at
+        });
+        if let Some(at) = gone {
+            let outer = catalog
+                .views()
+                .find(|it| it.inner_views().contains(&view.name));
+            return Err(in_use(
+                old,
+                &old.columns[at].name,
+                &outer.unwrap_or(view).name,
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// Pins the uses of a stream in `query` if it could tell `new` from `old`, and says whether that changed
+/// it. A dropped column is left out, or else stays `as_null`.
+fn pin(query: &mut ast::Query, old: &Stream, new: &Stream, as_null: bool) -> bool {
+    let text = query.to_string().to_lowercase();
+    let is_in_name = |letter: char| letter.is_alphanumeric() || letter == '_';
+    let is_mentioned = |name: &String| {
+        let name = name.to_lowercase();
+        let mut words = name.split(|it| !is_in_name(it)).filter(|it| !it.is_empty());
+        words.all(|word| text.split(|it| !is_in_name(it)).any(|it| it == word))
+    };
+    let name_in = |other: &Stream, slot| {
+        other
+            .column_in(slot)
+            .map(|at| other.columns[at].name.clone())
+    };
+    let could_tell = |(one, other): (&Stream, &Stream)| {
+        let mut columns = one.declared_columns().iter().enumerate();
+        columns.any(|(at, it)| {
+            name_in(other, one.slot(at)).as_ref() != Some(&it.name) && is_mentioned(&it.name)
+        })
+    };
+    if !takes_unnamed_columns(query) && ![(old, new), (new, old)].into_iter().any(could_tell) {
+        return false;
+    }
+    let written = StreamText::of(old).unwrap_or_else(|error| crate::abandon(error));
+    let columns = written.columns.into_iter().enumerate().map(|(at, column)| {
+        let null = as_null.then(|| ast::Expr::Cast {
+            kind: ast::CastKind::Cast,
+            expr: Box::new(ast::Expr::value(ast::Value::Null)),
+            data_type: column.data_type,
+            array: false,
+            format: None,
+        });
+        let now = name_in(new, old.slot(at)).map(|name| ast::Expr::Identifier(quoted(&name)));
+        (old.columns[at].name.clone(), now.or(null))
+    });
+    redirect(query, &old.name, &old.name, Some(&Vec::from_iter(columns)))
+}
+
+/// Fails if the plain view needs a column that is dropped. That is judged by binding it without the column.
+fn pinned_plain_view(
+    catalog: &Catalog,
+    view: &PlainView,
+    old: &Stream,
+    new: &Stream,
+) -> Result<PlainView, SqlError> {
+    let sql = plain_text(view, &view.name, |query| pin(query, old, new, false))?;
+    let pinned = PlainView {
+        sql,
+        ..view.clone()
+    };
+    let dropped = Vec::from_iter(
+        new.past.dropped[old.past.dropped.len()..]
+            .iter()
+            .map(|it| it.1.clone()),
+    );
+    if pinned.sql != view.sql && !dropped.is_empty() {
+        let definition = pinned.definition()?;
+        let is_unharmed = catalog
+            .bind_plain(&definition)
+            .is_ok_and(|(it, _)| it == view.columns)
+            && keeps_meaning(&old.name, (&dropped, &[]), &view.name, &definition.query).is_ok();
+        if !is_unharmed {
+            let names = Vec::from_iter(dropped.into_iter().map(|it| it.name));
+            return Err(in_use(old, &names.join(" or "), &view.name));
+        }
+    }
+    Ok(pinned)
+}
+
+/// The view of a table, after a column has been renamed in its stream.
+fn with_column_names(rows: &View, new: &Stream) -> View {
+    let mut view = View {
+        sql: new.sql.clone(),
+        ..rows.clone()
+    };
+    let rename = |columns: &mut [crate::Column]| {
+        for (column, named) in columns.iter_mut().zip(new.declared_columns()) {
+            column.name.clone_from(&named.name);
+        }
+    };
+    rename(&mut view.columns);
+    view.edit_streams(|it| {
+        rename(&mut it.columns);
+        it.table
+            .iter_mut()
+            .for_each(|table| rename(&mut table.columns));
+    });
+    view
+}
+
+/// Begins to replace `rows`, the view of the table `old`, and all that read it.
+fn replace_table(catalog: &mut Catalog, rows: &View, old: &Stream, new: Arc<Stream>) -> u64 {
+    let table = View::of_table(&new, catalog.seed()).expect("it is a table's stream");
+    let table = Arc::new(View {
+        id: catalog.last_id + 1,
+        ..table
+    });
+    let (mut successors, mut views) = (
+        BTreeMap::from([(rows.id, table.id)]),
+        vec![(rows.id, table.clone())],
+    );
+    let mut readers = Vec::from_iter(catalog.views().filter(|it| it.reads_views()).cloned());
+    readers.sort_unstable_by_key(|view| view.id);
+    for reader in readers {
+        if !reader
+            .sources()
+            .iter()
+            .any(|it| successors.contains_key(it))
+        {
+            continue;
+        }
+        let mut view = View {
+            id: table.id + views.len() as u64,
+            ..View::clone(&reader)
+        };
+        view.renumber(rows.id, |at| {
+            new.column_in(old.slot(at)).expect("it is not dropped")
+        });
+        view.edit_streams(|it| match successors.get(&it.id) {
+            Some(_) if it.id == rows.id => {
+                (it.id, it.columns) = (table.id, table.visible_columns().to_vec())
+            }
+            Some(id) => it.id = *id,
+            None => {}
+        });
+        successors.insert(reader.id, view.id);
+        catalog.options.insert(view.id, catalog.options(reader.id));
+        views.push((reader.id, Arc::new(view)));
+    }
+    catalog.last_id += views.len() as u64;
+    let stream = Some(new);
+    catalog.begin(Replacement { views, stream })
+}

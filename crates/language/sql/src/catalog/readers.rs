@@ -1,0 +1,236 @@
+//! Rewrites the texts that read a relation, so that they mean the same after it has been altered.
+//!
+//! A plain view's text is bound at each use. A materialized view's is bound again when a view that it reads
+//! is replaced, and users copy it. So a use of a renamed relation gets the new name, under its old one as an
+//! alias. If the columns change, and the text could notice, the use is *pinned*: it becomes a subquery
+//! that lists the columns which the relation had, under the names that they had.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{self, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut};
+
+use super::{Catalog, PlainText, view_definition};
+use crate::lower::{parse, printed, quoted};
+use crate::{PlainView, SqlError, View, quote_identifier, syntax, time_windows, walk};
+
+/// For each column that a relation had, its name and what now stands for it, if anything.
+pub(super) type Pin = [(String, Option<ast::Expr>)];
+
+/// Makes each use of the relation `old` in `query` a use of `new`, through `pin` if there is one.
+/// Returns whether that changed anything.
+pub(super) fn redirect(query: &mut ast::Query, old: &str, new: &str, pin: Option<&Pin>) -> bool {
+    let before = query.to_string();
+    let mut rewriting = Rewriting {
+        old,
+        new,
+        pin,
+        hidden_by: 0,
+        enclosing: Vec::new(),
+        is_in_pin: false,
+    };
+    rewriting.visit(query);
+    query.to_string() != before
+}
+
+/// Whether the text of `view` may name the relation `name`.
+pub(super) fn reads(catalog: &Catalog, view: &View, name: &str) -> bool {
+    let pending = catalog
+        .pending_views()
+        .filter(|it| view.inner_views().contains(&it.name));
+    let inner = catalog.inner_views(view).chain(pending).map(|it| &**it);
+    inner
+        .chain([view])
+        .flat_map(View::streams)
+        .any(|it| it.name == name)
+}
+
+/// The statement of `view` under `name`, after `edit` has said whether it changed the query.
+pub(super) fn view_text(
+    view: &View,
+    name: &str,
+    edit: impl FnOnce(&mut ast::Query) -> bool,
+) -> Result<String, SqlError> {
+    skewproof_query::effort::start_again();
+    let mut text = match view_definition(&view.sql) {
+        Ok(text) => text,
+        // What cannot be parsed cannot be misread either.
+        Err(_) => return Ok(view.sql.clone()),
+    };
+    if !edit(&mut text.query) && name == view.name {
+        return Ok(view.sql.clone());
+    }
+    let list = |before: &str, items: Vec<String>| match items.is_empty() {
+        true => String::new(),
+        false => format!("{before}({})", items.join(", ")),
+    };
+    Ok(format!(
+        "CREATE MATERIALIZED VIEW {}{}{}{} AS {}",
+        if text.if_not_exists {
+            "IF NOT EXISTS "
+        } else {
+            ""
+        },
+        quote_identifier(name),
+        list(
+            " ",
+            text.column_names
+                .iter()
+                .map(|it| quote_identifier(it).to_string())
+                .collect()
+        ),
+        list(
+            " WITH ",
+            text.options.iter().map(ToString::to_string).collect()
+        ),
+        printed(&text.query)?
+    ))
+}
+
+/// The same for a plain view.
+pub(super) fn plain_text(
+    view: &PlainView,
+    name: &str,
+    edit: impl FnOnce(&mut ast::Query) -> bool,
+) -> Result<String, SqlError> {
+    skewproof_query::effort::start_again();
+    let mut query = view.query()?;
+    if !edit(&mut query) && name == view.name {
+        return Ok(view.sql.clone());
+    }
+    let columns = view.columns.iter().map(|it| quote_identifier(&it.name));
+    let (columns, query) = (Vec::from_iter(columns).join(", "), printed(&query)?);
+    Ok(format!(
+        "CREATE VIEW {} ({columns}) AS {query}",
+        quote_identifier(name)
+    ))
+}
+
+struct Rewriting<'a> {
+    old: &'a str,
+    new: &'a str,
+    pin: Option<&'a Pin>,
+    /// How many WITH queries in scope are called `old`.
+    hidden_by: usize,
+    /// For each query that is being visited, its WITH clause, and `hidden_by` outside it.
+    enclosing: Vec<(Option<ast::With>, usize)>,
+    /// Whether the next use of the relation is pinned already.
+    is_in_pin: bool,
+}
+
+fn item(expr: &ast::Expr, name: &str) -> SelectItem {
+    match syntax::bare_name(expr).as_deref() == Some(name) {
+        true => SelectItem::UnnamedExpr(expr.clone()),
+        false => SelectItem::ExprWithAlias {
+            expr: expr.clone(),
+            alias: quoted(name),
+        },
+    }
+}
+
+impl Rewriting<'_> {
+    fn visit(&mut self, query: &mut ast::Query) {
+        let ControlFlow::Continue(()) = walk::nodes_mut(query, self);
+    }
+
+    fn is_use(&self, factor: &TableFactor) -> bool {
+        matches!(factor, TableFactor::Table { name, args: None, .. }
+            if syntax::relation_name(name).is_ok_and(|name| name == self.old)
+                && (self.hidden_by == 0 || name.0.len() > 1))
+    }
+
+    /// Brings `query` up to date if it has the form of a pin, so that pins do not pile up.
+    fn update_pin(&self, query: &mut ast::Query) -> Option<()> {
+        let (pin, text) = (self.pin?, query.to_string());
+        let SetExpr::Select(select) = &mut *query.body else {
+            return None;
+        };
+        let from = select.from.first().map(|it| &it.relation);
+        let TableFactor::Table { name, .. } = from.filter(|it| self.is_use(it))? else {
+            return None;
+        };
+        let items = Vec::from_iter(select.projection.iter().map(ToString::to_string));
+        if text != format!("SELECT {} FROM {name}", items.join(", ")) {
+            return None;
+        }
+        let mut items = Vec::new();
+        for old in &select.projection {
+            let (expr, name) = match old {
+                SelectItem::UnnamedExpr(expr) => (expr, syntax::bare_name(expr)?),
+                SelectItem::ExprWithAlias { expr, alias } => (expr, syntax::name(alias)),
+                _ => return None,
+            };
+            let now = match syntax::bare_name(expr) {
+                Some(column) => pin.iter().find(|it| it.0 == column)?.1.as_ref(),
+                None if expr.to_string().starts_with("CAST(NULL AS")
+                    && matches!(expr, ast::Expr::Cast { .. }) =>
+                {
+                    Some(expr)
+                }
+                None => return None,
+            };
+            items.extend(now.map(|expr| item(expr, &name)));
+        }
+        select.projection = items;
+        Some(())
+    }
+}
+
+impl VisitorMut for Rewriting<'_> {
+    type Break = std::convert::Infallible;
+
+    /// A WITH query is in scope only after its own definition, so those are visited here, in order.
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        let (mut with, outside) = (query.with.take(), self.hidden_by);
+        for named in with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            self.visit(&mut named.query);
+            self.hidden_by += usize::from(syntax::name(&named.alias.name) == self.old);
+        }
+        self.enclosing.push((with, outside));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        (query.with, self.hidden_by) = self.enclosing.pop().unwrap_or_default();
+        ControlFlow::Continue(())
+    }
+
+    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
+        if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
+            *factor = windows;
+        }
+        if let TableFactor::Derived { subquery, .. } = factor {
+            self.is_in_pin = self.update_pin(subquery).is_some();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
+        if self.is_use(factor)
+            && !std::mem::take(&mut self.is_in_pin)
+            && let TableFactor::Table { name, alias, .. } = factor
+        {
+            // With its schema, the new name cannot mean a WITH query.
+            *name = vec![ast::Ident::new("public"), quoted(self.new)].into();
+            let alias = alias.get_or_insert_with(|| TableAlias {
+                explicit: true,
+                name: quoted(self.old),
+                at: None,
+                columns: Vec::new(),
+            });
+            if let Some(pin) = self.pin {
+                let items = pin
+                    .iter()
+                    .filter_map(|(name, now)| Some(item(now.as_ref()?, name)));
+                let items = Vec::from_iter(items.map(|it| it.to_string())).join(", ");
+                let pinned = parse(&format!(
+                    "SELECT 1 FROM (SELECT {items} FROM {name}) {alias}"
+                ));
+                let pinned =
+                    pinned.and_then(|it| Ok(syntax::select(&it)?.from[0].relation.clone()));
+                *factor = pinned.unwrap_or_else(|error| crate::abandon(error));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,105 @@
+//! The statement that would create a stream or a table as it is now. Each `ALTER` edits it.
+
+use std::fmt;
+
+use sqlparser::ast::{self, SqlOption, TableConstraint};
+use sqlparser::keywords::Keyword;
+
+use super::{Catalog, Define};
+use crate::lower::quoted;
+use crate::{SqlError, Stream, quote_identifier, syntax, tokens};
+
+pub(super) struct StreamText {
+    /// The words before the name.
+    start: String,
+    pub name: String,
+    pub columns: Vec<ast::ColumnDef>,
+    constraints: Vec<TableConstraint>,
+    pub options: Vec<SqlOption>,
+}
+
+impl StreamText {
+    pub fn of(stream: &Stream) -> Result<Self, SqlError> {
+        let source = tokens::split(&stream.sql)?.pop();
+        let source = source.ok_or_else(|| SqlError::internal("a stream has no text"))?;
+        source.parse(|parser| {
+            parser.expect_keyword_is(Keyword::CREATE)?;
+            parser.expect_one_of_keywords(&[Keyword::STREAM, Keyword::TABLE])?;
+            let if_not_exists =
+                parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+            let condition = if if_not_exists { " IF NOT EXISTS" } else { "" };
+            parser.parse_object_name(false)?;
+            let (columns, constraints) = parser.parse_columns()?;
+            Ok(Self {
+                start: format!("CREATE {}{condition}", stream.noun().to_uppercase()),
+                name: stream.name.clone(),
+                columns,
+                constraints,
+                options: parser.parse_options(Keyword::WITH)?,
+            })
+        })
+    }
+
+    /// The index of the column with this name.
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.columns
+            .iter()
+            .position(|it| syntax::name(&it.name) == name)
+    }
+
+    /// Renames a column, in the primary key too.
+    pub fn rename_column(&mut self, at: usize, new: &str) {
+        let old = Some(syntax::name(&std::mem::replace(
+            &mut self.columns[at].name,
+            quoted(new),
+        )));
+        for constraint in &mut self.constraints {
+            let TableConstraint::PrimaryKey(key) = constraint else {
+                continue;
+            };
+            let parts = key.columns.iter_mut().map(|it| &mut it.column.expr);
+            for part in parts.filter(|it| syntax::bare_name(it) == old) {
+                *part = ast::Expr::Identifier(quoted(new));
+            }
+        }
+    }
+
+    /// Sets an option, or with `None` removes it.
+    pub fn set(&mut self, name: &str, value: Option<String>) {
+        self.options.retain(|it| name_of(it) != name);
+        self.options.extend(value.map(|value| SqlOption::KeyValue {
+            key: name.into(),
+            value: ast::Expr::value(ast::Value::SingleQuotedString(value)),
+        }));
+    }
+
+    /// The stream that it would create, if that had no past.
+    pub fn compile(&self) -> Result<Stream, SqlError> {
+        let stream = Catalog::default().apply(&self.to_string())?.stream;
+        let stream = stream.ok_or_else(|| SqlError::internal("no stream was defined"))?;
+        Ok(Stream::clone(&stream))
+    }
+}
+
+impl fmt::Display for StreamText {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = (self.columns.iter().map(ToString::to_string))
+            .chain(self.constraints.iter().map(ToString::to_string));
+        let (name, parts) = (
+            quote_identifier(&self.name),
+            Vec::from_iter(parts).join(", "),
+        );
+        write!(f, "{} {name} ({parts})", self.start)?;
+        match Vec::from_iter(self.options.iter().map(ToString::to_string)) {
+            options if options.is_empty() => Ok(()),
+            options => write!(f, " WITH ({})", options.join(", ")),
+        }
+    }
+}
+
+pub(super) fn name_of(option: &SqlOption) -> String {
+    match option {
+        SqlOption::KeyValue { key, .. } => syntax::name(key),
+        other => other.to_string(),
+    }
+}
