@@ -234,6 +234,8 @@ pub const MEMORY_RELEASE_TIME: Duration = Duration::from_secs(5);
 pub const HASTY_TRIAGE_AFTER: Duration = Duration::from_millis(100);
 /// Deferred rows are lost if no router has claimed to have them for this long.
 pub const DEFERRED_LOST_AFTER: Duration = Duration::from_secs(3);
+/// The same if a router has been replaced since their frames were delivered.
+pub const DEFERRED_LOST_WITH_ROUTER_AFTER: Duration = Duration::from_millis(750);
 /// A view is not blamed for falling behind until this long after it has applied a large statement.
 pub const LARGE_STATEMENT_GRACE: Duration = Duration::from_secs(30);
 /// A large statement that meets overload waits for this long before it is refused.

@@ -164,6 +164,10 @@ pub struct LagMonitor {
     next_release: Duration,
     /// Since when each of these versions of a view has awaited rows that no router has.
     unclaimed: BTreeMap<(ViewId, Version), Duration>,
+    /// The routers at the last review.
+    routers: Vec<Option<skewproof_control::Node>>,
+    /// The versions up to this one had been delivered when a router was last replaced.
+    framed_by_others: Version,
     /// Since when each of these views has been far enough behind to be suspended.
     overdue: BTreeMap<ViewId, Duration>,
     /// For how long each of these views has been behind while it had the chance to catch up. A
@@ -239,6 +243,7 @@ impl LagMonitor {
         let (mut changes, mut scarce) = (Vec::from_iter(retry), Vec::new());
         let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
         let overdue = std::mem::take(&mut self.overdue);
+        self.note_routers(state);
         let chances = std::mem::take(&mut self.chances);
         let fed = self.delivery.review(state, liveness);
         let newest = liveness.all().map(|(_, it)| it.report.large_statement);
@@ -280,7 +285,7 @@ impl LagMonitor {
             if let Some(version) = reported.awaited.filter(is_unclaimed) {
                 let since = *unclaimed.get(&(id, version)).unwrap_or(&liveness.now);
                 self.unclaimed.insert((id, version), since);
-                has_lost_rows = liveness.now > since + timing::DEFERRED_LOST_AFTER;
+                has_lost_rows = liveness.now > since + self.lost_after(version);
                 // It is not slow, but waiting for rows that were lost with a router.
                 is_overdue = false;
             }
@@ -307,6 +312,22 @@ impl LagMonitor {
         changes.extend(self.release(state, &scarce, liveness.now));
         changes.extend(held_input::changes(state, policy.hold_input_bytes));
         changes
+    }
+
+    fn note_routers(&mut self, state: &ControlState) {
+        if self.routers != state.layout.assignment {
+            let is_first_review = self.routers.is_empty();
+            self.framed_by_others = if is_first_review { 0 } else { state.frontier() };
+            self.routers.clone_from(&state.layout.assignment);
+        }
+    }
+
+    /// For how long no router may claim to have the deferred rows of `version`.
+    fn lost_after(&self, version: Version) -> Duration {
+        match version <= self.framed_by_others {
+            true => timing::DEFERRED_LOST_WITH_ROUTER_AFTER,
+            false => timing::DEFERRED_LOST_AFTER,
+        }
     }
 
     /// Suspends one of these views, each with what it holds on machines that are short of memory.
