@@ -26,13 +26,18 @@ A new Kafka partition starts at 0, and the state has offsets everywhere.
 | Pad each partition with empty records | A month at 200 entries a second is 500 million records for each partition. |
 | **Note where each partition starts, and add that in one wrapper of the log** | Every node has the wrapper, and reports of damage give the log's own offsets. |
 
-## Not done: another number of input partitions
+## More input partitions
 
-A producer's duplicates are found only within its partition, and a table without a version column ranks its records by their count in one partition. Two designs were worked out, and neither was built:
+A producer's duplicates are found only within its partition, and a table without a version column ranks its records by their count in one partition.
 
-- Split every retained entry by producer, and compute each saved state again. A suspended view reads "the last n records" of each partition's archive, so merged archives would be wrong for it.
-- Only add partitions. Leave history where it is, and give each producer's new partition an entry that skips the numbers which it has used. The old partitions would have to forget those producers,
-  and such tables would have to stay where they are. This is the more promising one.
+| option | against |
+|---|---|
+| Split every retained entry by producer, and compute each saved state again | It rewrites every offset, and decodes the whole log. A suspended view reads "the last n records" of each partition's archive, so merged archives would be wrong for it. |
+| Keep existing streams on the old partitions | The busy streams are the existing ones. |
+| **Leave history where it is, and hand each producer's numbers to its new partition** | It cannot remove a partition. |
+
+The handover is in the log, as requests that skip numbers, and not in the saved states. So a replay that starts with an empty filter discards the same records. The backup's cut is extended over those entries.
+Otherwise a first version could show a producer in neither partition, and a copier would take its topic for unread. Fewer partitions need the first design, which was not built.
 
 ## What was measured
 

@@ -30,7 +30,10 @@ fn verdict(
             return Some(Err(format!("it reads \"{source}\", which is suspended")));
         }
         match state.view_state(deployment) {
-            (ViewState::Suspended, why) => return Some(Err(why.unwrap_or_default().into())),
+            (ViewState::Suspended, why) => {
+                let (name, why) = (&view.name, why.unwrap_or_default());
+                return Some(Err(format!("\"{name}\" could not be built: {why}")));
+            }
             (state, _) => {
                 is_ready &= state == ViewState::Live && deployment.grid_at(version).is_some()
             }

@@ -10,7 +10,7 @@ use sqlparser::ast::SqlOption;
 
 use super::{Catalog, Kind, Steps, columns, declare, rename, retention, wrong_kind};
 use crate::definition::Definition;
-use crate::{SqlError, View, options};
+use crate::{Defined, SqlError, View, options};
 
 /// Changes what exists.
 pub(super) trait Alter: Sized {
