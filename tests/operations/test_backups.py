@@ -125,7 +125,9 @@ def test_a_restore_adds_input_partitions_and_producers_carry_on(tmp_path, log):
         send_number(cluster, 2)
         cluster.await_rows("SELECT count FROM counts", [(2 * len(producers),)])
         back_up(cluster, tmp_path / "backups-2")
-    assert "can only add" in run("restore", "--from", tmp_path / "backups-2", "--dir", tmp_path / "1", "--input-partitions", 1, status=1)
+    assert "can only add" in run(
+        "restore", "--from", tmp_path / "backups-2", "--dir", tmp_path / "1", "--input-partitions", 1, status=1
+    )
 
     for rounds, before, count, kafka in (3, 2, 3, log), (4, 3, 7, None):
         more = ["--input-partitions", count, "--checkpoints", tmp_path / f"store-{count}", "--checkpoints-durable"]

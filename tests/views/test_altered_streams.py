@@ -112,20 +112,24 @@ def test_texts_keep_their_meaning(cluster: Cluster) -> None:
 def test_a_renamed_view_keeps_its_inner_views_and_its_subscribers(cluster: Cluster) -> None:
     query = "SELECT k FROM s ORDER BY k DESC LIMIT {}"
     cluster.sql(f"CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW v AS {query.format(2)}; INSERT INTO s VALUES (1), (2), (3)")
-    with cluster.connect() as connection:
-        changes = connection.cursor().stream("SUBSCRIBE v")
+    with cluster.connect() as connection, pytest.raises(errors.UndefinedTable), connection.cursor().copy("SUBSCRIBE v") as copy:
+        changes = copy.rows()
         next(changes)
         cluster.sql(f"ALTER MATERIALIZED VIEW v RENAME TO w; CREATE MATERIALIZED VIEW v AS {query.format(2)}")
         cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW w AS {query.format(3)}")
-        next(row for row in changes if row[-1] == 1)
-        changes.close()
-    cluster.sql("DROP MATERIALIZED VIEW w")
+        next(row for row in changes if row[-1] == "1")
+        cluster.sql("DROP MATERIALIZED VIEW w")
+        list(changes)
     assert {name[0] for (name,) in cluster.sql("SELECT view FROM skewproof.views")} == {"v"}
 
 
 def test_a_transaction_never_mixes_two_shapes_of_a_table(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
-    for script in "ALTER TABLE t ADD a INT; UPDATE t SET a = 1", "ALTER TABLE t RENAME TO u; DELETE FROM u", "INSERT INTO t VALUES (2); ALTER TABLE t ADD a INT":
+    for script in (
+        "ALTER TABLE t ADD a INT; UPDATE t SET a = 1",
+        "ALTER TABLE t RENAME TO u; DELETE FROM u",
+        "INSERT INTO t VALUES (2); ALTER TABLE t ADD a INT",
+    ):
         with pytest.raises(errors.FeatureNotSupported, match="in a transaction"):
             cluster.sql(f"BEGIN; {script}; COMMIT")
     with cluster.connect() as early, cluster.connect() as mixed:

@@ -1,5 +1,6 @@
 """Views and tables that are changed after their input has been trimmed, and so must keep the rows that they have."""
 
+import contextlib
 import itertools
 import threading
 from collections.abc import Iterator
@@ -19,12 +20,21 @@ SILENT = "SELECT * FROM (SELECT k, max(x) FROM {s} GROUP BY k) l WHERE NOT EXIST
 EDITS = [
     (f"SELECT a.k, b.j, count(*), max(a.x) {JOIN}", f"SELECT b.j, max(a.x), count(*)::numeric, a.k {JOIN}"),
     ("SELECT k, j, min(x), sum(x), max(x) FROM {s} GROUP BY k, j", "SELECT j, max(x), count(x), avg(x) FROM {s} GROUP BY j"),
-    ("SELECT k, j, sum(x) FROM {s} GROUP BY k, j", "SELECT k, sum(x) FROM {s} WHERE j = 'j1' AND k > 2 GROUP BY k HAVING count(*) > 1"),
-    ("SELECT k, count(*) FROM {s} GROUP BY k", "SELECT a.k, count(*) FROM {s} a JOIN {s} b USING (k) JOIN t USING (k) GROUP BY a.k"),
+    (
+        "SELECT k, j, sum(x) FROM {s} GROUP BY k, j",
+        "SELECT k, sum(x) FROM {s} WHERE j = 'j1' AND k > 2 GROUP BY k HAVING count(*) > 1",
+    ),
+    (
+        "SELECT k, count(*) FROM {s} GROUP BY k",
+        "SELECT a.k, count(*) FROM {s} a JOIN {s} b USING (k) JOIN t USING (k) GROUP BY a.k",
+    ),
     ("SELECT k, sum(x) FROM {s} GROUP BY k", "SELECT k, sum(x) FROM {s} GROUP BY k ORDER BY 2 DESC, 1 LIMIT 3"),
     ("SELECT k, sum(x) FROM {s} GROUP BY k ORDER BY 2 DESC, 1 LIMIT 3", "SELECT sum(x) FROM {s}"),
     ("SELECT k, sum(x * 2), min(j) FROM {s} GROUP BY k", "SELECT k, avg(x * 2) FROM {s} GROUP BY k"),
-    ("SELECT k, count(*) FROM {s} WHERE ts > now() - INTERVAL '2 hours' GROUP BY k", "SELECT count(*) FROM {s} WHERE ts > now() - INTERVAL '1 hour'"),
+    (
+        "SELECT k, count(*) FROM {s} WHERE ts > now() - INTERVAL '2 hours' GROUP BY k",
+        "SELECT count(*) FROM {s} WHERE ts > now() - INTERVAL '1 hour'",
+    ),
     (SILENT % 1, SILENT % 2),
 ]
 
@@ -54,7 +64,9 @@ def test_edited_views_equal_those_that_are_built_from_the_whole_input(cluster: C
 
     def check() -> None:
         for n in range(len(EDITS)):
-            edited, fresh = (patiently(lambda name=f"{name}{n}": cluster.sql(f"SELECT * FROM {name}")) for name in ("edited", "fresh"))
+            edited, fresh = (
+                patiently(lambda name=f"{name}{n}": cluster.sql(f"SELECT * FROM {name}")) for name in ("edited", "fresh")
+            )
             assert edited and sorted(map(repr, edited)) == sorted(map(repr, fresh)), EDITS[n]
 
     cluster.sql(f"CREATE STREAM s {COLUMNS}; CREATE STREAM whole {COLUMNS}")
@@ -107,10 +119,14 @@ def test_every_version_is_exact_while_relations_are_altered_and_nodes_are_killed
         return (batch + 1) * size
 
     def watch() -> None:
+        counts = set()
         while not is_over.is_set():
             for query in "SELECT n, total FROM joined", "SELECT count(*), sum(k) FROM t":
-                [(count, total)] = patiently(lambda query=query: cluster.sql(query, gateway=1))
-                assert (total or 0) == count * (count - 1) // 2
+                with contextlib.suppress(psycopg.OperationalError):
+                    [(count, total)] = cluster.sql(query, gateway=1)
+                    assert (total or 0) == count * (count - 1) // 2
+                    counts.add(count)
+        assert len(counts) > 5
 
     cluster.sql("CREATE STREAM s (c0 TEXT, k INT, v INT) WITH (retention = '1 second')")
     cluster.sql("CREATE TABLE t (c0 TEXT, k INT PRIMARY KEY, v INT) WITH (version_column = 'v')")

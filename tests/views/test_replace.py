@@ -91,7 +91,7 @@ def test_a_view_whose_input_is_trimmed_is_not_replaced_and_is_dropped_only_by_fo
                 saved = f"SELECT version > {version} FROM skewproof.checkpoints WHERE view = 'total'"
                 cluster.await_rows(saved, [(True,)])
             try:
-                cluster.sql(f"{REPLACE} total AS SELECT count(*) FROM s")
+                cluster.sql(f"{REPLACE} total AS SELECT count(*) FROM s WHERE n <> -{version}")
             except Unavailable as error:
                 return "not replaced" in str(error) and "trimmed" in str(error)
             return False

@@ -271,7 +271,7 @@ fn a_views_options_are_checked_kept_and_altered() {
         ("v SET (on_error = 'ignore')", "22023"),
         ("v SET (on_error = 'fail', on_error = 'skip')", "22023"),
         ("v SET (colour = 'red')", "22023"),
-        ("v RENAME TO w", "0A000"),
+        ("v ADD COLUMN w INT", "0A000"),
         ("s SET (on_error = 'fail')", "42809"),
         ("w SET (on_error = 'fail')", "42P01"),
     ] {
@@ -351,8 +351,9 @@ fn a_subquery_that_aggregates_is_an_inner_view_which_goes_with_its_view() {
     }
 
     let replace = view.replace("CREATE", "CREATE OR REPLACE");
-    let refusal = catalog.apply(&replace.replace("max", "min")).unwrap_err();
-    assert_eq!(refusal.code, "0A000");
+    let flat = catalog.apply("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k FROM s");
+    catalog.complete_replacement(flat.unwrap().replacement.unwrap());
+    assert_eq!(names(&catalog), ["v"]);
     let replacement = catalog.apply(&format!("{replace} AND s.k > 1")).unwrap();
     catalog.complete_replacement(replacement.replacement.unwrap());
     assert_eq!(names(&catalog), ["v", "v#1", "v#2"]);
