@@ -233,3 +233,23 @@ def test_views_of_a_recent_range_are_not_shared_if_their_stream_has_a_retention(
     shared = "SELECT count(shared_view) FROM skewproof.views WHERE view LIKE 'timed%'"
     assert cluster.sql(shared) == [(0,)]
     cluster.sql("DROP STREAM timed CASCADE")
+
+
+def test_spelling_thresholds_and_a_choice_of_aggregates_do_not_keep_views_apart(cluster):
+    fleet = Fleet(cluster)
+    fleet.feed()
+    spellings = [
+        "SELECT machine, MAX(cpu), MIN(cpu), COUNT(*) FROM usage WHERE job = {n} AND cpu > 10 GROUP BY machine",
+        "SELECT COUNT(*) AS n, u.machine FROM usage u WHERE 10 < u.cpu AND u.job IN ({n}) GROUP BY 2 HAVING MAX(cpu) > {n}0",
+        "SELECT MIN(cpu) > 30 AS is_busy FROM usage WHERE NOT cpu <= 10 AND {n} = job GROUP BY machine",
+    ]
+    for n in range(10):
+        fleet.create(f"spelled_{n}", spellings[n % 3].format(n=n))
+    for name in fleet.views:
+        eventually(lambda name=name: fleet.is_shared(name))
+    for _ in range(5):
+        fleet.feed()
+    for name, query in fleet.views.items():
+        assert sorted(cluster.sql(f"SELECT * FROM {name}")) == sorted(fleet.copy.sql(query).fetchall()), query
+    top = "SELECT machine, n FROM {} v WHERE n > 0 ORDER BY n DESC, machine LIMIT 2"
+    assert cluster.sql(top.format("spelled_4")) == fleet.copy.sql(top.format(f"({fleet.views['spelled_4']})")).fetchall()

@@ -118,7 +118,7 @@ impl ControlState {
         let view = selection.view.id;
         match (self.sharing.0.get(&view), self.provider(view)) {
             (Some(instance), Some(provider)) if provider.view.id != view => {
-                selection.from_shared(&provider.view, &instance.constants)
+                selection.from_shared(&provider.view, &instance.template, &instance.constants)
             }
             _ => selection.clone(),
         }

@@ -1,7 +1,7 @@
 //! Chooses which views are read from a shared view.
 //!
-//! Only a new view's text is bound. Earlier views are known by the templates that were logged with
-//! them, so one that an earlier compiler read differently is simply of another family.
+//! Earlier views are known by the templates that were logged with them,
+//! so one that an earlier compiler read differently is simply of another family.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use skewproof_control::{
     ControlState, Family, Instance, NewInstance, Provider, SharingChange, ViewId,
 };
 use skewproof_query::{Catalog, Value, View, ViewOptions, contain};
-use skewproof_sql::Share;
 
 use crate::trial::try_view;
 
@@ -75,7 +74,7 @@ fn find_shared_view(
         let mut differing = (0..constants.len()).filter(|number| differs(other, number));
         let fits =
             shared.options == options && differing.all(|it| shared.view.lifted.contains(&it));
-        (other.wanted != id && fits).then_some(other.wanted)
+        (other.wanted != id && fits && view.can_be_read_from(&shared.view)).then_some(other.wanted)
     });
     if let Some(shared) = fitting {
         return Some(Provider::Existing(shared));
@@ -90,10 +89,14 @@ fn find_shared_view(
     if peers.len() + 1 < fewest || lifted.is_empty() || peers.values().any(|it| it.was_failed) {
         return None;
     }
+    let others = state
+        .catalog
+        .views()
+        .filter(|it| peers.contains_key(&it.id));
     let shared = Arc::new(View {
         id: SHARED_IDS + view.id,
         name: format!("shared#{}", view.id),
-        ..view.shared(&lifted).ok()?
+        ..view.shared(&lifted, others.map(|it| &**it))?
     });
     try_view(&shared).ok()?;
     let peers = peers.into_keys().copied().collect();

@@ -26,6 +26,12 @@ impl Scope {
 pub struct Template(pub Arc<View>);
 
 impl Template {
+    /// Whether its views compute their own outputs and HAVING from the keys and aggregates that their
+    /// shared view shows.
+    pub fn is_open(&self) -> bool {
+        self.0.columns.len() == self.0.lifted.len()
+    }
+
     /// Whether some input is kept whole by each view of the template, whatever its constants.
     pub fn has_unfiltered_input(&self) -> bool {
         let parameters = self.0.lifted_variables();
@@ -59,8 +65,13 @@ impl View {
 }
 
 impl Selection {
-    /// The same read from `shared`, given the constants of the view that it names.
-    pub fn from_shared(&self, shared: &Arc<View>, constants: &[Value]) -> Self {
+    /// The same read from `shared`, given the template and the constants of the view that it names.
+    pub fn from_shared(
+        &self,
+        shared: &Arc<View>,
+        template: &Template,
+        constants: &[Value],
+    ) -> Self {
         let columns = shared.lifted_columns().zip(&shared.lifted);
         let parameters = columns.map(|(column, &number)| {
             let ty = shared.columns[column].ty;
@@ -68,11 +79,29 @@ impl Selection {
             let sides = vec![Expr::Column(column, ty), constant];
             Expr::test(Operator::Compare(Comparison::Equal), sides)
         });
-        let own = self.filter.iter().flat_map(Expr::conjuncts).cloned();
+        let (mut read, mut conditions) = (self.clone(), Vec::from_iter(parameters));
+        if template.is_open() && self.view.is_open() {
+            let own = &*self.view;
+            let mut shown = |at: usize, ty| {
+                let aggregate = at.checked_sub(own.group_keys).map(|it| &own.aggregates[it]);
+                let place = shared
+                    .aggregates
+                    .iter()
+                    .position(|it| Some(it) == aggregate);
+                Expr::Column(place.map_or(at, |it| own.group_keys + it), ty)
+            };
+            let having = own.having.iter().flat_map(Expr::conjuncts);
+            conditions.extend(having.map(|it| it.substitute(&mut shown)));
+            let order = read.order.iter_mut().map(|key| &mut key.expr);
+            for expr in read.filter.iter_mut().chain(&mut read.outputs).chain(order) {
+                *expr = expr.substitute(&mut |at, _| own.outputs[at].substitute(&mut shown));
+            }
+        }
+        conditions.extend(read.filter.iter().flat_map(Expr::conjuncts).cloned());
         Self {
             view: shared.clone(),
-            filter: Expr::connect(Operator::And, parameters.chain(own).collect()),
-            ..self.clone()
+            filter: Expr::connect(Operator::And, conditions),
+            ..read
         }
     }
 }

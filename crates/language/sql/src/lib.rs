@@ -30,7 +30,7 @@ mod zone_check;
 
 pub use bind::{Accepted, AggregateCall, accepted};
 pub use catalog::{Define, Rebind, plain_views_in};
-pub use compile::{Share, Written};
+pub use compile::Written;
 pub use declarations::restore_declarations;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
 pub use read::{parameter_types, plan_read, plan_selection};

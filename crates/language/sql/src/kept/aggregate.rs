@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use super::text::sql;
-use crate::compile::is_liftable;
+use crate::is_liftable;
 use crate::plan::Source;
 use crate::{
     Aggregation, Catalog, Expr, Function, GroupedCall, OnError, Operator, Row, Selection, SortKey,
