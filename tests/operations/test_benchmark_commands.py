@@ -67,6 +67,18 @@ def test_bench_measures_a_range_once_it_has_filled(tmp_path):
         assert report[figure] > 0, figure
 
 
+@pytest.mark.parametrize("condition", [[], ["--tables", "--range", "30s"]], ids=["streams", "tables"])
+def test_bench_sends_a_head_start_and_checks_it_from_a_sample(tmp_path, condition):
+    older = ["--head-start", "1m", "--announce-at", "0,4", "--grow", 2, "--sample-above", 0, "--check-rows", 1000]
+    feed = ["--feed", "lifecycle", "--rate", 10000, "--view", "both"]
+    report = bench(tmp_path, *feed, "--worker-threads", 2, *older, *condition)
+    end = report["checks"][-1]
+    assert end["is_sampled"] and end["records"] > 10000 * 68 and end["rows_compared"] > 1000
+    assert any(check["subscribers_compared"] for check in report["checks"])
+    assert report["rate"] == pytest.approx(10000 + 2 * 3000 / 8, rel=0.01)
+    assert report["memory_by_role"].keys() == report["cores_by_role"].keys()
+
+
 def test_bench_checks_the_engineers_own_views(tmp_path):
     teams = ["--team-views", 40, "--check-team-views", 40]
     report = bench(tmp_path, "--feed", "lifecycle", "--rate", 20000, *teams)

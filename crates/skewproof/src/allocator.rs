@@ -1,11 +1,42 @@
 //! The process's allocator, and how soon it gives memory back.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::convert::Infallible;
 use std::ffi::{c_int, c_long};
 use std::time::Duration;
 
+use mimalloc::MiMalloc;
+use skewproof_node::note_allocation;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Counting = Counting;
+
+/// mimalloc, with a count of the bytes that each thread takes and gives back.
+struct Counting;
+
+#[allow(unsafe_code)]
+// SAFETY: each method passes its arguments on unchanged, and counting neither allocates nor panics.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        note_allocation(layout.size() as i64);
+        unsafe { MiMalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        note_allocation(layout.size() as i64);
+        unsafe { MiMalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        note_allocation(-(layout.size() as i64));
+        unsafe { MiMalloc.dealloc(block, layout) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        note_allocation(size as i64 - layout.size() as i64);
+        unsafe { MiMalloc.realloc(block, layout, size) }
+    }
+}
 
 /// `mi_option_purge_delay`, which the library's bindings do not name.
 const PURGE_DELAY: c_int = 15;

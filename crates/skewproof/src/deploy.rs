@@ -30,6 +30,9 @@ pub struct Args {
     /// A new folder, which gets a folder of units for each machine.
     #[arg(long)]
     out: PathBuf,
+    /// How many workers each worker process runs, where the file's settings do not say [default: 1].
+    #[arg(long, value_parser = crate::node::worker_threads())]
+    worker_threads: Option<u16>,
 }
 
 /// Flags of `skewproof node`, without their dashes.
@@ -64,10 +67,21 @@ struct Node<'a> {
     settings: &'a Settings,
 }
 
-pub fn run(Args { file, out }: Args) -> Result<()> {
+pub fn run(
+    Args {
+        file,
+        out,
+        worker_threads,
+    }: Args,
+) -> Result<()> {
     let reading = || format!("reading {}", file.display());
     let text = fs::read_to_string(&file).with_context(reading)?;
-    let files = units(&toml::from_str(&text).with_context(reading)?).with_context(reading)?;
+    let mut description: Description = toml::from_str(&text).with_context(reading)?;
+    if let Some(threads) = worker_threads {
+        let setting = description.settings.entry("worker-threads".into());
+        setting.or_insert(toml::Value::Integer(threads.into()));
+    }
+    let files = units(&description).with_context(reading)?;
     // Units left from an earlier description would start nodes that have been removed.
     ensure!(!out.exists(), "{} already exists", out.display());
     for (path, text) in files {

@@ -100,6 +100,9 @@ pub struct Args {
     /// [default: 4096].
     #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
     memory_limit_mib: Option<u32>,
+    /// How many workers a worker process runs, each on a thread and with the memory limit of its own.
+    #[arg(long, env = "SKEWPROOF_WORKER_THREADS", default_value_t = 1, value_parser = worker_threads())]
+    worker_threads: u16,
     /// Threads for the log, or for each of a gateway's two pools [default: one a core, up to 4 for
     /// the log and for HTTP, and 16 for the rest of a gateway].
     #[arg(long, env = "SKEWPROOF_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
@@ -174,6 +177,10 @@ pub struct LogArgs {
     /// Those of a new log, if `--input-partitions` is not given. `up` chooses by the cluster's size.
     #[arg(long, hide = true, default_value_t = 12)]
     default_input_partitions: u32,
+}
+
+pub fn worker_threads() -> impl clap::builder::TypedValueParser {
+    clap::value_parser!(u16).range(1..=1024)
 }
 
 impl Args {
@@ -329,7 +336,10 @@ async fn play(args: &Args) -> Result<()> {
         crate::allocator::keep_freed_memory();
     }
     match args.role {
-        Role::Worker => run_worker(args.config()?, args.checkpoints.open()?).await?,
+        Role::Worker => {
+            let store = args.checkpoints.open()?;
+            run_worker(args.config()?, store, args.worker_threads).await?
+        }
         Role::Router => {
             let store = args.checkpoints.open()?;
             run_router(args.config()?, args.open_log(false).await?, store).await?

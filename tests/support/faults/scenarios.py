@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import os
 import random
 import time
 from collections import Counter
@@ -123,6 +124,18 @@ def secured(directory):
     for role, crash in zip(("coordinator", "router", "gateway", "worker", "log"), itertools.cycle(["killed", "paused"])):
         trial.each_fault(role, [crash, next(cuts)])
     assert trial.finish()["reads right after wait=visible"] > 20
+
+
+def worker_threads(directory):
+    """Each worker process runs three workers, which fail together, while plans keep changing."""
+    os.environ["SKEWPROOF_WORKER_THREADS"] = "3"
+    trial = Trial(directory, kafka=False, tuning=SHUFFLE)
+    trial.each_fault("worker", ["killed", "paused", "both ways"])
+    host = trial.victim("worker")
+    cut = host.cut_off("both ways", only=trial.rig.all("router"))
+    trial.suffer(f"{host.name} cut off from the routers", cut, survivable=True)
+    assert wait_until(lambda: [state for node, state in trial.states().items() if "worker" in node] == 12 * ["up"])
+    trial.finish()
 
 
 def useless_broker(directory):
@@ -253,6 +266,7 @@ SCENARIOS = {
     **{f"two-at-once-{part + 1}": _with(pairs, part=part) for part in range(3)},
     "trimmed-input": trimmed_input,
     "tls": secured,
+    "worker-threads": worker_threads,
     "moving-hot-keys": _with(no_faults, tuning=()),
     "shuffled-plans": _with(no_faults, tuning=SHUFFLE),
     "useless-broker": useless_broker,

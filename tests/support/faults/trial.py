@@ -54,7 +54,7 @@ class Trial:
             return hosts[(self.rig.status()["controller"] or 1) - 1]
         if role == "worker":
             rows = self.clients.sql("SELECT worker FROM skewproof.workers ORDER BY state_bytes DESC LIMIT 1")
-            return self.rig.named(rows[0][0]) if rows else hosts[0]
+            return self.rig.named(rows[0][0].partition("/")[0]) if rows else hosts[0]
         states = self.states()
         return next((host for host in hosts if states.get(host.name) == "up"), hosts[0])
 

@@ -77,7 +77,7 @@ pub use layout::{
 };
 pub use lifecycle::{Lifecycle, Purpose};
 pub use logged_filters::{FilterPiece, LoggedFilter, LoggedFilters};
-pub use node::{Address, ClusterId, Node, Role};
+pub use node::{Address, ClusterId, Node, Role, Thread, split_address};
 pub use owners::{Owner, OwnerEdits, Owners};
 pub use past_leaders::PastLeader;
 pub use pieces::{Piece, pieces_of};

@@ -345,26 +345,23 @@ impl ControlState {
 
     fn drain(&mut self, name: &str) -> Result<(), SqlError> {
         let workers = &self.layout.workers;
-        let Some((&id, _)) = workers
-            .iter()
-            .find(|(_, member)| &*member.node.name == name)
-        else {
+        let Some(named) = workers.values().find(|it| &*it.node.name == name) else {
             return Err(SqlError::new(
                 "42704",
                 format!("worker \"{name}\" does not exist"),
             ));
         };
-        if workers
-            .iter()
-            .all(|(other, member)| *other == id || member.draining)
-        {
+        // A process's first worker has the process's name, which stands for all of them.
+        let named = named.node.clone();
+        let leaves =
+            |it: &Node| *it == named || (named.thread() == 0 && it.process() == named.process());
+        if workers.values().all(|it| leaves(&it.node) || it.draining) {
             let why = format!("worker \"{name}\" is the last one, so its cells have nowhere to go");
             return Err(SqlError::new("55000", why));
         }
-        self.edit_layout()
-            .workers
-            .entry(id)
-            .and_modify(|member| member.draining = true);
+        for member in self.edit_layout().workers.values_mut() {
+            member.draining |= leaves(&member.node);
+        }
         Ok(())
     }
 

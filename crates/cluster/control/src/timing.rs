@@ -396,6 +396,11 @@ pub const IDLE_CONNECTION_LIFETIME: Duration = Duration::from_secs(20);
 pub const CONNECTION_BUSY_FOR: Duration = Duration::from_millis(150);
 /// The longest that a message which is not urgent waits on a busy connection for one that is.
 pub const MAX_LINGER: Duration = Duration::from_millis(80);
+/// The longest that a process holds a message back, so as to wake its workers once for a whole version,
+/// or to send their replies together.
+pub const PARCEL_HELD_FOR: Duration = Duration::from_millis(20);
+/// A worker's urgent report waits this long for those of the other workers of its process.
+pub const NEWS_GATHERED_FOR: Duration = Duration::from_millis(5);
 
 const fn is_shorter(shorter: Duration, longer: Duration) -> bool {
     shorter.as_micros() < longer.as_micros()

@@ -196,6 +196,7 @@ impl Belief {
 }
 
 fn host_of(address: &str) -> &str {
+    let (address, _) = skewproof_control::split_address(address);
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 

@@ -290,7 +290,7 @@ impl Coordinator {
             Incoming::Notice(_, Notice::Stored(view, cell, sample)) => {
                 (decider.views).observe_stored(view, decider.liveness.now, cell, sample);
             }
-            Incoming::Notice(_, Notice::Heartbeat(heartbeat)) => self.hear(*heartbeat),
+            Incoming::Notice(_, Notice::Heartbeats(heartbeats)) => self.hear(heartbeats),
             Incoming::Notice(address, Notice::Hangup) => decider.liveness.note_hangup(&address),
             Incoming::Call(caller, Call::Status) => {
                 let status = overview::status(
@@ -306,27 +306,31 @@ impl Coordinator {
         false
     }
 
-    /// Records a heartbeat. If it comes from a worker that seems to have missed a layout, sends the
-    /// whole layout, even if this coordinator is a standby.
-    fn hear(&mut self, heartbeat: Heartbeat) {
-        let (now, node) = (self.decider.liveness.now, heartbeat.node.clone());
-        self.writers.add(&node);
-        if node.role == Role::Worker && self.decider.liveness.heard(&node).is_none() {
-            self.endpoint.invite(&node);
-        }
-        let is_behind = heartbeat.node.role == Role::Worker
-            && heartbeat.report.epoch < self.decider.state.layout.epoch;
-        if let Some(heard) = self.decider.liveness.hear(heartbeat) {
-            if !is_behind {
-                heard.layout_sent_at = now;
-            } else if now >= heard.layout_sent_at + timing::RESEND_LAYOUT_AFTER {
-                heard.layout_sent_at = now;
-                // The worker may have refused the layout because the first invitation was lost.
-                self.endpoint.invite(&node);
-                self.endpoint
-                    .host()
-                    .send(&node.address, self.whole_layout().clone());
+    /// Records a process's heartbeats. If they come from workers that seem to have missed a layout,
+    /// sends the whole layout, even if this coordinator is a standby.
+    fn hear(&mut self, heartbeats: Vec<Heartbeat>) {
+        let (now, mut behind) = (self.decider.liveness.now, Vec::new());
+        for heartbeat in heartbeats {
+            let (node, is_worker) = (&heartbeat.node, heartbeat.node.role == Role::Worker);
+            if self.decider.liveness.heard(node).is_none() {
+                self.writers.add(node);
+                if is_worker && node.thread() == 0 {
+                    self.endpoint.invite(node);
+                }
             }
+            let is_behind = is_worker && heartbeat.report.epoch < self.decider.state.layout.epoch;
+            let node = is_behind.then(|| node.clone());
+            if let Some(heard) = self.decider.liveness.hear(heartbeat)
+                && (!is_behind || now >= heard.layout_sent_at + timing::RESEND_LAYOUT_AFTER)
+            {
+                heard.layout_sent_at = now;
+                behind.extend(node);
+            }
+        }
+        if let Some(worker) = behind.first() {
+            // It may have refused the layout because the first invitation was lost.
+            self.endpoint.invite(worker);
+            self.endpoint.tell_all(&behind, self.whole_layout());
         }
     }
 
@@ -386,20 +390,19 @@ impl Coordinator {
             Patch::between(old, new).map(|it| self.endpoint.encode_notice(Notice::Patch(it)));
         let patch = patch.as_ref().unwrap_or_else(|_| self.whole_layout());
         tracing::debug!(new.epoch, patch = patch.len(), "a layout");
-        for (id, member) in &new.workers {
-            // A copy of the log lists its original's workers, which know their coordinators only by
-            // address. A member of this cluster is sent the layout once it is heard.
-            if self.decider.liveness.heard(&member.node).is_none() {
-                continue;
-            }
-            let news = if old.workers.contains_key(id) {
-                patch
-            } else {
-                self.whole_layout()
-            };
-            self.endpoint
-                .host()
-                .send(&member.node.address, news.clone());
+        // A copy of the log lists its original's workers, which know their coordinators only by
+        // address. A member of this cluster is sent the layout once it is heard.
+        let liveness = &self.decider.liveness;
+        let heard = (new.workers.iter()).filter(|(_, it)| liveness.heard(&it.node).is_some());
+        let those = |were_members| {
+            let those = heard
+                .clone()
+                .filter(move |(id, _)| old.workers.contains_key(id) == were_members);
+            those.map(|(_, member)| &member.node)
+        };
+        self.endpoint.tell_all(those(true), patch);
+        if those(false).next().is_some() {
+            self.endpoint.tell_all(those(false), self.whole_layout());
         }
     }
 

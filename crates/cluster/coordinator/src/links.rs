@@ -10,6 +10,8 @@
 //! The ends of a link in doubt also ping some other nodes, which shows whether one of them has
 //! more such links. A broken link goes on being tested, and is mended once it has worked for a
 //! while. That time doubles whenever the link breaks again.
+//!
+//! Links join processes. The first worker of a process stands for all of them, and they share its fate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -100,8 +102,13 @@ fn is_needed(one: &Node, other: &Node) -> bool {
         && (one.role != other.role || one.role == Role::Worker)
 }
 
+/// The first node of each living process.
 fn living(liveness: &Liveness) -> impl Iterator<Item = &Node> {
-    (liveness.all().map(|(node, _)| node)).filter(|node| !liveness.is_dead(node))
+    (liveness.all().map(|(node, _)| node)).filter(|it| it.thread() == 0 && !liveness.is_dead(it))
+}
+
+fn has_process_of<'a>(nodes: impl IntoIterator<Item = &'a Node>, node: &Node) -> bool {
+    nodes.into_iter().any(|it| it.process() == node.process())
 }
 
 impl Links {
@@ -169,14 +176,18 @@ impl Links {
             }
         }
         let room = Room::new(state, liveness);
-        cover::choose(candidates, |staying| room.suffices(staying))
+        cover::choose(candidates, |staying| {
+            let staying = BTreeSet::from_iter(staying.iter().map(|first| first.process()));
+            let workers = members.keys().filter(|it| staying.contains(&it.process()));
+            room.suffices(&workers.copied().collect())
+        })
     }
 
     /// Whether `worker` does not hear a router, which has been blamed for that or may yet be.
     pub fn may_blame_a_router_for(&self, worker: &Node) -> bool {
         let is_excuse = |ends: &[Node; 2], link: &Link, end: usize| {
             let peer = &ends[1 - end];
-            (&ends[end], peer.role) == (worker, Role::Router)
+            (ends[end].process(), peer.role) == (worker.process(), Role::Router)
                 && link.silences[end].is_some()
                 && (!link.is_broken || self.leave_out(peer))
         };
@@ -185,19 +196,23 @@ impl Links {
 
     /// Whether `node` is to have no work, because of its links.
     pub fn leave_out(&self, node: &Node) -> bool {
-        self.cover.left_out.contains(node)
+        has_process_of(&self.cover.left_out, node)
     }
 
     /// Whether `node` is taken to be the cause of broken links, whether or not it can be replaced.
     pub fn blame(&self, node: &Node) -> bool {
-        self.leave_out(node) || self.cover.irreplaceable.contains(node)
+        self.leave_out(node) || has_process_of(&self.cover.irreplaceable, node)
     }
 
     /// The names of the peers to which `node` has broken links.
     pub fn lost_peers(&self, node: &Node) -> Vec<&str> {
-        let broken = (self.links.iter()).filter(|(ends, it)| it.is_broken && ends.contains(node));
+        let broken =
+            (self.links.iter()).filter(|(ends, it)| it.is_broken && has_process_of(*ends, node));
         let ends = broken.flat_map(|(ends, _)| ends);
-        (ends.filter(|end| *end != node).map(|end| &*end.name)).collect()
+        (ends
+            .filter(|end| end.process() != node.process())
+            .map(|end| &*end.name))
+        .collect()
     }
 
     /// What the leader asks of each node that has a link in doubt, or a broken one.

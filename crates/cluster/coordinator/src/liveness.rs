@@ -18,6 +18,8 @@
 //! So is one end of a broken link, until the link works again (`links.rs`). A router is quarantined
 //! only for the sake of a better one, and a worker that misses a router waits for that link's judgement.
 //!
+//! The workers of one process share their heartbeats, so they pass through these states together.
+//!
 //! A node is *fit* to keep its duties if it is neither dead nor quarantined. It is *available* for
 //! new ones if it has also been heard very recently. *In touch* serves a different purpose: a
 //! coordinator that is in touch with no router and no worker takes itself to be the one cut off.
@@ -78,7 +80,7 @@ impl Liveness {
                 report,
             },
         ) = (self.now, heartbeat);
-        if node.role == Role::Worker && self.heard.contains_key(&node) {
+        if node.role == Role::Worker && node.thread() == 0 && self.heard.contains_key(&node) {
             let silence = self.silence(&node);
             self.note_survived_silence(silence);
             self.starvation.hear(now, node.incarnation, silence);
@@ -139,10 +141,10 @@ impl Liveness {
         tolerated.map_or(timing::SUSPECT_AFTER, |(silence, _)| silence)
     }
 
-    /// Notes that the node at `address` has closed its connection. A living one soon opens another.
+    /// Notes that the process at `address` has closed its connection. A living one soon opens another.
     pub fn note_hangup(&mut self, address: &str) {
         for (node, heard) in &mut self.heard {
-            heard.hung_up |= *node.address == *address;
+            heard.hung_up |= node.process().0 == address;
         }
     }
 
@@ -270,10 +272,8 @@ impl Liveness {
     pub fn is_dead(&self, node: &Node) -> bool {
         let silence = self.silence(node);
         let replaced = || {
-            let mut others = self
-                .heard
-                .keys()
-                .filter(|other| other.address == node.address);
+            let address = node.process().0;
+            let mut others = self.heard.keys().filter(|it| *it.address == *address);
             others.any(|other| self.silence(other) < silence)
         };
         silence > self.dead_after()

@@ -15,6 +15,8 @@ pub struct CellCounts {
     seats: BTreeMap<WorkerId, usize>,
     /// A number for each worker's machine.
     machines: BTreeMap<WorkerId, usize>,
+    /// The incarnation of each worker's process.
+    processes: BTreeMap<WorkerId, u64>,
     /// How many copies of each cell the view that is being placed should have.
     pub replicas: Replicas,
     /// The workers that this view has lately left behind. They get none of its cells.
@@ -42,8 +44,13 @@ impl CellCounts {
         let (mut loads, mut seats, mut machines) =
             (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
         let mut hosts: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+        // On one machine the processes take turns too.
+        let mut eligible = Vec::from_iter(eligible);
+        eligible.sort_by_cached_key(|(_, member)| member.node.thread());
+        let processes = eligible.iter().map(|(id, it)| (**id, it.node.process().1));
+        let processes = processes.collect();
         for (id, member) in eligible {
-            let (address, next) = (&*member.node.address, hosts.len());
+            let (address, next) = (member.node.process().0, hosts.len());
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             let (machine, seated) = hosts.entry(host).or_insert((next, 0));
             machines.insert(*id, *machine);
@@ -65,6 +72,7 @@ impl CellCounts {
             cells: loads,
             seats,
             machines,
+            processes,
             replicas: Replicas::One,
             avoided: BTreeSet::new(),
             space: Space::default(),
@@ -110,6 +118,11 @@ impl CellCounts {
     /// A number that is the same for the workers of one machine.
     pub fn machine(&self, worker: WorkerId) -> usize {
         self.machines.get(&worker).copied().unwrap_or(usize::MAX)
+    }
+
+    /// Whether these workers are the same, or run in the same process.
+    pub fn share_a_process(&self, one: WorkerId, other: WorkerId) -> bool {
+        self.processes.get(&one) == self.processes.get(&other)
     }
 
     pub fn workers(&self) -> usize {

@@ -60,9 +60,9 @@ impl<'a> Room<'a> {
         let limits = staying
             .clone()
             .map(|it| Some(self.reports.get(&it.node)?.memory_limit? as f64));
-        // A lone worker holds no second copies. A plan may copy fewer rows on fewer workers too, but a
+        // A lone process holds no second copies. A plan may copy fewer rows on fewer workers too, but a
         // drain that waits harms nothing.
-        let is_last = staying.clone().count() == 1;
+        let is_last = BTreeSet::from_iter(staying.clone().map(|it| it.node.process())).len() == 1;
         let least = |(view, sizes): (&ViewId, &Sizes)| {
             let has_twins = (self.state.layout.views.get(view))
                 .is_some_and(|it| it.options.replicas == Replicas::Two);

@@ -1,6 +1,6 @@
 //! Which worker gets each second copy of a cell.
 //!
-//! A twin goes to another machine than its cell, or to another worker if there is only one machine.
+//! A twin goes to another machine than its cell, or to another process if there is only one machine.
 //! Among those it goes to the worker with the fewest copies of the grid. The twins of one machine's
 //! cells are spread over all the other machines, which then share the work when it is lost.
 //! A cell gets no twin while no such worker has [the memory](crate::space) for it.
@@ -141,7 +141,7 @@ impl<'a> Copies<'a> {
     fn suits(&self, cell: WorkerId, twin: WorkerId) -> bool {
         let (first, second) = self.machines(cell, twin);
         self.counts.contains_key(&twin)
-            && cell != twin
+            && !self.loads.share_a_process(cell, twin)
             && (first != second || !self.has_several_machines)
     }
 

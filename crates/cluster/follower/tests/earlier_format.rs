@@ -23,6 +23,7 @@ fn endpoint() -> Endpoint {
     };
     let machine = Machine {
         outbound: Outbound::new(None),
+        is_shared: false,
         own: (node.address.clone(), mpsc::channel(1).0),
         witnessed: None,
         notes: watch::channel(Note::default()).0,

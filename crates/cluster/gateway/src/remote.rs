@@ -18,7 +18,7 @@ use skewproof_control::{
 use skewproof_follower::Control;
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_input::{Progress, Tally};
-use skewproof_net::{Call, Endpoint, InputQuestion, Reply, lock};
+use skewproof_net::{Call, Endpoint, InputQuestion, JointCalls, Reply, lock};
 use skewproof_query::OnError;
 use skewproof_serve::{Cells, Request, Response, Responses, Unavailable};
 use tokio::sync::oneshot;
@@ -209,9 +209,9 @@ impl RemoteCells<'_> {
         }
     }
 
-    fn address(&self, worker: WorkerId) -> Option<Address> {
+    fn address(&self, worker: WorkerId) -> Option<&Address> {
         let member = self.remote.pin.state.layout.workers.get(&worker)?;
-        Some(member.node.address.clone())
+        Some(&member.node.address)
     }
 
     fn call(&self, version: Version, requests: Vec<(CellId, Request)>) -> Call {
@@ -222,33 +222,25 @@ impl RemoteCells<'_> {
         }
     }
 
-    /// Sends one worker the requests for its cells.
+    /// Adds the requests for one worker's cells to `calls`.
     ///
     /// If the worker fails, a one-off read fails with it. A subscription is given missing responses
     /// instead, so that it hears the other workers out and keeps its watches there.
-    fn ask_worker(
-        &self,
+    fn ask_worker<'a>(
+        &'a self,
         version: Version,
         worker: WorkerId,
-        is_batched: bool,
+        calls: &mut JointCalls<'a>,
         requests: Vec<Asked>,
         departure: oneshot::Receiver<()>,
     ) -> Attempt<Answered> {
-        let (endpoint, is_standing) = (self.remote.endpoint, self.reader.is_some());
+        let is_standing = self.reader.is_some();
         let cells = Vec::from_iter(requests.iter().map(|asked| asked.cell));
         let (places, requests): (Vec<_>, Vec<_>) = (requests.into_iter())
             .map(|asked| (asked.place, (asked.cell, asked.request)))
             .unzip();
         let (call, choices) = (self.call(version, requests), self.choices.clone());
-        // The call is sent now, so that it keeps its order among others even if it is awaited late.
-        let sent = self.address(worker).map(|address| {
-            let (message, waiting) = endpoint.prepare_call(&address, call);
-            match is_batched {
-                true => endpoint.host().send_batched(&address, message),
-                false => endpoint.host().send(&address, message),
-            }
-            waiting
-        });
+        let sent = self.address(worker).map(|to| calls.add(to, &call));
         Box::pin(async move {
             // The round trip before this one may have given up on the worker since the call was sent.
             let reply = match sent.filter(|_| !cells.iter().all(|cell| choices.has_left(*cell))) {
@@ -287,7 +279,7 @@ impl RemoteCells<'_> {
                 (asked.other_copy).filter(|_| is_standing || !asked.request.continues_scan())?;
             let request = (!is_standing).then(|| (other.id, asked.request.clone()));
             let call = self.call(version, Vec::from_iter(request));
-            calls.push((asked.place, self.address(other.worker)?, call));
+            calls.push((asked.place, self.address(other.worker)?.clone(), call));
             changes.push((asked.cell, other.id));
         }
         let endpoint = self.remote.endpoint.clone();
@@ -420,14 +412,17 @@ impl Cells for RemoteCells<'_> {
             None => timing::HEDGE_READ_AFTER + timing::MAX_LINGER * u32::from(is_batched),
         };
         let mut departures = BTreeMap::new();
+        let mut calls = JointCalls::new(self.remote.endpoint, version);
         let ask = |(worker, requests): (WorkerId, Vec<Asked>)| {
             let (sender, departure) = oneshot::channel();
             departures.insert(worker, sender);
             let alternative = self.ask_other_copies(version, &requests, patience);
-            let call = self.ask_worker(version, worker, is_batched, requests, departure);
+            let call = self.ask_worker(version, worker, &mut calls, requests, departure);
             (call, alternative)
         };
         let answers = first_answers(by_worker.into_iter().map(ask).collect(), patience);
+        // The calls are sent now, so that they keep their order among others even if they are awaited late.
+        calls.send(is_batched);
         let (control, state) = (self.remote.control.clone(), self.remote.pin.state.clone());
         let watching = tell_departures(
             control,

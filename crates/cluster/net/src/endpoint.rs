@@ -15,15 +15,16 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use skewproof_control::{Address, ClusterId, Node, Role, timing};
+use skewproof_control::{Address, ClusterId, Node, Role, Thread, split_address, timing};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::jumps::JumpDetector;
+use crate::joint::Gatherings;
 use crate::message::MESSAGES;
 use crate::message::{Body, Envelope};
+use crate::parcel::{self, Contents};
 use crate::peers::Peers;
-use crate::{Call, Heartbeat, Host, NodeReport, Notice, Reply};
+use crate::{Call, Host, NodeReport, Notice, Reply};
 
 /// Workers are many, so each names only this many silent peers. That is enough to show it at fault.
 const MAX_SILENT_PEERS_OF_A_WORKER: usize = 32;
@@ -34,18 +35,26 @@ pub struct Endpoint(Arc<Shared>);
 
 struct Shared {
     node: Node,
-    cluster: OnceLock<ClusterId>,
-    /// When this node last warned that another cluster is sending to it.
-    warned_at: Mutex<Option<Instant>>,
-    coordinators: Vec<Address>,
-    /// The advertised addresses of the coordinators of its cluster that have invited this node.
-    inviters: Mutex<BTreeSet<Address>>,
+    thread: Thread,
+    process: Arc<Process>,
     host: Arc<dyn Host>,
     calls: Mutex<Calls>,
     /// Other nodes' calls that the role has yet to answer, and how long each caller has been silent.
     open_calls: Mutex<BTreeMap<(Address, u64), Duration>>,
-    peers: Mutex<Peers>,
     report: Mutex<NodeReport>,
+}
+
+/// What the nodes of one process have in common.
+#[derive(Default)]
+struct Process {
+    cluster: OnceLock<ClusterId>,
+    /// When it last warned that another cluster is sending to it.
+    warned_at: Mutex<Option<Instant>>,
+    coordinators: Vec<Address>,
+    /// The advertised addresses of the coordinators of its cluster that have invited it.
+    inviters: Mutex<BTreeSet<Address>>,
+    peers: Mutex<Peers>,
+    gatherings: Mutex<Gatherings>,
     news: Notify,
 }
 
@@ -70,6 +79,8 @@ pub struct Caller {
     /// The address of the node that made the call.
     pub address: Address,
     id: u64,
+    /// The number of the parcel that brought the call, if one did.
+    parcel: Option<u64>,
     callee: Endpoint,
 }
 
@@ -84,6 +95,9 @@ impl Caller {
 impl Drop for Caller {
     fn drop(&mut self) {
         lock(&self.callee.0.open_calls).remove(&(self.address.clone(), self.id));
+        if let Some(parcel) = self.parcel {
+            self.callee.gatherings().end_call(parcel, &self.callee);
+        }
     }
 }
 
@@ -93,53 +107,46 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Endpoint {
-    /// The endpoint of `node`, which reports to the coordinators at these addresses.
+    /// The endpoint of a process's first `node`, which reports to the coordinators at these addresses.
     pub fn new(node: Node, coordinators: &[String], host: Arc<dyn Host>) -> Self {
+        let process = Process {
+            coordinators: coordinators.iter().map(|it| it.as_str().into()).collect(),
+            ..Process::default()
+        };
+        Self::in_process(Arc::new(process), node, host)
+    }
+
+    /// The endpoint of the worker on another `thread` of this first node's process.
+    #[must_use]
+    pub fn on_thread(&self, thread: Thread, host: Arc<dyn Host>) -> Self {
+        Self::in_process(self.0.process.clone(), self.node().on_thread(thread), host)
+    }
+
+    fn in_process(process: Arc<Process>, node: Node, host: Arc<dyn Host>) -> Self {
         Self(Arc::new(Shared {
             calls: Mutex::new(Calls {
                 next_id: node.incarnation,
                 waiting: BTreeMap::new(),
             }),
+            thread: node.thread(),
             node,
-            cluster: OnceLock::new(),
-            warned_at: Mutex::default(),
-            coordinators: coordinators
-                .iter()
-                .map(|address| address.as_str().into())
-                .collect(),
-            inviters: Mutex::default(),
+            process,
             host,
             open_calls: Mutex::default(),
-            peers: Mutex::default(),
             report: Mutex::default(),
-            news: Notify::new(),
         }))
     }
 
-    /// Sends the role's latest report to every coordinator, for ever. A real process runs this on
-    /// another thread than the role, with its own `host`, so that a busy node is not taken for dead.
-    pub async fn heartbeats(self, host: Arc<dyn Host>) {
-        let mut jumps = JumpDetector::default();
-        for beat in 0.. {
-            let wall_micros = host.wall_micros();
-            let has_clock_jumped = jumps.has_jumped_lately(wall_micros, Instant::now());
-            let heartbeat = Heartbeat {
-                node: self.node().clone(),
-                beat,
-                usage: host.usage(),
-                report: NodeReport {
-                    wall_micros,
-                    has_clock_jumped,
-                    ..self.report().clone()
-                },
-            };
-            let bytes = self.encode_notice(Notice::Heartbeat(Box::new(heartbeat)));
-            for coordinator in &self.0.coordinators {
-                host.send(coordinator, bytes.clone());
-            }
-            // The timeout is the normal case, and not an error.
-            let _ = timeout(timing::HEARTBEAT_INTERVAL, self.0.news.notified()).await;
-        }
+    pub(crate) fn coordinators(&self) -> &[Address] {
+        &self.0.process.coordinators
+    }
+
+    pub(crate) fn gatherings(&self) -> MutexGuard<'_, Gatherings> {
+        lock(&self.0.process.gatherings)
+    }
+
+    pub(crate) async fn until_hurried(&self) {
+        self.0.process.news.notified().await;
     }
 
     /// This node's identity.
@@ -149,7 +156,7 @@ impl Endpoint {
 
     /// The cluster that this node belongs to, once it has joined one.
     pub fn cluster(&self) -> Option<ClusterId> {
-        self.0.cluster.get().copied()
+        self.0.process.cluster.get().copied()
     }
 
     /// The machine under this node.
@@ -159,7 +166,7 @@ impl Endpoint {
 
     /// Makes this node one of `cluster`, unless it already belongs to one.
     pub fn join(&self, cluster: ClusterId) {
-        if self.0.cluster.set(cluster).is_ok() {
+        if self.0.process.cluster.set(cluster).is_ok() {
             self.hurry_report();
         }
     }
@@ -171,7 +178,7 @@ impl Endpoint {
 
     /// Sends the next heartbeat now, because a coordinator is waiting for what it says.
     pub fn hurry_report(&self) {
-        self.0.news.notify_one();
+        self.0.process.news.notify_one();
     }
 
     /// A number that this node has not used before, and that no other is likely to.
@@ -189,15 +196,35 @@ impl Endpoint {
     /// Sends a notice to every coordinator.
     pub fn tell_coordinators(&self, notice: Notice) {
         let bytes = self.encode_notice(notice);
-        for coordinator in &self.0.coordinators {
+        for coordinator in &self.0.process.coordinators {
             self.host().send(coordinator, bytes.clone());
+        }
+    }
+
+    /// Sends an encoded notice to all these nodes, as one message to each of their processes.
+    pub fn tell_all<'a>(&self, nodes: impl IntoIterator<Item = &'a Node>, notice: &Bytes) {
+        let mut processes = BTreeMap::<_, Vec<_>>::new();
+        for (process, thread) in nodes.into_iter().map(|it| split_address(&it.address)) {
+            processes.entry(process).or_default().push(thread);
+        }
+        for (process, threads) in processes {
+            let message = match threads[..] {
+                [0] => notice.clone(),
+                _ => parcel::for_threads(threads, notice),
+            };
+            self.host().send(process, message);
         }
     }
 
     /// Answers a call.
     pub fn reply(&self, to: &Caller, reply: Reply) {
-        self.host()
-            .send(&to.address, self.encode(Body::Reply(to.id, reply)));
+        let unsent = match to.parcel {
+            Some(parcel) => self.gatherings().add(parcel, &to.address, to.id, reply),
+            None => Some(reply),
+        };
+        if let Some(reply) = unsent {
+            (self.host()).send(&to.address, self.encode(Body::Reply(to.id, reply)));
+        }
     }
 
     /// Adds to the silence of every caller. The role counts only time in which it has read its
@@ -211,20 +238,23 @@ impl Endpoint {
     /// Notes that this node is waiting to hear from `peer`. If it does not, its heartbeats will say
     /// so. A call does this by itself.
     pub fn watch(&self, peer: &Address) {
-        lock(&self.0.peers).watch(peer);
+        lock(&self.0.process.peers).watch(split_address(peer).0);
     }
 
     /// The name of a peer that this node needs, and to which the leader has found its link broken.
     pub fn unreachable_peer(&self) -> Option<String> {
-        lock(&self.0.peers).unreachable()
+        lock(&self.0.process.peers).unreachable()
     }
 
     /// Pings and reports silent peers if a round is due, and returns when the next one is. The role
-    /// must have read all its messages.
-    fn tend_peers(&self) -> Instant {
-        let (mut peers, now) = (lock(&self.0.peers), Instant::now());
+    /// must have read all its messages. Links join processes, so only the first node of each does this.
+    fn tend_peers(&self) -> Option<Instant> {
+        if self.0.thread > 0 {
+            return None;
+        }
+        let (mut peers, now) = (lock(&self.0.process.peers), Instant::now());
         if let Some(due) = peers.next_round_at(now) {
-            return due;
+            return Some(due);
         }
         let most = match self.node().role {
             Role::Worker => MAX_SILENT_PEERS_OF_A_WORKER,
@@ -238,13 +268,15 @@ impl Endpoint {
         }
         let mut report = self.report();
         (report.round, report.silent_peers) = (round, silent);
-        now + timing::LINK_ROUND
+        Some(now + timing::LINK_ROUND)
     }
 
     /// The next message, or `None` if none can come any more.
     async fn next_message(&self, inbox: &mut mpsc::Receiver<Bytes>) -> Option<Bytes> {
-        while inbox.is_empty() {
-            if let Ok(message) = timeout_at(self.tend_peers(), inbox.recv()).await {
+        while inbox.is_empty()
+            && let Some(due) = self.tend_peers()
+        {
+            if let Ok(message) = timeout_at(due, inbox.recv()).await {
                 return message;
             }
         }
@@ -254,25 +286,24 @@ impl Endpoint {
     /// Sends a call once and waits for its reply. A timeout or a lost message is returned as
     /// [`Reply::Refused`].
     pub async fn call(&self, to: &str, call: Call, time_limit: Duration) -> Reply {
-        let (message, waiting) = self.prepare_call(to, call);
-        self.host().send(to, message);
+        let waiting = self.expect_reply(&to.into());
+        self.host()
+            .send(to, self.encode(Body::Call(waiting.id, call)));
         waiting.reply(time_limit).await
     }
 
-    /// Encodes a call without sending it. Returns the message, and a handle with which to wait for
-    /// the reply.
-    pub fn prepare_call(&self, to: &str, call: Call) -> (Bytes, Waiting) {
+    /// Numbers a call that is about to be sent, and returns the handle with which to wait for its reply.
+    pub(crate) fn expect_reply(&self, to: &Address) -> Waiting {
         let (sender, receiver) = oneshot::channel();
         let (endpoint, id) = (self.clone(), self.unique());
         lock(&self.0.calls).waiting.insert(id, sender);
-        let waiting = Waiting {
+        self.watch(to);
+        Waiting {
             endpoint,
-            callee: to.into(),
+            callee: to.clone(),
             id,
             receiver,
-        };
-        self.watch(&waiting.callee);
-        (self.encode(Body::Call(id, call)), waiting)
+        }
     }
 
     /// The next notice or call for the role. This also delivers replies to their callers, so a role
@@ -297,15 +328,16 @@ impl Endpoint {
     }
 
     fn open(&self, bytes: &[u8]) -> Option<Incoming> {
+        let opened = parcel::open(bytes, self.0.thread)?;
         let envelope: Envelope = MESSAGES
-            .decode(bytes)
+            .decode(opened.message)
             .inspect_err(|error| tracing::warn!("dropped a message: {error}"))
             .ok()?;
-        if envelope.cluster.is_none() || envelope.cluster.as_ref() != self.0.cluster.get() {
+        if envelope.cluster.is_none() || envelope.cluster.as_ref() != self.0.process.cluster.get() {
             return self.handle_foreign(envelope);
         }
         let Envelope { from, body, .. } = envelope;
-        lock(&self.0.peers).hear(&from);
+        lock(&self.0.process.peers).hear(split_address(&from).0);
         match body {
             Body::Ping => {
                 self.host().send(&from, self.encode(Body::Pong));
@@ -314,40 +346,34 @@ impl Endpoint {
             Body::Pong => None,
             Body::Notice(Notice::LinkTest(test)) => {
                 if test.incarnation == self.node().incarnation {
-                    lock(&self.0.peers).test(test);
+                    lock(&self.0.process.peers).test(test);
                 }
                 None
             }
             Body::Notice(Notice::Invitation(invited)) => {
-                lock(&self.0.inviters).extend((invited == self.node().incarnation).then_some(from));
+                lock(&self.0.process.inviters)
+                    .extend((invited == self.node().incarnation).then_some(from));
                 None
             }
             Body::Notice(Notice::Layout(_) | Notice::Patch(_)) if !self.reports_to(&from) => {
                 self.warn_of(&from, "is not one of this node's coordinators");
                 None
             }
+            Body::Notice(Notice::Frame(mut frame)) if !opened.part.is_empty() => {
+                (frame.worker, frame.partitions) = postcard::from_bytes(opened.part).ok()?;
+                Some(Incoming::Notice(from, Notice::Frame(frame)))
+            }
             Body::Notice(notice) => Some(Incoming::Notice(from, notice)),
-            Body::Call(id, call) => {
-                lock(&self.0.open_calls).insert((from.clone(), id), Duration::ZERO);
-                let caller = Caller {
-                    address: from,
-                    id,
-                    callee: self.clone(),
+            Body::Call(id, call) => Some(self.take_call(from, id, None, call)),
+            Body::JointCall => {
+                let Contents::Calls { id: parcel, .. } = opened.contents else {
+                    return None;
                 };
-                Some(Incoming::Call(caller, call))
+                let (id, call) = postcard::from_bytes(opened.part).ok()?;
+                Some(self.take_call(from, id, Some(parcel), call))
             }
             Body::Inquiry(id) => {
-                if let Some(silence) = lock(&self.0.open_calls).get_mut(&(from.clone(), id)) {
-                    *silence = Duration::ZERO;
-                } else {
-                    // If the real reply has already been sent, it normally arrives first, and the
-                    // caller ignores this refusal.
-                    let lost = Reply::Refused(format!(
-                        "a message to or from {} was lost",
-                        self.node().name
-                    ));
-                    self.host().send(&from, self.encode(Body::Reply(id, lost)));
-                }
+                self.answer_inquiry(from, id);
                 None
             }
             Body::Cancel(id) => {
@@ -355,15 +381,51 @@ impl Endpoint {
                 None
             }
             Body::Reply(id, reply) => {
-                // A caller that has given up needs no answer.
-                let _ = lock(&self.0.calls).waiting.remove(&id)?.send(reply);
+                self.take_replies([(id, reply)]);
+                None
+            }
+            Body::Replies(replies) => {
+                self.take_replies(replies);
                 None
             }
         }
     }
 
+    fn take_call(&self, from: Address, id: u64, parcel: Option<u64>, call: Call) -> Incoming {
+        lock(&self.0.open_calls).insert((from.clone(), id), Duration::ZERO);
+        let caller = Caller {
+            address: from,
+            id,
+            parcel,
+            callee: self.clone(),
+        };
+        Incoming::Call(caller, call)
+    }
+
+    fn answer_inquiry(&self, from: Address, id: u64) {
+        if let Some(silence) = lock(&self.0.open_calls).get_mut(&(from.clone(), id)) {
+            return *silence = Duration::ZERO;
+        }
+        // If there is a real reply, it normally arrives first, and the caller ignores this refusal.
+        self.gatherings().hurry(id, self);
+        let name = &self.node().name;
+        let lost = Reply::Refused(format!("a message to or from {name} was lost"));
+        self.host().send(&from, self.encode(Body::Reply(id, lost)));
+    }
+
+    fn take_replies(&self, replies: impl IntoIterator<Item = (u64, Reply)>) {
+        let mut calls = lock(&self.0.calls);
+        for (id, reply) in replies {
+            // A caller that has given up needs no answer.
+            if let Some(caller) = calls.waiting.remove(&id) {
+                let _ = caller.send(reply);
+            }
+        }
+    }
+
     fn reports_to(&self, coordinator: &Address) -> bool {
-        self.0.coordinators.contains(coordinator) || lock(&self.0.inviters).contains(coordinator)
+        self.0.process.coordinators.contains(coordinator)
+            || lock(&self.0.process.inviters).contains(coordinator)
     }
 
     /// Tells `worker` that this coordinator gets its heartbeats.
@@ -373,7 +435,7 @@ impl Endpoint {
     }
 
     fn warn_of(&self, sender: &str, why: &str) {
-        let mut warned_at = lock(&self.0.warned_at);
+        let mut warned_at = lock(&self.0.process.warned_at);
         if warned_at.is_none_or(|at| at.elapsed() >= timing::FOREIGN_CLUSTER_WARNING_INTERVAL) {
             *warned_at = Some(Instant::now());
             tracing::warn!("refusing messages from {sender}, which {why}");
@@ -384,15 +446,14 @@ impl Endpoint {
     /// a coordinator's invitation, which are how a worker joins. An invitation is passed to the
     /// role only if the worker already belongs to another cluster.
     fn handle_foreign(&self, envelope: Envelope) -> Option<Incoming> {
-        let (own, node, from) = (self.0.cluster.get(), self.node(), envelope.from);
+        let (own, node, from) = (self.0.process.cluster.get(), self.node(), envelope.from);
         if own.and(envelope.cluster).is_some() {
             self.warn_of(&from, "belongs to another cluster");
         }
         match (envelope.body, node.role, own) {
-            (Body::Notice(Notice::Heartbeat(beat)), Role::Coordinator, Some(_))
-                if beat.node.role == Role::Worker =>
-            {
-                self.invite(&beat.node);
+            (Body::Notice(Notice::Heartbeats(beats)), Role::Coordinator, Some(_)) => {
+                let first = beats.first().filter(|it| it.node.role == Role::Worker)?;
+                self.invite(&first.node);
             }
             (Body::Notice(notice @ Notice::Invitation(invited)), Role::Worker, _)
                 if invited == node.incarnation =>
@@ -405,9 +466,9 @@ impl Endpoint {
         None
     }
 
-    fn encode(&self, body: Body) -> Bytes {
+    pub(crate) fn encode(&self, body: Body) -> Bytes {
         MESSAGES.encode(&Envelope {
-            cluster: self.0.cluster.get().copied(),
+            cluster: self.0.process.cluster.get().copied(),
             from: self.node().address.clone(),
             body,
         })
@@ -423,6 +484,10 @@ pub struct Waiting {
 }
 
 impl Waiting {
+    pub(crate) fn id(&self) -> u64 {
+        self.id
+    }
+
     /// Waits for the reply, and periodically asks the callee whether it still has the call. A lost
     /// message is thus noticed quickly, even when `time_limit` is long.
     pub async fn reply(mut self, time_limit: Duration) -> Reply {

@@ -33,6 +33,17 @@ pub trait Host: Send + Sync + 'static {
     /// What this process has used.
     fn usage(&self) -> Usage;
 
+    /// The CPU time of the calling thread, or 0 if no other node shares this process.
+    fn thread_seconds(&self) -> f64 {
+        0.0
+    }
+
+    /// A gauge that rises and falls with the memory that this node's own work takes. Only the difference
+    /// between two readings on the role's thread means anything.
+    fn own_memory(&self) -> i64 {
+        self.usage().memory_bytes as i64
+    }
+
     /// Whether the machine, or the process's container, has almost no memory left.
     fn is_short_of_memory(&self) -> bool {
         false

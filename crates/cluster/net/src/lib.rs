@@ -7,30 +7,41 @@
 //!
 //! The crate depends on `control` and on the other crates whose types appear in messages, and on
 //! `security` for TLS. Start with `message.rs`, which lists the whole protocol, and then read
-//! `endpoint.rs`.
+//! `endpoint.rs`. A process may run several workers, and `parcel.rs` and `dispatch.rs` let them share
+//! their messages.
 
 mod activity;
+mod dispatch;
 mod endpoint;
+mod frames;
+mod heartbeats;
 mod host;
+mod joint;
 mod jumps;
 mod machine;
 mod message;
 mod note;
+mod parcel;
 mod patch;
 mod peers;
 mod status;
 mod tcp;
 
 pub use activity::{Activity, ConnectionState, Signal};
+pub use dispatch::dispatch;
 pub use endpoint::{Caller, Endpoint, Incoming, lock};
+pub use frames::{FrameRows, SentFrames, send_frames};
+pub use heartbeats::heartbeats;
 pub use host::{Host, Usage, Work};
-pub use machine::Machine;
+pub use joint::JointCalls;
+pub use machine::{Machine, note_allocation};
 pub use message::{
     Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, Load,
     NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt, SourceReport,
     ViewWork, WitnessReport, hangup,
 };
 pub use note::{Note, keep_notes, read_note};
+pub use parcel::{for_process, only_for};
 pub use patch::{Patch, Patched};
 pub use peers::{LinkTest, SilentPeer};
 pub use status::{

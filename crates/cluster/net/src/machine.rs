@@ -1,24 +1,40 @@
 //! The [`Host`] of a real process. It uses TCP and the system clock, and keeps the witnessed prefix
 //! of the control log in a file.
 
+use std::cell::Cell;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 use skewproof_control::Address;
 use tokio::sync::{mpsc, watch};
 
 use crate::tcp::Urgency;
-use crate::{Host, Note, Outbound, Usage};
+use crate::{Host, Note, Outbound, Usage, for_process};
 
 /// A machine is short of memory when less than one part in this many is available.
 const MEMORY_RESERVE_DIVISOR: u64 = 10;
+
+thread_local! {
+    /// The bytes that this thread has allocated, less those that it has freed.
+    static ALLOCATED: Cell<i64> = const { Cell::new(0) };
+}
+
+/// The program's allocator calls this with each change, so that workers which share a process are not
+/// blamed for each other's memory.
+#[inline]
+pub fn note_allocation(bytes: i64) {
+    ALLOCATED.set(ALLOCATED.get().wrapping_add(bytes));
+}
 
 /// A real machine.
 pub struct Machine {
     /// The connections to other nodes.
     pub outbound: Outbound,
-    /// The node's own address and inbox. Messages to that address bypass the network.
+    /// The process's own address and inbox. Messages to that address bypass the network.
     pub own: (Address, mpsc::Sender<Bytes>),
+    /// Whether the process runs several workers.
+    pub is_shared: bool,
     /// The note that [`read_note`](crate::read_note) found when the process started.
     pub witnessed: Option<Note>,
     /// Passes new notes to [`keep_notes`](crate::keep_notes).
@@ -27,6 +43,7 @@ pub struct Machine {
 
 impl Host for Machine {
     fn send(&self, to: &str, message: Bytes) {
+        let (to, message) = for_process(to, message);
         if to != &*self.own.0 {
             self.outbound.send(to, message, Urgency::Now);
         } else if self.own.1.try_send(message).is_err() {
@@ -35,6 +52,7 @@ impl Host for Machine {
     }
 
     fn send_batched(&self, to: &str, message: Bytes) {
+        let (to, message) = for_process(to, message);
         self.outbound.send(to, message, Urgency::Batched);
     }
 
@@ -44,11 +62,23 @@ impl Host for Machine {
     }
 
     fn usage(&self) -> Usage {
-        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-        let cpu_seconds = cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9;
         Usage {
-            cpu_seconds,
+            cpu_seconds: seconds(ClockId::ProcessCPUTime),
             memory_bytes: private_memory().unwrap_or(0),
+        }
+    }
+
+    fn thread_seconds(&self) -> f64 {
+        match self.is_shared {
+            true => seconds(ClockId::ThreadCPUTime),
+            false => 0.0,
+        }
+    }
+
+    fn own_memory(&self) -> i64 {
+        match self.is_shared {
+            true => ALLOCATED.get(),
+            false => private_memory().unwrap_or(0) as i64,
         }
     }
 
@@ -64,6 +94,11 @@ impl Host for Machine {
     fn witness(&self, note: Note) {
         self.notes.send_replace(note);
     }
+}
+
+fn seconds(clock: ClockId) -> f64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 fn private_memory() -> Option<u64> {

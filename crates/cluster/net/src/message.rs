@@ -43,6 +43,7 @@ pub fn hangup(last: &[u8]) -> Option<Bytes> {
 
 /// Makes a [`Body::Pong`] in the name of the node that is sending the message which starts with `head`.
 pub(crate) fn sign_of_life(head: &[u8]) -> Option<Bytes> {
+    let head = crate::parcel::label(head).map_or(head, |(_, message)| message);
     let (cluster, from) = MESSAGES.decode(head).ok()?;
     Some(MESSAGES.encode(&Envelope {
         cluster,
@@ -64,13 +65,17 @@ pub enum Body {
     /// The sender is waiting to hear from the receiver, whose endpoint answers with a pong.
     Ping,
     Pong,
+    /// Each thread finds a call, with its number, in its part of the parcel.
+    JointCall,
+    /// The replies to several of those.
+    Replies(Vec<(u64, Reply)>),
 }
 
 /// A message that needs no answer.
 #[derive(Serialize, Deserialize)]
 pub enum Notice {
-    /// Any node to every coordinator.
-    Heartbeat(Box<Heartbeat>),
+    /// Any process to every coordinator: one for each of its nodes.
+    Heartbeats(Vec<Heartbeat>),
     /// Made by a coordinator's own transport, in the name of a node that has closed its connection.
     Hangup,
     /// Coordinator to worker: join my cluster. It answers a heartbeat that named no cluster or a
@@ -353,7 +358,7 @@ pub struct Heartbeat {
     pub node: Node,
     /// A sequence number, by which a heartbeat that arrives out of order is ignored.
     pub beat: u64,
-    /// The resources that its process has used.
+    /// Its share of the resources that its process has used.
     pub usage: Usage,
     /// The state of its role.
     pub report: NodeReport,
@@ -377,6 +382,8 @@ pub struct NodeReport {
     /// Rises while a worker's thread comes round to its messages. Heartbeats have a thread of their
     /// own, so they do not show that.
     pub ticks: u64,
+    /// The CPU time of a worker's thread, if its process has other workers too.
+    pub thread_seconds: f64,
     /// Whether no worker has answered a router's probes for a while.
     pub isolated: bool,
     /// Rises, a few times a second, while the role reads all its messages.

@@ -3,6 +3,7 @@
 //! A node *watches* a peer from the moment that it waits for something from it, until any message
 //! of that peer arrives. Meanwhile it pings the peer, and soon names it in its heartbeats. That
 //! accuses nobody, since the peer may only be busy. The coordinator's `links.rs` does the judging.
+//! The workers of one process share its links, and its first worker stands for them all.
 //!
 //! Time is counted in *rounds*. A round passes only when the role has read all its messages, so a
 //! node that is paused or overloaded neither misses its peers, nor seems able to have answered them.
@@ -61,12 +62,12 @@ impl Peers {
         self.round
     }
 
-    pub fn watch(&mut self, peer: &Address) {
+    pub fn watch(&mut self, peer: &str) {
         self.wanted(peer);
     }
 
-    fn wanted(&mut self, peer: &Address) -> &mut Watch {
-        let watch = self.watches.entry(peer.clone()).or_insert(Watch {
+    fn wanted(&mut self, peer: &str) -> &mut Watch {
+        let watch = self.watches.entry(peer.into()).or_insert(Watch {
             since_round: self.round,
             wanted_in_round: 0,
             tested_until_round: 0,

@@ -8,7 +8,9 @@
 //! A worker, router or coordinator runs its logic and its sockets on one thread, so receiving a
 //! frame costs one wake-up. Heartbeats run on the caller's runtime, where long work cannot delay
 //! them. A gateway runs on the caller's runtime, so its heartbeats and its costly subscriptions have
-//! threads of their own.
+//! threads of their own. A process with several workers has one more thread for its sockets (`workers.rs`).
+
+mod workers;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -22,7 +24,8 @@ use skewproof_coordinator as coordinator;
 use skewproof_coordinator::Policy;
 use skewproof_gateway::{Client, Task, Thread};
 use skewproof_log::Log;
-use skewproof_net::{Endpoint, Machine, Note, Outbound, keep_notes, listen, read_note};
+pub use skewproof_net::note_allocation;
+use skewproof_net::{Endpoint, Machine, Note, Outbound, heartbeats, keep_notes, listen, read_note};
 use skewproof_router as router;
 use skewproof_security::{Listener, NodeTls};
 use skewproof_worker as worker;
@@ -54,13 +57,14 @@ pub struct NodeConfig {
     pub tls: Option<NodeTls>,
 }
 
-/// Runs a worker until it fails.
-pub async fn run_worker(config: NodeConfig, store: Store) -> anyhow::Result<()> {
+/// Runs a worker on each of `threads` threads, until one of them fails.
+pub async fn run_worker(config: NodeConfig, store: Store, threads: u16) -> anyhow::Result<()> {
     let limit = config.memory_limit;
-    on_own_thread(config, Role::Worker, move |endpoint, inbox| {
-        worker::run(endpoint, inbox, store, limit)
-    })
-    .await
+    let run = move |endpoint, inbox| worker::run(endpoint, inbox, store, limit);
+    match threads {
+        1 => on_own_thread(config, Role::Worker, run).await,
+        _ => workers::on_threads(config, threads, run).await,
+    }
 }
 
 /// Runs a router until it fails.
@@ -126,7 +130,7 @@ fn start_heartbeats(endpoint: Endpoint, setup: &NodeSetup) -> anyhow::Result<()>
         setup.machine()
     };
     spawn_thread("heartbeats", move || {
-        runtime.block_on(endpoint.heartbeats(host))
+        runtime.block_on(heartbeats(vec![endpoint], host))
     })
 }
 
@@ -150,7 +154,7 @@ async fn on_own_thread<F: Future<Output = anyhow::Result<()>>>(
         }
         runtime.enable_all().build()?.block_on(async {
             let endpoint = setup.open()?;
-            caller.spawn(endpoint.clone().heartbeats(heartbeat_host));
+            caller.spawn(heartbeats(vec![endpoint.clone()], heartbeat_host));
             run(endpoint, inbox).await
         })
     };
@@ -163,6 +167,8 @@ struct NodeSetup {
     config: NodeConfig,
     node: Node,
     inbox: mpsc::Sender<Bytes>,
+    /// Whether several workers share the process.
+    is_shared: bool,
     witnessed: Option<Note>,
     notes: watch::Sender<Note>,
 }
@@ -190,6 +196,7 @@ impl NodeSetup {
             config,
             node,
             inbox,
+            is_shared: false,
             witnessed,
             notes,
         };
@@ -201,6 +208,7 @@ impl NodeSetup {
         Arc::new(Machine {
             outbound: Outbound::new(self.config.tls.clone()),
             own: (self.node.address.clone(), self.inbox.clone()),
+            is_shared: self.is_shared,
             witnessed: self.witnessed,
             notes: self.notes.clone(),
         })
@@ -208,6 +216,10 @@ impl NodeSetup {
 
     /// Starts listening on the current runtime.
     fn open(&self) -> anyhow::Result<Endpoint> {
+        self.open_on(self.machine())
+    }
+
+    fn open_on(&self, machine: Arc<Machine>) -> anyhow::Result<Endpoint> {
         let listener = skewproof_security::bind(self.config.listen)?;
         let listener = Listener::new(listener, self.config.tls.clone().map(|tls| tls.acceptor));
         let tells_hangups = self.node.role == Role::Coordinator;
@@ -215,7 +227,7 @@ impl NodeSetup {
         Ok(Endpoint::new(
             self.node.clone(),
             &self.config.coordinators,
-            self.machine(),
+            machine,
         ))
     }
 }

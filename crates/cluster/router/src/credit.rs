@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_control::{Version, WorkerId, timing};
+use skewproof_net::SentFrames;
 use tokio::time::Instant;
 
 /// How much all the routers together may send to a worker beyond its measured throughput. This is
@@ -77,14 +78,8 @@ struct Sent {
 
 impl Credit {
     /// Records that a version's frames have been sent, and keeps them for resending.
-    pub fn send(
-        &mut self,
-        version: Version,
-        records: usize,
-        frames: BTreeMap<WorkerId, Bytes>,
-        now: Instant,
-    ) {
-        let largest = frames.values().map(Bytes::len).max().unwrap_or(0);
+    pub fn send(&mut self, version: Version, records: usize, frames: SentFrames, now: Instant) {
+        let largest = frames.largest;
         if records > 0 {
             self.record_bytes = Some(largest as f64 / records as f64);
         }
@@ -96,8 +91,7 @@ impl Credit {
         let place = self.sent.partition_point(|sent| sent.version <= version);
         self.sent.insert(place, sent);
         let place = self.frames.partition_point(|kept| kept.0 <= version);
-        let bytes = frames.values().map(Bytes::len).sum();
-        self.frames.insert(place, (version, bytes, frames));
+        (self.frames).insert(place, (version, frames.bytes, frames.parcels));
     }
 
     /// Notes that every worker has received `frontier`.
@@ -199,7 +193,7 @@ impl Credit {
             && self.frames.iter().map(|(_, bytes, _)| bytes).sum::<usize>() < MAX_BYTES
     }
 
-    /// The buffered frames for `worker` that follow version `after`, for resending.
+    /// The parcels with the frames for `worker` that follow version `after`, for resending.
     pub fn frames_after(&self, worker: WorkerId, after: Version) -> impl Iterator<Item = &Bytes> {
         let later = self.frames.iter().filter(move |kept| kept.0 > after);
         later.filter_map(move |(_, _, frames)| frames.get(&worker))
@@ -216,8 +210,12 @@ mod tests {
 
     const FULL: usize = ALLOWANCE_BYTES;
 
-    fn frames(sizes: [usize; 4]) -> BTreeMap<WorkerId, Bytes> {
-        (0..).zip(sizes.map(|size| vec![0; size].into())).collect()
+    fn frames(sizes: [usize; 4]) -> SentFrames {
+        SentFrames {
+            parcels: (0..).zip(sizes.map(|size| vec![0; size].into())).collect(),
+            largest: sizes.into_iter().fold(0, usize::max),
+            bytes: sizes.into_iter().sum(),
+        }
     }
 
     /// How many records may be read.

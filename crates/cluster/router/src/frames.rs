@@ -28,7 +28,7 @@ use skewproof_control::{Cut, Deployment, GridId, Layout, Placement, Version, Vie
 use skewproof_hypercube::{CellIndex, JoinGraph, Routes, Traffic};
 use skewproof_input::{Fresh, Malformed};
 use skewproof_join::{Program, join_graph};
-use skewproof_net::{DeferredRows, Frame, Section};
+use skewproof_net::{DeferredRows, Frame, FrameRows, Section};
 use skewproof_transfer::{Routable, RoutedRows};
 
 use crate::partition_reader::Closed;
@@ -63,6 +63,8 @@ pub struct CompiledView {
 type Sections = Vec<(CellIndex, WorkerId, Section)>;
 /// For each view, its sections from each partition.
 type SectionsByView = BTreeMap<ViewId, Vec<Sections>>;
+/// What a version's frames have in common, and each worker's rows.
+type Frames = (Frame, Vec<FrameRows>);
 
 impl Framer {
     /// Compiles what is new in `layout`, and forgets what has gone.
@@ -85,27 +87,24 @@ impl Framer {
         cut: &Cut,
         partitions: &[Closed],
         is_behind: impl Fn(ViewId) -> bool,
-    ) -> Result<(Vec<Frame>, Vec<ViewId>), Malformed> {
+    ) -> Result<(Frames, Vec<ViewId>), Malformed> {
         let (routed, deferred) = self.route(layout, cut, partitions, is_behind)?;
         let due = layout
             .workers
             .iter()
             .filter(|(_, member)| member.joined < cut.version);
-        let mut frames: Vec<Frame> = due
-            .map(|(worker, _)| Frame {
-                worker: *worker,
-                version: cut.version,
-                epoch: layout.epoch,
-                time_micros: cut.time_micros,
-                hold: cut.hold.clone(),
-                checkpoint_attempt: cut.checkpoint_attempt.clone(),
-                partitions: partitions
-                    .iter()
-                    .map(|part| (part.partition, Vec::new()))
-                    .collect(),
-                deferred: deferred.clone(),
-            })
-            .collect();
+        let common = Frame {
+            worker: 0,
+            version: cut.version,
+            epoch: layout.epoch,
+            time_micros: cut.time_micros,
+            hold: cut.hold.clone(),
+            checkpoint_attempt: cut.checkpoint_attempt.clone(),
+            partitions: Vec::new(),
+            deferred: deferred.clone(),
+        };
+        let empty = Vec::from_iter(partitions.iter().map(|part| (part.partition, Vec::new())));
+        let mut frames: Vec<FrameRows> = due.map(|(worker, _)| (*worker, empty.clone())).collect();
         for (view, parts) in routed {
             let grid = layout.views[&view].grid_at(cut.version);
             for (part, (closed, sections)) in partitions.iter().zip(parts).enumerate() {
@@ -120,13 +119,13 @@ impl Framer {
                     ));
                 }
                 for (_, worker, section) in sections {
-                    if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.worker) {
-                        frames[at].partitions[part].1.push(section);
+                    if let Ok(at) = frames.binary_search_by_key(&worker, |frame| frame.0) {
+                        frames[at].1[part].1.push(section);
                     }
                 }
             }
         }
-        Ok((frames, deferred))
+        Ok(((common, frames), deferred))
     }
 
     /// The sections of each view that is not deferred, for each partition, and the views that are.

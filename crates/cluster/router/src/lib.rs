@@ -30,7 +30,7 @@ mod recheck;
 mod triage;
 mod turns;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
@@ -380,17 +380,9 @@ impl Router {
 
     fn send_frames(&mut self, cut: &Cut, partitions: Vec<Closed>) -> anyhow::Result<()> {
         let layout = &self.state.layout;
-        let mut sent = BTreeMap::new();
         let is_behind = |view| self.deferred.has(view);
         let (frames, deferred) = self.framer.frames(layout, cut, &partitions, is_behind)?;
-        for frame in frames {
-            let worker = frame.worker;
-            let bytes = self.endpoint.encode_notice(Notice::Frame(frame));
-            self.endpoint
-                .host()
-                .send(&layout.workers[&worker].node.address, bytes.clone());
-            sent.insert(worker, bytes);
-        }
+        let sent = skewproof_net::send_frames(&self.endpoint, layout, frames.0, &frames.1);
         let entries = partitions.iter().flat_map(|reader| &reader.entries);
         let records = entries.map(Fresh::records).sum();
         self.credit.send(cut.version, records, sent, Instant::now());
@@ -435,8 +427,9 @@ impl Router {
                 self.endpoint.host().send(&from, sent);
             }
             Incoming::Notice(from, Notice::Resend { worker, after }) => {
-                for frame in self.credit.frames_after(worker, after) {
-                    self.endpoint.host().send(&from, frame.clone());
+                let parcels = self.credit.frames_after(worker, after);
+                for frame in parcels.filter_map(|parcel| skewproof_net::only_for(&from, parcel)) {
+                    self.endpoint.host().send(&from, frame);
                 }
             }
             Incoming::Notice(

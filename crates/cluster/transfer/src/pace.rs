@@ -192,7 +192,7 @@ impl Pace {
             Sliced::new(work),
             self.footprints().growth(view, is_critical),
         );
-        let (memory, mut time) = (|| host.usage().memory_bytes as i64, Duration::ZERO);
+        let (memory, mut time) = (|| host.own_memory(), Duration::ZERO);
         let (mut first_memory, mut overrun_turn) = (None, None);
         while !growth.is_excessive() {
             let length = self.0.earned.take().max(timing::MIN_BACKGROUND_SLICE);

@@ -513,6 +513,7 @@ impl Worker {
         report.given_up = self.background.pace.footprints().given_up();
         report.given_up.extend(self.changes.given_up());
         report.is_short_of_memory = is_short_of_memory;
+        report.thread_seconds = self.endpoint.host().thread_seconds();
         report.ticks += 1;
     }
 }

@@ -37,7 +37,7 @@ impl TaskCost {
     pub fn begin_slice(&self, host: &dyn Host) -> TaskSlice {
         TaskSlice {
             started: host.now(),
-            memory_before: (self.time > timing::LONG_TASK).then(|| memory(host)),
+            memory_before: (self.time > timing::LONG_TASK).then(|| host.own_memory()),
         }
     }
 
@@ -46,7 +46,7 @@ impl TaskCost {
     pub fn end_slice(&mut self, slice: TaskSlice, host: &dyn Host) {
         self.time += host.now() - slice.started;
         if let Some(before) = slice.memory_before {
-            let (first, after) = (*self.first_memory.get_or_insert(before), memory(host));
+            let (first, after) = (*self.first_memory.get_or_insert(before), host.own_memory());
             self.bytes = (self.bytes + after - before).min(after - first);
         }
     }
@@ -54,8 +54,4 @@ impl TaskCost {
     pub fn bytes(&self) -> usize {
         self.bytes.max(0) as usize
     }
-}
-
-fn memory(host: &dyn Host) -> i64 {
-    host.usage().memory_bytes as i64
 }

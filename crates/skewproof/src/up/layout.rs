@@ -24,6 +24,7 @@ pub struct LocalCluster {
     pub credentials: Option<PathBuf>,
     /// In the order in which they start.
     pub nodes: Vec<Node>,
+    pub worker_threads: u16,
 }
 
 /// Where clients reach a gateway.
@@ -46,9 +47,9 @@ pub struct Node {
     pub command: Vec<String>,
 }
 
-/// Each router sends each worker a frame for each version, so routers are few.
+/// Each router sends each worker process a frame for each version, so routers are few.
 fn routers(args: &Args) -> u32 {
-    args.routers.unwrap_or(match args.workers {
+    args.routers.unwrap_or(match args.all_workers() {
         0..8 => 1,
         8..64 => 2,
         _ => 4,
@@ -57,7 +58,7 @@ fn routers(args: &Args) -> u32 {
 
 /// Each partition costs fsyncs, but the count is fixed for ever, so it leaves room for more routers.
 fn default_input_partitions(args: &Args) -> u32 {
-    let least: u32 = if args.workers < 64 { 4 } else { 8 };
+    let least: u32 = if args.all_workers() < 64 { 4 } else { 8 };
     least.next_multiple_of(routers(args))
 }
 
@@ -112,6 +113,7 @@ impl LocalCluster {
             gateways,
             credentials: args.security.credentials.clone(),
             nodes,
+            worker_threads: args.worker_threads,
         };
         layout.add_flags(args, dir, kafka_prefix);
         for node in &mut layout.nodes {
@@ -201,7 +203,9 @@ impl LocalCluster {
                 }
                 Role::Worker => flags.extend(
                     args.memory_limit_mib
-                        .map(|mib| ("--memory-limit-mib", mib.to_string())),
+                        .map(|mib| ("--memory-limit-mib", mib.to_string()))
+                        .into_iter()
+                        .chain([("--worker-threads", args.worker_threads.to_string())]),
                 ),
             }
             node.command.extend(

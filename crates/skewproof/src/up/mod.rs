@@ -41,6 +41,9 @@ pub struct Args {
     /// Worker processes.
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=10_000))]
     workers: u32,
+    /// How many workers each of those runs, on a thread each.
+    #[arg(long, default_value_t = 1, value_parser = crate::node::worker_threads())]
+    worker_threads: u16,
     /// Router processes [default: 1, 2 from 8 workers, 4 from 64].
     #[arg(long, value_parser = value_parser!(u32).range(1..=256))]
     routers: Option<u32>,
@@ -87,6 +90,10 @@ pub struct Args {
 }
 
 impl Args {
+    fn all_workers(&self) -> u32 {
+        self.workers * u32::from(self.worker_threads)
+    }
+
     /// The defaults, on the embedded log.
     pub fn new(dir: PathBuf, workers: u32, names: AllowedHosts) -> Self {
         let mut security = Security::default();
@@ -94,6 +101,7 @@ impl Args {
         Self {
             dir,
             workers,
+            worker_threads: 1,
             routers: None,
             gateways: 1,
             coordinators: 1,
@@ -115,7 +123,7 @@ pub async fn run(args: Args) -> Result<()> {
     with_cluster(&args, async |endpoints| {
         output::say(format_args!(
             "Ready with {} workers. Details are in {}.",
-            args.workers,
+            args.all_workers(),
             args.dir.join("cluster.json").display()
         ));
         for (sql, http) in endpoints.sql.iter().zip(&endpoints.http) {

@@ -54,16 +54,14 @@ async fn until(check: impl AsyncFn() -> Result<()>) {
 async fn all_joined(layout: &LocalCluster, access: Option<&Access>) -> Result<()> {
     let joined = joined(&layout.sql_url(&layout.gateways[0]), access).await?;
     // The log's node is not listed among the cluster's nodes, but no gateway is ready without it.
-    let mut missing = layout
-        .nodes
-        .iter()
-        .filter(|node| node.role != Role::Log && !joined.contains(&node.id));
+    let listed = layout.nodes.iter().filter(|node| node.role != Role::Log);
+    let workers = listed.clone().filter(|node| node.role == Role::Worker);
+    let threads = workers
+        .flat_map(|it| (1..layout.worker_threads).map(|thread| format!("{}/{thread}", it.id)));
+    let names = listed.map(|node| node.id.clone()).chain(threads);
+    let mut missing = names.filter(|name| !joined.contains(name));
     match missing.next() {
-        Some(node) => bail!(
-            "{} and {} other nodes have not joined",
-            node.id,
-            missing.count()
-        ),
+        Some(name) => bail!("{name} and {} other nodes have not joined", missing.count()),
         None => Ok(()),
     }
 }

@@ -64,7 +64,8 @@ pub(crate) fn streams(fleet: &impl Population, settings: &Settings) -> Vec<Strea
         stream
     };
     vec![
-        entities("machine_events", "machines", 0.002, 0),
+        entities("machine_events", "machines", 0.002, 0)
+            .with_announcements(&settings.announce_at, fleet.machines().slots),
         entities("job_events", "jobs", 0.008, fleet.preloaded_job_events()),
         entities("task_events", "tasks", 0.29, fleet.preloaded_tasks()),
         Stream::new("task_usage", 0.70, fleet.preloaded_tasks(), settings),

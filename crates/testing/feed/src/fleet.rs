@@ -74,17 +74,12 @@ pub(crate) struct Fleet {
 
 impl Fleet {
     pub fn new(settings: &Settings) -> Self {
-        let Settings {
-            variant,
-            seed,
-            shrink,
-            ..
-        } = *settings;
+        let Settings { variant, seed, .. } = *settings;
         let (skewed, machines) = (variant.is_skewed(), Machines::new(settings));
         let slots = machines.slots;
         let weight = |rank| if skewed { 1.0 / rank as f64 } else { 1.0 };
-        let weights: Vec<f64> = (1..=JOBS / shrink).map(weight).collect();
-        let cold_tasks = LIVE_TASKS / shrink - if skewed { slots } else { 0 };
+        let weights: Vec<f64> = (1..=settings.scaled(JOBS)).map(weight).collect();
+        let cold_tasks = settings.scaled(LIVE_TASKS) - if skewed { slots } else { 0 };
         let tasks_per_weight = cold_tasks as f64 / weights.iter().sum::<f64>();
         let layout = Salt::new(seed, "layout");
         let jobs = weights.iter().zip(0..).map(|(weight, rank)| Job {
@@ -107,7 +102,7 @@ impl Fleet {
             has_tables: settings.tables,
             turn: turn.saturating_mul(SECOND),
             ended_tasks: settings.preload.unwrap_or(match variant {
-                Variant::Deep => DEEP_TASKS / shrink,
+                Variant::Deep => settings.scaled(DEEP_TASKS),
                 _ => 0,
             }),
             machines,

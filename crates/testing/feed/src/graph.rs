@@ -17,7 +17,7 @@ pub(crate) struct Graph {
 impl Graph {
     pub fn new(settings: &Settings) -> Self {
         Self {
-            vertices: VERTICES / settings.shrink,
+            vertices: settings.scaled(VERTICES),
             ids: Salt::new(settings.seed, "vertices"),
         }
     }

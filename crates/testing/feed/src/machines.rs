@@ -9,7 +9,7 @@ use crate::random::Salt;
 const MACHINES: u64 = 150_000;
 const BUSY_MACHINES: u64 = 20;
 const BUSY_SLOTS: u64 = 100;
-/// A prime above any number of slots, so that stepping by it reaches them all.
+/// A prime that divides no number of slots, so that stepping by it reaches them all.
 const SLOT_STEP: u64 = 1_000_003;
 
 pub(crate) struct Machines {
@@ -20,9 +20,9 @@ pub(crate) struct Machines {
 
 impl Machines {
     pub fn new(settings: &Settings) -> Self {
-        let count = MACHINES / settings.shrink;
+        let count = settings.scaled(MACHINES);
         let busy = if settings.variant.is_skewed() {
-            BUSY_MACHINES.div_ceil(settings.shrink)
+            (BUSY_MACHINES * settings.grow).div_ceil(settings.shrink)
         } else {
             0
         };

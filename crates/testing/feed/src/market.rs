@@ -21,8 +21,8 @@ impl Market {
     pub fn new(settings: &Settings) -> Self {
         Self {
             turn: settings.shift_every.saturating_mul(SECOND),
-            items: ITEMS / settings.shrink,
-            prices: PRICES / settings.shrink,
+            items: settings.scaled(ITEMS),
+            prices: settings.scaled(PRICES),
             ids: Salt::new(settings.seed, "items"),
         }
     }

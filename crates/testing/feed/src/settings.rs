@@ -64,6 +64,15 @@ pub struct Settings {
     /// Divides the number of machines, jobs and tasks, so that a slow feed still finds matches.
     #[arg(long, default_value_t = Self::default().shrink, value_parser = clap::value_parser!(u64).range(1..=1000))]
     pub shrink: u64,
+    /// Multiplies their number, for a feed of that many times the rate.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    pub grow: u64,
+    /// At each of these seconds, every machine sends an event within half a second, as after an outage.
+    #[arg(long, value_delimiter = ',', value_name = "SECONDS,...", value_parser = clap::value_parser!(u64).range(..1 << 32))]
+    pub announce_at: Vec<u64>,
+    /// The microsecond from which records are sent on time. Earlier ones have been sent already.
+    #[arg(skip)]
+    pub live_from: u64,
     /// How many ended tasks to load before the run. [default: 50,000,000 for `deep`, otherwise none]
     #[arg(long, value_name = "TASKS", value_parser = clap::value_parser!(u64).range(..=1_000_000_000))]
     pub preload: Option<u64>,
@@ -85,6 +94,11 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// How many there are of something, if the full feed has `count`.
+    pub(crate) fn scaled(&self, count: u64) -> u64 {
+        count * self.grow / self.shrink
+    }
+
     /// The SQL that creates this feed's streams, tables and views.
     pub fn schema(&self) -> &'static str {
         const SCHEMAS: [&str; 4] = [
@@ -118,6 +132,9 @@ impl Default for Settings {
             producers: 256,
             shift_every: 120,
             shrink: 1,
+            grow: 1,
+            announce_at: Vec::new(),
+            live_from: 0,
             preload: None,
             first_ts: None,
             tables: false,

@@ -29,8 +29,8 @@ impl FromStr for RecentRange {
         let length = humantime::parse_duration(text)?;
         let seconds = u64::from(u32::try_from(length.as_secs())?);
         ensure!(
-            seconds > 0 && seconds.is_multiple_of(STEPS) && length.subsec_nanos() == 0,
-            "a range has twelve steps of whole seconds, as 1m and 10m do"
+            seconds > 0 && seconds.is_multiple_of(STEPS / 2) && length.subsec_nanos() == 0,
+            "a range has twelve steps of whole or half seconds, as 30s and 10m do"
         );
         Ok(Self { seconds })
     }
@@ -39,7 +39,7 @@ impl FromStr for RecentRange {
 impl RecentRange {
     /// How far the range advances at a time.
     pub fn step(self) -> Duration {
-        Duration::from_secs(self.seconds / STEPS)
+        Duration::from_secs(self.seconds) / STEPS as u32
     }
 
     /// A range that is about `divisor` times as short.
@@ -51,12 +51,12 @@ impl RecentRange {
 
     /// How long the feed must run until the range is full and records have begun to leave it.
     pub fn time_to_fill(self) -> Duration {
-        Duration::from_secs(self.seconds) + self.step()
+        Duration::from_secs(self.seconds + self.seconds.div_ceil(STEPS))
     }
 
     /// The condition that keeps the records of `alias` to this range.
     pub fn condition(self, alias: &str) -> String {
-        let (step, seconds) = (self.step().as_secs(), self.seconds);
+        let (step, seconds) = (self.step().as_secs_f64(), self.seconds);
         let start = format!(
             "date_bin('{step} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{seconds} seconds'"
         );
@@ -104,7 +104,7 @@ mod tests {
         assert_eq!("10m".parse::<RecentRange>()?.step().as_secs(), 50);
         let steps = ("1m".parse::<RecentRange>()?).steps(ORIGIN + 1_000_000, 5_000_000..15_000_000);
         assert_eq!(Vec::from_iter(steps), [9_000_000, 14_000_000]);
-        for text in ["0s", "30s", "12500ms", "ten"] {
+        for text in ["0s", "31s", "12500ms", "ten"] {
             assert!(text.parse::<RecentRange>().is_err(), "{text}");
         }
         Ok(())

@@ -53,7 +53,7 @@ impl Definition {
                 format!(
                     "{} WITH (retention = '{} seconds')",
                     self.sql,
-                    time.as_secs()
+                    time.as_secs_f64().ceil()
                 )
             }
             _ => self.sql.to_owned(),

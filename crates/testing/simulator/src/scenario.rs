@@ -98,9 +98,25 @@ pub enum Scenario {
     Succession,
     /// No coordinator hears a gateway, and its rounds are slow. Its subscriptions must go on.
     Unheard,
+    /// One of several other scenarios, where each worker process runs up to three workers.
+    WorkerThreads,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
     Fuzz,
 }
+
+/// The seeds of [`Scenario::WorkerThreads`] take these in turn.
+const WITH_WORKER_THREADS: [Scenario; 10] = [
+    Scenario::Faults,
+    Scenario::Calm,
+    Scenario::Replicas,
+    Scenario::Chains,
+    Scenario::BadLinks,
+    Scenario::Expiry,
+    Scenario::Failover,
+    Scenario::Tables,
+    Scenario::Loss,
+    Scenario::Fuzz,
+];
 
 pub struct Run {
     scenario: Scenario,
@@ -116,6 +132,12 @@ impl Run {
     pub fn new(scenario: Scenario, seed: u64, verdict: &Verdict) -> Self {
         let random = Random::new(seed);
         let mut setup = Setup::draw(&random);
+        let scenario = if scenario == Scenario::WorkerThreads {
+            setup.worker_threads = &[1, 2, 3, 3];
+            WITH_WORKER_THREADS[seed as usize % WITH_WORKER_THREADS.len()]
+        } else {
+            scenario
+        };
         setup.unions = scenario == Scenario::Unions;
         // Only its views differ.
         let scenario = if setup.unions {
@@ -262,6 +284,7 @@ impl Run {
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
+            Scenario::WorkerThreads => unreachable!("it stands for another"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);

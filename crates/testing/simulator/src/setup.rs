@@ -14,6 +14,8 @@ use crate::random::Random;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub nodes: [(Role, usize); 4],
+    /// How many workers each worker process runs. It draws one of these whenever it starts.
+    pub worker_threads: &'static [u16],
     pub partitions: Partitions,
     /// The largest object of a checkpoint. Small ones give small blobs several stripes.
     pub shard_bytes: usize,
@@ -41,6 +43,7 @@ impl Setup {
                 (Role::Worker, random.pick(&[1, 2, 3, 3, 4, 6])),
                 (Role::Gateway, random.pick(&[1, 2, 2])),
             ],
+            worker_threads: &[1],
             partitions: Partitions {
                 input: random.within(1..5),
             },

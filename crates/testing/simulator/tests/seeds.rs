@@ -80,6 +80,12 @@ fn promises_hold_under_faults() {
 }
 
 #[test]
+fn promises_hold_when_processes_run_several_workers() {
+    let events = ["processes with several workers", "migrations", "recoveries"];
+    assert_covers(&run(Scenario::WorkerThreads, 0..100), &events);
+}
+
+#[test]
 fn every_poll_is_exact_while_its_read_is_kept_dropped_and_kept_again() {
     let events = ["polls of kept rows", "views kept", "views replaced"];
     assert_covers(&run(Scenario::Polling, 0..12), &events);

@@ -17,6 +17,7 @@ use super::dashboards::{Notes, Receipt};
 use super::digest::Digest;
 use super::expected::Contents;
 use super::questions::Shape;
+use super::sample::Sample;
 use super::slices::SliceWalk;
 use super::timeline::Timeline;
 use super::trial::Trial;
@@ -31,14 +32,16 @@ const SAMPLED_CROWD: usize = 200;
 const JOB_SLICE_KEYS: i64 = 1 << 58;
 /// The last check samples this many of the latest hot jobs.
 const SAMPLED_TURNS: usize = 5;
+const MAX_SAMPLED_ROWS: usize = 1_000_000;
 
 /// The outcome at one version.
 #[derive(Serialize)]
 pub struct Check {
     pub version: u64,
     pub records: u64,
-    /// The size of the views, by the reference.
+    /// How many rows the reference computed, and whether those are only a part of the views.
     pub rows: usize,
+    pub is_sampled: bool,
     /// A row that several queries returned counts once.
     pub rows_compared: usize,
     /// Whether the whole views were compared, or a sample.
@@ -83,6 +86,11 @@ impl Reading {
         }
         reading.read_panels(trial, connection, trial.micros).await?;
         reading.whole = true;
+        let rows = if trial.is_sampled {
+            rows.min(MAX_SAMPLED_ROWS)
+        } else {
+            rows
+        };
         for shape in &trial.shapes {
             let mut walk = SliceWalk::new(rand::random(), rows);
             while let Some(keys) = walk.next_slice() {
@@ -211,6 +219,22 @@ impl Reading {
         Ok(checks)
     }
 
+    /// The rows on which its answers and these receipts can be checked.
+    fn needs(&self, trial: &Trial, receipts: &[(&Notes, Receipt)]) -> Sample {
+        let turns = [0].into_iter().chain(trial.feed.moves(trial.micros));
+        let hot_jobs = turns.flat_map(|at| trial.feed.hot_keys(at)).collect();
+        let mut sample = Sample::default();
+        for (sql, answer) in self.answers.iter().filter(|it| lists_rows(trial, &it.0)) {
+            let shown = answer.rows().filter_map(|[key]| key.parse().ok());
+            sample.add(sql, &hot_jobs, shown);
+        }
+        for (notes, receipt) in receipts {
+            let sql = &notes.queries[receipt.query as usize];
+            sample.add(sql, &hot_jobs, notes.shown.at(receipt.version));
+        }
+        sample
+    }
+
     async fn compare(&self, trial: &Trial, receipts: &[(&Notes, Receipt)]) -> Result<Check> {
         let (mut crowd, mut receipts): (Vec<_>, Vec<_>) =
             (receipts.iter().copied()).partition(|(notes, _)| notes.kind.is_crowd());
@@ -228,11 +252,18 @@ impl Reading {
             prefix: &self.prefix,
             range_start: self.range_start,
         };
-        let read = self.answers.iter().map(|(sql, _)| sql.as_str());
+        // An aggregate over a whole view cannot be checked from a sample.
+        let is_checked = |sql: &str| !trial.is_sampled || lists_rows(trial, sql);
+        digests.retain(|sql, _| is_checked(sql));
+        let answers = self.answers.iter().filter(|(sql, _)| is_checked(sql));
+        let read = answers.clone().map(|(sql, _)| sql.as_str());
         let queries = Vec::from_iter(read.chain(digests.keys().copied()));
-        let expected = contents.answer(&queries).await?;
+        let expected = match trial.is_sampled {
+            true => (contents.answer_from(self.needs(trial, &receipts), &queries)).await?,
+            false => contents.answer(&queries).await?,
+        };
         let mut differences = Vec::new();
-        for (sql, answer) in &self.answers {
+        for (sql, answer) in answers {
             let difference = difference(&expected.answers[sql.as_str()], answer)?;
             differences.extend(difference.map(|difference| format!("{sql}: {difference}")));
         }
@@ -247,12 +278,18 @@ impl Reading {
             version: self.version,
             records: self.prefix.records(),
             rows: expected.rows,
+            is_sampled: trial.is_sampled,
             rows_compared: self.rows.len(),
             whole: self.whole,
             subscribers_compared: receipts.len(),
             differences,
         })
     }
+}
+
+fn lists_rows(trial: &Trial, sql: &str) -> bool {
+    let from = sql.strip_prefix("SELECT * FROM ").unwrap_or_default();
+    trial.shapes.iter().any(|it| from.starts_with(it.view))
 }
 
 /// A version's [`Contents::range_start`], or `None` if the version is too near a step to tell.

@@ -18,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 use super::crowd;
 use super::digest::Digest;
 use super::questions::{Kind, Question};
+use super::sample::ShownKeys;
 use super::staleness::histogram;
 use super::subscription::{self, Event};
 use super::trial::Trial;
@@ -41,6 +42,8 @@ pub struct Notes {
     /// One for each time that it chose to subscribe.
     pub queries: Vec<String>,
     pub receipts: Vec<Receipt>,
+    /// Kept only if the run is checked from a sample.
+    pub shown: ShownKeys,
 }
 
 /// What a subscriber watches, given the time as of which it knows the hot job.
@@ -84,7 +87,10 @@ impl Dashboards {
                 shape.single_row(keys),
             )
         };
-        let cue = watch::Sender::new(Cue::default());
+        let cue = watch::Sender::new(Cue {
+            hot_as_of: trial.feed.settings().live_from,
+            ..Cue::default()
+        });
         let (polling, subscribed) = (count / 8, count - count / 8);
         let (mut progress, mut subscribers) = (Vec::new(), JoinSet::new());
         let mut open = |view, kind, watched: Watched, gateway| {
@@ -171,6 +177,7 @@ async fn subscribe(
         kind,
         queries: Vec::new(),
         receipts: Vec::new(),
+        shown: ShownKeys::default(),
     };
     loop {
         let cue = *cues.borrow_and_update();
@@ -182,12 +189,17 @@ async fn subscribe(
         let read = async {
             loop {
                 let (mut digest, mut rows) = (Digest::default(), 0);
+                notes.shown.clear();
                 let note = |event: Event| match event {
                     Event::Change(row, copies) => {
                         rows += 1;
+                        if trial.is_sampled {
+                            notes.shown.change(row, copies);
+                        }
                         digest.add_text(row, copies)
                     }
                     Event::Version(version) => {
+                        notes.shown.end_version(version);
                         notes.receipts.push(Receipt {
                             version,
                             digest,

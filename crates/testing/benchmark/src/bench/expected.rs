@@ -18,13 +18,17 @@ use skewproof_load::schema;
 
 use super::pollers::panels::{COUNT, JOB_MINUTES, JOB_MINUTES_REFERENCE};
 use super::questions::Shape;
+use super::sample::Sample;
 use crate::reference::engine::Engine;
-use crate::reference::sources::Selection;
+use crate::reference::sources::{Selection, made_again};
+use crate::reference::tasks::Tasks;
 
 /// In the `lifecycle` feed these have about 30 million tasks.
 const RECORDS_PER_PASS: u64 = 400_000_000;
 /// A preloaded record has as many tasks as this many ordinary ones.
 const PRELOADED_WEIGHT: u64 = 7;
+/// That stream's position in Corvane's feeds.
+const TASK_EVENTS: usize = 2;
 
 /// What the views hold at one version.
 pub struct Contents<'a> {
@@ -45,7 +49,31 @@ pub struct Expected<'a> {
 impl Contents<'_> {
     /// The answers to `queries`.
     pub async fn answer<'q>(&self, queries: &[&'q str]) -> Result<Expected<'q>> {
-        self.answer_in(self.passes(), queries).await
+        self.answer_in(self.passes(), None, queries).await
+    }
+
+    /// The same from only the rows of `sample`, and some that are incomplete.
+    pub async fn answer_from<'q>(
+        &self,
+        sample: Sample,
+        queries: &[&'q str],
+    ) -> Result<Expected<'q>> {
+        let (parts, sample) = (Engine::new().parallelism(), Arc::new(sample));
+        let selection = Selection {
+            range_start: self.range_start,
+            ..Selection::default()
+        };
+        let events = made_again(
+            self.feed,
+            TASK_EVENTS,
+            self.sending,
+            self.prefix,
+            selection,
+            parts,
+        )?;
+        let is_wanted = move |machine, job| sample.has(machine, job);
+        let tasks = Tasks::placed((0..parts).map(events), is_wanted).await?;
+        self.answer_in(1, Some(tasks), queries).await
     }
 
     fn passes(&self) -> u64 {
@@ -68,7 +96,12 @@ impl Contents<'_> {
         records.div_ceil(RECORDS_PER_PASS).max(1)
     }
 
-    async fn answer_in<'q>(&self, passes: u64, queries: &[&'q str]) -> Result<Expected<'q>> {
+    async fn answer_in<'q>(
+        &self,
+        passes: u64,
+        tasks: Option<Arc<Tasks>>,
+        queries: &[&'q str],
+    ) -> Result<Expected<'q>> {
         let catalog = schema::catalog(self.feed.settings())?;
         let mut parts: BTreeMap<_, _> = queries.iter().map(|&sql| (sql, Vec::new())).collect();
         let mut rows = 0;
@@ -76,6 +109,7 @@ impl Contents<'_> {
             let selection = Selection {
                 range_start: self.range_start,
                 jobs: (passes > 1).then_some((pass, passes)),
+                tasks: tasks.clone(),
             };
             let engine = Engine::new();
             engine.add_feed(self.feed, self.sending, self.prefix, selection)?;
@@ -117,6 +151,8 @@ impl Contents<'_> {
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
     use skewproof_feed::{SECOND, Settings, Variant};
     use skewproof_query::Catalog;
     use skewproof_sql::Define;
@@ -179,9 +215,20 @@ mod tests {
             range_start: Some(range.start_at(now)),
         };
         let queries = Vec::from_iter(queries.iter().map(String::as_str));
-        let expected = contents.answer_in(3, &queries).await?;
+        let expected = contents.answer_in(3, None, &queries).await?;
         assert!(rows > 500 && expected.rows == rows, "{rows}");
-        for (sql, answer) in expected.answers {
+        let hot_jobs = feed.hot_keys(90 * SECOND).into_iter().collect();
+        let (mut sample, mut sampled) = (Sample::default(), Vec::new());
+        for (sql, answer) in &expected.answers {
+            if sql.starts_with("SELECT * FROM") && !sql.contains(">=") {
+                let shown = answer["machine_id"].as_primitive::<Int64Type>().values();
+                sample.add(sql, &hot_jobs, shown.iter().copied());
+                sampled.push(*sql);
+            }
+        }
+        let from_sample = contents.answer_from(sample, &sampled).await?;
+        assert!(sampled.len() > 8 && from_sample.rows < rows);
+        for (sql, answer) in expected.answers.into_iter().chain(from_sample.answers) {
             let literal = literal.query(sql).await?;
             assert_eq!(Digest::of(&answer)?, Digest::of(&literal)?, "{sql}");
         }

@@ -17,9 +17,12 @@ const START_TIMEOUT: Duration = Duration::from_secs(180);
 /// What to pass to `up`.
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Launch {
-    /// How many workers to start.
+    /// How many worker processes to start.
     #[arg(long, default_value_t = 16)]
     workers: u32,
+    /// How many workers each of those runs. [default: 1]
+    #[arg(long)]
+    worker_threads: Option<u16>,
     /// How many routers. [default: as for `up`]
     #[arg(long)]
     routers: Option<u32>,
@@ -55,6 +58,10 @@ impl LocalCluster {
         up.arg("up").arg("--dir").arg(dir.path());
         for (flag, value) in [
             ("--workers", Some(launch.workers.to_string())),
+            (
+                "--worker-threads",
+                launch.worker_threads.map(|it| it.to_string()),
+            ),
             ("--routers", launch.routers.map(|count| count.to_string())),
             ("--gateways", launch.gateways.map(|count| count.to_string())),
             ("--kafka", launch.kafka.clone()),

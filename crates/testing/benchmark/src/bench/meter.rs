@@ -30,6 +30,8 @@ pub struct Sample {
     pub state_bytes: Counters,
     /// The resident memory of all nodes.
     pub memory_bytes: f64,
+    /// The same by role.
+    pub memory_by_role: Counters,
     /// That of the largest gateway.
     pub gateway_bytes: f64,
     pub on_disk: OnDisk,
@@ -119,7 +121,8 @@ impl Sample {
                 state_bytes.parse::<f64>()?;
         }
         for [node, role, state, cpu_seconds, memory_bytes] in nodes.rows() {
-            sample.memory_bytes += memory_bytes.parse::<f64>()?;
+            *sample.memory_by_role.entry(role.into()).or_default() +=
+                memory_bytes.parse::<f64>()?;
             if role == "gateway" {
                 sample.gateway_bytes = sample.gateway_bytes.max(memory_bytes.parse()?);
             }
@@ -133,7 +136,10 @@ impl Sample {
             if let Some(seconds) = node.local_pid().and_then(process_cpu_seconds) {
                 note(&mut sample.cpu_seconds, &node.role, &node.id, seconds);
             }
+            let memory = node.local_pid().and_then(process_memory_bytes);
+            (sample.memory_by_role).extend(memory.map(|bytes| (node.role.clone(), bytes)));
         }
+        sample.memory_bytes = sample.memory_by_role.values().sum();
         Ok(sample)
     }
 }
@@ -150,6 +156,12 @@ fn process_cpu_seconds(pid: u32) -> Option<f64> {
     let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
     let ticks: Option<f64> = user_and_system.map(|ticks| ticks.parse::<f64>().ok()).sum();
     Some(ticks? / rustix::param::clock_ticks_per_second() as f64)
+}
+
+fn process_memory_bytes(pid: u32) -> Option<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kibibytes = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
+    Some(kibibytes.parse::<f64>().ok()? * 1024.0)
 }
 
 async fn migrations(client: &Client) -> Result<Vec<Migration>> {

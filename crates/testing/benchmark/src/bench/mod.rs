@@ -12,6 +12,7 @@ mod expected;
 mod faults;
 mod floor;
 mod footprint;
+mod head_start;
 mod launch;
 mod meter;
 mod plot;
@@ -19,6 +20,7 @@ mod pollers;
 mod questions;
 pub(crate) mod range;
 mod report;
+mod sample;
 mod search;
 mod setup;
 mod slices;
@@ -67,6 +69,9 @@ pub struct Args {
     /// until the range has filled, and --seconds are measured after that.
     #[arg(long, conflicts_with_all = ["preload", "first_ts"])]
     range: Option<RecentRange>,
+    /// Send this much of the feed first, such as `15m`, as fast as it is taken and with past timestamps.
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["first_ts", "start_at"])]
+    head_start: Option<Duration>,
     /// How long the log keeps records, such as `2m`. [default: the range and two steps, or for ever]
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
@@ -82,6 +87,10 @@ pub struct Args {
     /// How many rows of each view to compare at the end, at least. A smaller view is compared whole.
     #[arg(long, default_value_t = 10_000_000)]
     check_rows: usize,
+    /// If the views hold more records than this, the reference computes only the rows that are compared,
+    /// and at most a million of each view.
+    #[arg(long, default_value_t = 400_000_000, value_name = "RECORDS")]
+    sample_above: u64,
     /// The cluster's Kafka brokers, on which to time the log alone. [default: as its nodes were given]
     #[arg(long, value_name = "HOST:PORT,...")]
     floor_kafka: Option<String>,

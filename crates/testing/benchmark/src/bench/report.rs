@@ -53,6 +53,8 @@ pub struct Figures {
     /// At the end.
     pub busiest_worker_state_over_mean: f64,
     pub cores_by_role: BTreeMap<String, f64>,
+    /// Resident bytes at the end.
+    pub memory_by_role: BTreeMap<String, f64>,
     pub bench_cores: f64,
     pub ingest_bytes_per_record: f64,
     /// At the end, and at most.
@@ -152,6 +154,7 @@ impl Figures {
             busiest_worker_state_over_mean: greatest(last.state_bytes.values().copied())
                 / mean_state,
             cores_by_role,
+            memory_by_role: last.memory_by_role.clone(),
             bench_cores: (last.own_cpu_seconds - first.own_cpu_seconds) / length_s,
             ingest_bytes_per_record: totals.bytes.load(Relaxed) as f64 / last.acknowledged as f64,
             state_bytes: state(last),

@@ -218,7 +218,8 @@ fn by_kind(subscribers: &[Notes]) -> BTreeMap<(&'static str, Kind), Vec<&Notes>>
 /// How many records no version held, by stream and scheduled second.
 fn never_shown(feed: &Feed, seconds: usize, arrivals: &[Arrival]) -> Vec<Vec<u64>> {
     let scheduled = feed.streams().iter().map(|stream| {
-        let in_second = |second| stream.due((second + 1) * SECOND) - stream.due(second * SECOND);
+        let due = |second: u64| stream.due(feed.settings().live_from.max(second * SECOND));
+        let in_second = |second| due(second + 1) - due(second);
         (0..seconds as u64).map(in_second).collect()
     });
     let mut missing: Vec<Vec<u64>> = scheduled.collect();
@@ -333,6 +334,7 @@ mod tests {
                 })
             };
             Notes {
+                shown: Default::default(),
                 view: "v",
                 kind,
                 queries: Vec::new(),

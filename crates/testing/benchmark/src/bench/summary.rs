@@ -121,6 +121,9 @@ impl Figures {
         let efficiency = format!("{:.0}", self.events_per_cpu_second);
         let role = |(role, cores)| format!("{role} {cores:.2}, ");
         let roles: String = self.cores_by_role.iter().map(role).collect();
+        let cores: f64 = self.cores_by_role.values().sum();
+        let memory =
+            (self.memory_by_role.iter()).map(|(role, it)| format!("{role} {}", megabytes(*it)));
         let ingest_bytes = format!("{:.1}", self.ingest_bytes_per_record);
         let (refused, lost) = (self.refused_requests, self.unanswered_requests);
         let requests = format!("{}: {refused} refused, {lost} unanswered", self.requests);
@@ -137,7 +140,11 @@ impl Figures {
             ),
             ("busiest worker's CPU over mean", cpu_imbalance),
             ("events per CPU-second", efficiency),
-            ("cores", format!("{roles}and bench {:.2}", self.bench_cores)),
+            (
+                "cores",
+                format!("{cores:.2}: {roles}besides bench {:.2}", self.bench_cores),
+            ),
+            ("resident at the end", Vec::from_iter(memory).join(", ")),
             ("ingest bytes per record", ingest_bytes),
             ("requests", requests),
             ("faults seen", self.faults_at_s.len().to_string()),
@@ -256,6 +263,8 @@ impl Display for Report {
             } = check;
             let extent = if check.whole {
                 "all".to_owned()
+            } else if check.is_sampled {
+                format!("a sample of {rows_compared} of more than")
             } else {
                 format!("a sample of {rows_compared} of")
             };

@@ -124,14 +124,16 @@ impl Timeline {
     }
 }
 
-/// Counts a producer's records by scheduled millisecond, leaving out the preloaded ones.
+/// Counts a producer's records by scheduled millisecond, leaving out those that were sent ahead.
 fn by_millisecond(
     feed: &Feed,
     stream: usize,
     producer: u32,
     sequences: Range<u64>,
 ) -> impl Iterator<Item = (u32, u32)> {
-    let mut next = sequences.start.max(feed.due(stream, producer, 0));
+    let mut next = sequences
+        .start
+        .max(feed.due(stream, producer, feed.settings().live_from));
     std::iter::from_fn(move || {
         let first = Some(next).filter(|&next| next < sequences.end)?;
         let ms = feed.streams()[stream].scheduled(feed.index(producer, first)) / 1000;

@@ -27,7 +27,7 @@ use super::range;
 use super::report::{Figures, Report};
 use super::teams::{Engineers, TeamReading, Teams, Watched};
 use super::timeline::{self, SharedTimeline, Timeline};
-use super::{Args, setup};
+use super::{Args, head_start, setup};
 
 /// When versions are sampled, and when all dashboards reconnect, in hundredths of the measured time.
 const READ_AT: [u64; 3] = [28, 53, 78];
@@ -35,6 +35,8 @@ const RECONNECT_AT: u64 = 65;
 const PATIENCE: Duration = Duration::from_secs(90);
 const QUIET: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
+/// `matches` cannot overflow a BIGINT in this time, even at ten times the rate.
+const BIGINT_COUNTS_LAST: Duration = Duration::from_secs(4 * 3600);
 const ERRORS_SHOWN: u64 = 5;
 
 /// What the tasks of a run share.
@@ -52,7 +54,9 @@ pub struct Trial {
     pub warm_up: u64,
     pub read_errors: AtomicU64,
     pub rows_delivered: AtomicU64,
-    start: OnceLock<Instant>,
+    /// Whether the reference computes only the rows that are compared.
+    pub is_sampled: bool,
+    pub start: OnceLock<Instant>,
     connections: AtomicUsize,
 }
 
@@ -78,12 +82,26 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
     let warm_up = args
         .range
         .map_or(0, |range| range.time_to_fill().as_micros() as u64);
+    // For how long a view counts a task's records.
+    let age = match args.range {
+        Some(range) if !args.settings.tables => range.time_to_fill(),
+        _ => {
+            Duration::from_micros(warm_up).max(args.head_start.unwrap_or_default())
+                + Duration::from_secs(args.seconds.into())
+        }
+    };
     let feed = Arc::new(Feed::new(Settings {
         rate,
+        announce_at: match args.head_start {
+            Some(_) => Vec::new(),
+            None => head_start::after_warm_up(&args.settings.announce_at, warm_up),
+        },
+        numeric_counts: args.settings.numeric_counts || age > BIGINT_COUNTS_LAST,
         ..args.settings.clone()
     }));
     let shapes = questions::shapes(&args.settings, &args.view)?;
-    let trial = Arc::new(Trial {
+    let mut trial = Trial {
+        is_sampled: shapes[0].second_key.is_some() && rate * age.as_secs() > args.sample_above,
         producers: Arc::new(Producers::new(
             feed.clone(),
             args.sending.clone(),
@@ -102,10 +120,15 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
         connections: AtomicUsize::new(0),
         cluster,
         feed,
-    });
+    };
     let created = setup::create_schema(&trial, args.retention).await?;
+    let mut prepared = setup::set_replicas(&trial, args.replicas).await;
+    if let (Ok(()), Some(length)) = (&prepared, args.head_start) {
+        prepared = head_start::send(&mut trial, length, &args.settings.announce_at).await;
+    }
+    let trial = Arc::new(trial);
     let report = async {
-        setup::set_replicas(&trial, args.replicas).await?;
+        prepared?;
         trial
             .conclude(args, trial.observe(args, cluster_json).await?)
             .await
@@ -162,7 +185,8 @@ impl Trial {
         }
         let floor = Floor::open(&self.cluster, args.floor_kafka.as_deref()).await;
         self.producers.preload().await?;
-        self.await_visible(&self.scheduled(0)).await?;
+        self.await_visible(&self.scheduled(self.feed.settings().live_from))
+            .await?;
         let dashboards =
             Dashboards::open(self, args.dashboards as usize, args.subscribers as usize)?;
         until("the dashboards did not open", || dashboards.have_reached(0)).await?;
@@ -379,7 +403,12 @@ impl Trial {
 
     async fn cue(&self, start: Instant, dashboards: &Dashboards) -> Result<()> {
         let follow = async {
-            for micros in self.feed.moves(self.micros) {
+            for micros in self
+                .feed
+                .moves(self.micros)
+                .into_iter()
+                .filter(|at| *at > self.feed.settings().live_from)
+            {
                 sleep_until(start + Duration::from_micros(micros)).await;
                 dashboards.follow_hot_job(micros);
             }

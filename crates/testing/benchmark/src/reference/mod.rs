@@ -11,6 +11,7 @@ mod plan;
 mod scalar;
 pub(crate) mod sources;
 mod tables;
+pub(crate) mod tasks;
 #[cfg(test)]
 mod tests;
 

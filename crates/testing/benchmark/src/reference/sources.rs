@@ -19,22 +19,28 @@ use skewproof_query::{Stream, Table};
 
 use super::engine::{Batches, Engine};
 use super::tables;
+use super::tasks::Tasks;
 
 const BATCH_ROWS: u64 = 8192;
 /// The streams that a benchmark's range limits.
 const RANGED_STREAMS: [&str; 2] = ["task_events", "task_usage"];
 
 /// Which of a feed's records to use. The default is all of them.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Selection {
     /// The oldest `ts` of tasks and usage.
     pub range_start: Option<i64>,
     /// A remainder and a divisor that a record's job must have, if it has a job.
     pub jobs: Option<(u64, u64)>,
+    /// The tasks that a record must be about, if it is about one.
+    pub tasks: Option<Arc<Tasks>>,
 }
 
 impl Selection {
-    fn apply(self, mut batch: RecordBatch) -> Result<RecordBatch> {
+    fn apply(&self, mut batch: RecordBatch) -> Result<RecordBatch> {
+        if let Some((tasks, _)) = self.tasks.as_ref().zip(batch.column_by_name("task_index")) {
+            batch = filter_record_batch(&batch, &tasks.select(&batch))?;
+        }
         if let Some(((remainder, divisor), jobs)) = self.jobs.zip(batch.column_by_name("job_id")) {
             let is_ours = |job: i64| job.cast_unsigned() % divisor == remainder;
             let ours = BooleanArray::from_unary(jobs.as_primitive::<Int64Type>(), is_ours);
@@ -49,6 +55,40 @@ impl Selection {
     }
 }
 
+/// Makes each of so many `parts` of the selected records that `prefix` has of the stream at `position`.
+pub fn made_again(
+    feed: &Arc<Feed>,
+    position: usize,
+    sending: &Sending,
+    prefix: &Prefix,
+    mut selection: Selection,
+    parts: usize,
+) -> Result<impl Fn(usize) -> Batches + use<>> {
+    let stream = feed.streams()[position].name;
+    (selection.range_start).take_if(|_| !RANGED_STREAMS.contains(&stream));
+    // No record's `ts` is later than its scheduled time, so earlier records need not be made.
+    let expired_by =
+        (selection.range_start).and_then(|ts| u64::try_from(ts - feed.first_ts()).ok());
+    let mut batches = Vec::new();
+    for (name, mut range) in prefix.ranges(stream) {
+        let producer = sending.producer_number(name);
+        let producer = producer.with_context(|| format!("{name} is not of this feed"))?;
+        if let Some(micros) = expired_by {
+            range.start = range.start.max(feed.due(position, producer, micros));
+        }
+        let starts = range.clone().step_by(BATCH_ROWS as usize);
+        batches.extend(starts.map(|from| (producer, from..range.end.min(from + BATCH_ROWS))));
+    }
+    let feed = feed.clone();
+    Ok(move |part| {
+        let ours: Vec<_> = batches.iter().skip(part).step_by(parts).cloned().collect();
+        let (feed, selection) = (feed.clone(), selection.clone());
+        let make =
+            move |(producer, sequences)| selection.apply(feed.batch(position, producer, sequences));
+        stream::iter(ours).map(make).boxed()
+    })
+}
+
 impl Engine {
     /// Adds every stream of a feed, with the selected records of `prefix`.
     pub fn add_feed(
@@ -60,39 +100,12 @@ impl Engine {
     ) -> Result<()> {
         let parts = self.parallelism();
         for (position, stream) in feed.streams().iter().enumerate() {
-            let range_start = selection
-                .range_start
-                .filter(|_| RANGED_STREAMS.contains(&stream.name));
-            let selection = Selection {
-                range_start,
-                ..selection
-            };
-            // No record's `ts` is later than its scheduled time, so earlier records need not be made.
-            let expired_by = range_start.and_then(|ts| u64::try_from(ts - feed.first_ts()).ok());
-            let mut batches = Vec::new();
-            for (name, mut range) in prefix.ranges(stream.name) {
-                let producer = sending.producer_number(name);
-                let producer = producer.with_context(|| format!("{name} is not of this feed"))?;
-                if let Some(micros) = expired_by {
-                    range.start = range.start.max(feed.due(position, producer, micros));
-                }
-                let starts = range.clone().step_by(BATCH_ROWS as usize);
-                batches
-                    .extend(starts.map(|from| (producer, from..range.end.min(from + BATCH_ROWS))));
-            }
-            let (feed, schema) = (feed.clone(), feed.batch(position, 0, 0..0).schema());
             let name = match stream.is_table {
                 true => tables::records_of(stream.name),
                 false => stream.name.to_owned(),
             };
-            self.add_stream(&name, schema, parts, move |part| {
-                let ours: Vec<_> = batches.iter().skip(part).step_by(parts).cloned().collect();
-                let feed = feed.clone();
-                let make = move |(producer, sequences)| {
-                    selection.apply(feed.batch(position, producer, sequences))
-                };
-                stream::iter(ours).map(make).boxed()
-            })?;
+            let open = made_again(feed, position, sending, prefix, selection.clone(), parts)?;
+            self.add_stream(&name, feed.batch(position, 0, 0..0).schema(), parts, open)?;
         }
         Ok(())
     }

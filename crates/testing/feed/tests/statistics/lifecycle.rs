@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use arrow::array::AsArray;
 use arrow::compute::{filter_record_batch, is_not_null};
-use arrow::datatypes::Float64Type;
+use arrow::datatypes::{Float64Type, Int64Type};
 use skewproof_feed::{Feed, SECOND, Settings, Variant};
 
 use crate::{
@@ -201,4 +201,29 @@ fn the_twin_has_as_many_tasks_and_no_skew() {
     let distinct = |usage| counts(tasks(&usage)).len() as f64;
     let skewed_usage = seconds(&skewed, USAGE, 30..31);
     assert_near(distinct(usage), distinct(skewed_usage), 0.01);
+}
+
+#[test]
+fn every_machine_of_a_grown_fleet_announces_itself_within_half_a_second() {
+    let feed = Feed::new(Settings {
+        variant: Variant::Lifecycle,
+        grow: 10,
+        announce_at: vec![3, 0],
+        ..Settings::default()
+    });
+    let machines_from = |micros| {
+        let events = feed.between(0, micros..micros + SECOND / 2);
+        let ids = events["machine_id"].as_primitive::<Int64Type>().values();
+        BTreeSet::from_iter(ids.iter().copied()).len()
+    };
+    let counts = [0, 1, 3].map(|second| machines_from(second * SECOND));
+    assert!(
+        matches!(counts, [1_500_000, 1..=2000, 1_500_000]),
+        "{counts:?}"
+    );
+    let stream = &feed.streams()[0];
+    for micros in (1..5 * SECOND).step_by(997).chain([SECOND / 2, 3 * SECOND]) {
+        let due = stream.due(micros);
+        assert!(stream.scheduled(due - 1) < micros && stream.scheduled(due) >= micros);
+    }
 }

@@ -63,8 +63,12 @@ pub struct Producers {
 /// The part of the feed to send, and when the feed starts.
 #[derive(Clone, Copy)]
 enum Part {
-    Preload,
-    Run { start: Instant, micros: u64 },
+    /// As fast as it is taken: from the first record or from a time, until a time.
+    Preload(Option<u64>, u64),
+    Run {
+        start: Instant,
+        micros: u64,
+    },
 }
 
 impl Producers {
@@ -96,12 +100,20 @@ impl Producers {
     /// Sends the records that precede the run, as fast as the cluster takes them. That is meant to
     /// overload it, so these requests and their refusals are left out of the totals.
     pub async fn preload(self: &Arc<Self>) -> Result<()> {
-        self.send(Part::Preload).await?;
+        if self.feed.settings().live_from == 0 {
+            self.send(Part::Preload(None, 0)).await?;
+        }
         let totals = &self.totals;
         for count in [&totals.requests, &totals.refusals, &totals.unanswered] {
             count.store(0, Relaxed);
         }
         Ok(())
+    }
+
+    /// Sends the records of a span of time that has passed, as fast as the cluster takes them.
+    pub async fn catch_up(self: &Arc<Self>, micros: Range<u64>) -> Result<()> {
+        let from = Some(micros.start).filter(|from| *from > 0);
+        self.send(Part::Preload(from, micros.end)).await
     }
 
     /// Sends the first `micros` of the feed. Records that are still unsaved some time after its
@@ -147,8 +159,19 @@ impl Producers {
         let due = |stream, micros| self.feed.due(stream, producer, micros);
         let streams = 0..self.feed.streams().len();
         let (start, end, mut sent): (_, _, Vec<u64>) = match part {
-            Part::Preload => (Instant::now(), 0, streams.map(|_| 0).collect()),
-            Part::Run { start, micros } => (start, micros, streams.map(|s| due(s, 0)).collect()),
+            Part::Preload(from, end) => {
+                let sent = streams.map(|s| from.map_or(0, |from| due(s, from)));
+                (
+                    Instant::now() - Duration::from_micros(end),
+                    end,
+                    sent.collect(),
+                )
+            }
+            Part::Run { start, micros } => (
+                start,
+                micros,
+                streams.map(|s| due(s, settings.live_from)).collect(),
+            ),
         };
         let interval = self.sending.interval(settings.producers);
         let mut ticks = interval_at(start + interval * producer / settings.producers, interval);
@@ -239,7 +262,7 @@ impl Producers {
 impl Part {
     fn is_over(self) -> bool {
         match self {
-            Self::Preload => false,
+            Self::Preload(..) => false,
             Self::Run { start, micros } => {
                 start.elapsed() > Duration::from_micros(micros) + OVERTIME
             }

@@ -13,14 +13,16 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use skewproof_control::{Node, Role};
 use skewproof_coordinator as coordinator;
 use skewproof_coordinator::Policy;
 use skewproof_gateway::Client;
-use skewproof_net::Endpoint;
+use skewproof_net::{Endpoint, dispatch, heartbeats};
 use skewproof_router as router;
 use skewproof_worker as worker;
+use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -43,6 +45,7 @@ pub struct World {
     pub verdict: Verdict,
     random: Random,
     policy: Policy,
+    worker_threads: &'static [u16],
     /// A node that exits with an error containing this text is restarted, and its exit does not
     /// fail the run.
     expected_exit: Option<&'static str>,
@@ -85,6 +88,7 @@ impl World {
             verdict,
             random: random.fork(),
             policy: setup.policy.clone(),
+            worker_threads: setup.worker_threads,
             expected_exit,
             machines: Rc::default(),
             running: Rc::default(),
@@ -154,33 +158,63 @@ impl World {
         };
         let coordinators = self.machines_of(Role::Coordinator);
         let coordinators: Vec<_> = coordinators.iter().map(|c| c.name.clone()).collect();
-        let thread = Arc::new(Thread::new(machine.clone()));
-        let endpoint = Endpoint::new(node, &coordinators, thread.clone());
-        let (inbox, log) = (self.network.listen(name), self.storage.connect(name));
+        let (log, store) = (self.storage.connect(name), self.bucket.connect());
         let (process, mut client) = (Process::new(name, self.verdict.clone()), None);
-        process.spawn(endpoint.clone().heartbeats(machine.clone()));
-        let store = self.bucket.connect();
-        let tasks = match role {
-            Role::Coordinator => {
-                vec![
-                    coordinator::run(endpoint, inbox, log, store, self.policy.clone())
-                        .boxed_local(),
-                ]
+        for (thread, endpoint, inbox) in self.connect(machine, &process, node, &coordinators) {
+            let (log, store) = (log.clone(), store.clone());
+            let tasks = match role {
+                Role::Coordinator => {
+                    let policy = self.policy.clone();
+                    vec![coordinator::run(endpoint, inbox, log, store, policy).boxed_local()]
+                }
+                Role::Router => vec![router::run(endpoint, inbox, log, store).boxed_local()],
+                Role::Worker => vec![worker::run(endpoint, inbox, store, None).boxed_local()],
+                Role::Gateway => {
+                    let (handle, tasks) = Client::new(endpoint, inbox, log);
+                    client = Some(handle);
+                    Vec::from_iter(tasks.into_iter().map(|(_, task)| task.boxed_local()))
+                }
+            };
+            for task in tasks {
+                let (world, machine) = (self.clone(), machine.clone());
+                let task = thread.clone().run(task);
+                process.spawn(task.map(move |result| world.exited(machine, &result)));
             }
-            Role::Router => vec![router::run(endpoint, inbox, log, store).boxed_local()],
-            Role::Worker => vec![worker::run(endpoint, inbox, store, None).boxed_local()],
-            Role::Gateway => {
-                let (handle, tasks) = Client::new(endpoint, inbox, log);
-                client = Some(handle);
-                Vec::from_iter(tasks.into_iter().map(|(_, task)| task.boxed_local()))
-            }
-        };
-        for task in tasks {
-            let (world, machine) = (self.clone(), machine.clone());
-            let task = thread.clone().run(task);
-            process.spawn(task.map(move |result| world.exited(machine, &result)));
         }
         (self.running.borrow_mut()).insert(name.clone(), Running { process, client });
+    }
+
+    /// Puts a new process on the network. Returns the thread, the endpoint and the inbox of each of its nodes.
+    fn connect(
+        &self,
+        machine: &Arc<Machine>,
+        process: &Process,
+        node: Node,
+        coordinators: &[String],
+    ) -> Vec<(Arc<Thread>, Endpoint, mpsc::Receiver<Bytes>)> {
+        let count = match (machine.role, self.worker_threads) {
+            (Role::Worker, [count]) => *count,
+            (Role::Worker, counts) => self.random.pick(counts),
+            _ => 1,
+        };
+        let threads = Vec::from_iter((0..count).map(|_| Arc::new(Thread::new(machine.clone()))));
+        let first = Endpoint::new(node, coordinators, threads[0].clone());
+        let others = (1..count).map(|at| first.on_thread(at, threads[usize::from(at)].clone()));
+        let endpoints = Vec::from_iter([first.clone()].into_iter().chain(others));
+        process.spawn(heartbeats(endpoints.clone(), machine.clone()));
+        let inbox = self.network.listen(&machine.name);
+        let inboxes = if count == 1 {
+            vec![inbox]
+        } else {
+            self.verdict.count("processes with several workers", 1);
+            let (senders, inboxes) = (0..count)
+                .map(|_| mpsc::channel(inbox.max_capacity()))
+                .unzip();
+            process.spawn(dispatch(first, inbox, senders));
+            inboxes
+        };
+        let nodes = threads.into_iter().zip(endpoints).zip(inboxes);
+        Vec::from_iter(nodes.map(|((thread, endpoint), inbox)| (thread, endpoint, inbox)))
     }
 
     fn exited(self, machine: Arc<Machine>, result: &anyhow::Result<()>) {

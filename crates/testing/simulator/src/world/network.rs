@@ -117,6 +117,7 @@ impl Network {
     /// A message that is `ready_at` some time then waits for its sender's link. One with no such time
     /// is small and has a connection of its own, like a heartbeat, so it leaves at once.
     pub fn send(&self, from: &str, to: &str, message: Bytes, ready_at: Option<Instant>) {
+        let (to, message) = skewproof_net::for_process(to, message);
         let (state, random) = (&mut *lock(&self.state), &self.random);
         let (health, now) = (state.health, Instant::now());
         (state.trace).update(&(now - self.started).as_millis().to_le_bytes());

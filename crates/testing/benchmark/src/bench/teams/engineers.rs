@@ -116,6 +116,7 @@ async fn until(trial: &Trial, micros: u64) {
 impl Watched {
     fn new(number: usize, view: &TeamView) -> Self {
         let notes = Notes {
+            shown: Default::default(),
             view: "team views",
             kind: Kind::Team,
             queries: vec![view.watched.clone()],

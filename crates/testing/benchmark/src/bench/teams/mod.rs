@@ -278,6 +278,7 @@ impl TeamReading {
                 .filter_map(|(_, difference)| difference),
         );
         Ok(Check {
+            is_sampled: false,
             version: self.version,
             records: self.prefix.records(),
             rows,
