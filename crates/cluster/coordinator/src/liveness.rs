@@ -290,11 +290,18 @@ impl Liveness {
         self.store_access.is_shut_out(node, self.now)
     }
 
+    /// Whether `node` holds cells that lack some of their frozen rows.
+    pub fn has_lost_segments(&self, node: &Node) -> bool {
+        self.report(node).is_some_and(|it| it.lost_segments > 0)
+    }
+
     /// Why `node` was found unfit, for the operator.
     pub fn eviction_reason(&self, node: &Node) -> String {
         let report = self.report(node);
         if self.has_left(node) {
             "it closed its connection, and opened no other".into()
+        } else if self.has_lost_segments(node) {
+            "its disk lost rows that had been frozen".into()
         } else if self.is_dead(node) || !self.is_quarantined(node) {
             format!("no heartbeat for {} ms", self.silence(node).as_millis())
         } else if self.links.leave_out(node) {

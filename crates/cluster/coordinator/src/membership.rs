@@ -16,10 +16,11 @@ pub fn changes(
     needs_calm: bool,
 ) -> Vec<Change> {
     let replaced = Suspects::new(layout, liveness).replaced(layout);
+    let is_fit = |node| liveness.is_fit(node) && !liveness.has_lost_segments(node);
     let unfit = layout
         .workers
         .iter()
-        .filter(|(id, member)| !liveness.is_fit(&member.node) || replaced.contains(id));
+        .filter(|(id, member)| !is_fit(&member.node) || replaced.contains(id));
     let mut changes: Vec<Change> = unfit.map(|(id, _)| Change::Evict(*id)).collect();
     // Frames go to an address, so a newcomer waits until its predecessor there has been evicted.
     let mut taken: BTreeSet<_> = layout
@@ -35,7 +36,7 @@ pub fn changes(
     };
     let newcomers = liveness
         .available(Role::Worker)
-        .filter(listens)
+        .filter(|node| listens(node) && !liveness.has_lost_segments(node))
         .filter(|node| taken.insert(&node.address));
     changes.extend(newcomers.cloned().map(Change::Admit));
     let assignment = assign_routers(&layout.assignment, liveness, partitions, needs_calm);

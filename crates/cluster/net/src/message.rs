@@ -409,6 +409,8 @@ pub struct NodeReport {
     pub sources: Vec<SourceReport>,
     /// Parts of the latest checkpoint attempt that have been saved, or have failed.
     pub saved: Vec<Saved>,
+    /// How many segments of its cells a worker can no longer get. If any, those cells must be recovered.
+    pub lost_segments: u32,
     /// That attempt's version, and the cells that are as they were in their bases, with their saved sizes.
     pub unchanged: (Version, Vec<(CellId, u64)>),
     /// How many damaged objects of checkpoints it has repaired.

@@ -59,6 +59,7 @@ pub struct NodeConfig {
 
 /// Runs a worker on each of `threads` threads, until one of them fails.
 pub async fn run_worker(config: NodeConfig, store: Store, threads: u16) -> anyhow::Result<()> {
+    let store = store.with_disk_in(&config.dir);
     let limit = config.memory_limit;
     let run = move |endpoint, inbox| worker::run(endpoint, inbox, store, limit);
     match threads {

@@ -8,8 +8,9 @@ use skewproof_hypercube::{CellIndex, Transfer};
 use skewproof_join::{Page, join_graph};
 use skewproof_net::Outcome;
 use skewproof_query::View;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::shelf::ABSENT_PAUSE;
 use crate::{Pace, Routable, StateSender};
 
 /// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
@@ -53,7 +54,12 @@ pub async fn export(
             sleep_until(due).await;
         }
         due += page_spacing;
-        let routable = Routable::new(view, page.inputs());
+        let routable = loop {
+            match page.try_inputs() {
+                Some(inputs) => break Routable::new(view, inputs),
+                None => sleep(ABSENT_PAUSE).await,
+            }
+        };
         state_sender
             .carry(routable.hand_over(state_sender.cells(), &transfer))
             .await;

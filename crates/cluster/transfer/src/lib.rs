@@ -17,6 +17,7 @@ mod loader;
 mod pace;
 mod routing;
 mod sender;
+mod shelf;
 
 pub use checkpoint::blobs::Blobs;
 pub use checkpoint::manifest::Manifest;
@@ -28,3 +29,4 @@ pub use loader::{Loader, Loading};
 pub use pace::{Jobs, Pace, Workload};
 pub use routing::{Routable, RoutedRows, owned_by};
 pub use sender::{Destinations, StateSender};
+pub use shelf::WorkerShelf;

@@ -5,6 +5,8 @@
 //! applying versions meanwhile.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_checkpoint::Store;
@@ -13,17 +15,19 @@ use skewproof_control::{
     ViewId, WorkerId,
 };
 use skewproof_hypercube::Routes;
-use skewproof_join::{Program, join_graph};
+use skewproof_join::{Program, Shelf, join_graph};
 use skewproof_net::{Endpoint, SourceReport};
 use skewproof_transfer::{
-    Base, Blobs, Destinations, Jobs, Pace, Restorer, Saver, StateSender, export, plan_transfer,
+    Base, Blobs, Destinations, Jobs, Pace, Restorer, Saver, StateSender, WorkerShelf, export,
+    plan_transfer,
 };
 
 use crate::cells::Cells;
 
 pub struct Background {
     endpoint: Endpoint,
-    pub blobs: Blobs,
+    blobs: Blobs,
+    shelf: Arc<WorkerShelf>,
     pub pace: Pace,
     destinations: Destinations,
     jobs: Jobs<Job, Finished>,
@@ -51,6 +55,7 @@ impl Background {
     pub fn new(endpoint: Endpoint, store: Store) -> Self {
         Self {
             blobs: Blobs::new(store, endpoint.clone()),
+            shelf: Arc::default(),
             endpoint,
             pace: Pace::default(),
             destinations: Destinations::default(),
@@ -58,6 +63,25 @@ impl Background {
             bases: BTreeMap::new(),
             attempt: 0,
             saving: 0,
+        }
+    }
+
+    /// Where cells put their segments.
+    #[allow(dead_code)]
+    pub fn shelf(&self) -> Arc<dyn Shelf> {
+        self.shelf.clone()
+    }
+
+    /// Watches the store, and looks after the shelf.
+    pub fn keep_watch(&self) -> impl Future<Output = Infallible> + use<> {
+        let (blobs, shelf) = (self.blobs.clone(), self.shelf.clone());
+        let endpoint = self.endpoint.clone();
+        async move {
+            tokio::select! {
+                biased;
+                never = blobs.keep_watch() => never,
+                never = shelf.keep(&blobs, &endpoint) => never,
+            }
         }
     }
 

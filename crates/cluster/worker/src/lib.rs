@@ -90,8 +90,7 @@ pub async fn run(
     };
     let mut ticks = interval(timing::HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let blobs = worker.background.blobs.clone();
-    let mut watching = std::pin::pin!(blobs.keep_watch());
+    let mut watching = std::pin::pin!(worker.background.keep_watch());
     loop {
         let has_work = Kind::ALL.into_iter().any(|kind| worker.is_ready(kind));
         let mut ticked = false;

@@ -61,7 +61,15 @@ impl Page {
         matches!(self.content, Content::Frozen(_))
     }
 
-    /// The segment that holds its rows, if one does, and a short reference to them. From those,
+    /// The segment that holds its rows, if one does.
+    pub fn segment(&self) -> Option<Arc<dyn SegmentFile>> {
+        match &self.content {
+            Content::Frozen(page) => Some(Arc::clone(&page.file)),
+            _ => None,
+        }
+    }
+
+    /// That segment, and a short reference to them. From those,
     /// [`Program::frozen_page`](crate::Program::frozen_page) makes the page again.
     pub fn frozen(&self) -> Option<(Arc<dyn SegmentFile>, Vec<u8>)> {
         match &self.content {

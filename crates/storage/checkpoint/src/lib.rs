@@ -22,6 +22,7 @@
 //! crate decides what to save, and the coordinator decides what to delete.
 
 mod backend;
+mod disk;
 mod extent;
 mod folder;
 mod format;
@@ -38,6 +39,7 @@ mod usage;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use backend::{Location, open};
+pub use disk::{Disk, DiskCopy};
 pub use extent::{Extent, Part};
 pub use format::Blob;
 pub use listing::Listing;

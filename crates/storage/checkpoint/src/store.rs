@@ -22,6 +22,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::Handle;
 
+use crate::disk::{Disk, LocalDisk};
 use crate::format::{self, Blob, FORMAT, Shard};
 use crate::marker::{self, MARKER};
 use crate::reservation::ANNOUNCEMENT;
@@ -80,6 +81,7 @@ pub struct Store {
     timeout: Duration,
     groups: Arc<packing::Groups>,
     pack_usage: Arc<PackUsage>,
+    disk: Option<Arc<dyn Disk>>,
 }
 
 impl Store {
@@ -97,6 +99,7 @@ impl Store {
             timeout: OBJECT_TIMEOUT,
             groups: Arc::default(),
             pack_usage: Arc::default(),
+            disk: None,
         }
     }
 
@@ -112,6 +115,25 @@ impl Store {
     pub(crate) fn in_place(mut self, place: Arc<OnceLock<String>>) -> Self {
         self.place = place;
         self
+    }
+
+    /// Gives its users a disk for the copies that they keep at hand.
+    #[must_use]
+    pub fn with_disk(mut self, disk: Arc<dyn Disk>) -> Self {
+        self.disk = Some(disk);
+        self
+    }
+
+    /// The same with files in `folder`, which no other process may use.
+    #[must_use]
+    pub fn with_disk_in(self, folder: &std::path::Path) -> Self {
+        let threads = self.threads.clone().unwrap_or_else(Handle::current);
+        self.with_disk(Arc::new(LocalDisk::new(folder, threads)))
+    }
+
+    /// That disk, if it has one.
+    pub fn disk(&self) -> Option<Arc<dyn Disk>> {
+        self.disk.clone()
     }
 
     /// Sets the largest shard of the blobs that it writes. Any store can read them.
@@ -458,7 +480,8 @@ impl Store {
         Ok(found)
     }
 
-    async fn compute<T: Send + 'static>(
+    /// Runs `work`, which may block, on the store's threads if it has any.
+    pub async fn compute<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Unavailable> {

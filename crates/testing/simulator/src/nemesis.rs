@@ -28,6 +28,7 @@ pub enum Fault {
     LogCutOff,
     DamagedLog,
     BadStore,
+    BadDisks,
     RepairableCheckpointDamage,
     IrreparableCheckpointDamage,
     ClockSkew,
@@ -52,6 +53,7 @@ impl Fault {
         Self::LogCutOff,
         Self::DamagedLog,
         Self::BadStore,
+        Self::BadDisks,
         Self::RepairableCheckpointDamage,
         Self::IrreparableCheckpointDamage,
         Self::ClockSkew,
@@ -233,6 +235,7 @@ impl<'a> Nemesis<'a> {
             }
             Fault::DamagedLog => self.damage_log().await,
             Fault::BadStore => self.degrade_store().await,
+            Fault::BadDisks => self.degrade_disks().await,
             Fault::RepairableCheckpointDamage => {
                 world.bucket.damage_repairably();
                 let victims = random.pick(&[vec![self.victim()], world.machines()]);
@@ -275,6 +278,18 @@ impl<'a> Nemesis<'a> {
         self.world.bucket.set_health(health);
         self.wait_out("spells of bad store", health).await;
         self.world.bucket.set_health(BucketHealth::default());
+    }
+
+    async fn degrade_disks(&self) {
+        let health = BucketHealth {
+            slowness_ms: self.random.pick(&[0, 700]),
+            failure: self.random.pick(&[0.0, 0.3]),
+            full: self.random.chance(0.3),
+        };
+        self.world.disks.damage();
+        self.world.disks.set_health(health);
+        self.wait_out("spells of bad workers' disks", health).await;
+        self.world.disks.set_health(BucketHealth::default());
     }
 
     async fn pause(&self) {

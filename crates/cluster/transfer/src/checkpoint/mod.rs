@@ -4,3 +4,4 @@ pub mod blobs;
 pub mod manifest;
 pub mod restorer;
 pub mod saver;
+mod segments;

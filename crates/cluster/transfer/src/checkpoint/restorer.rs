@@ -11,11 +11,12 @@ use futures::{StreamExt, stream};
 use skewproof_checkpoint::{Error, Extent, Store};
 use skewproof_control::{GridId, Subject, Version};
 use skewproof_hypercube::Routes;
-use skewproof_join::Program;
+use skewproof_join::{Program, SegmentFile};
 use skewproof_net::Outcome;
 use tokio::time::Instant;
 
 use crate::checkpoint::manifest::{OldPages, PageName};
+use crate::checkpoint::segments::SavedSegment;
 use crate::{Blobs, Manifest, Pace, Routable, StateSender};
 
 /// Pages are fetched in runs of about this size, and so many runs at once.
@@ -66,25 +67,31 @@ impl Restorer {
 
     async fn carry_all(&mut self, manifests: Vec<(Extent, Vec<usize>)>) -> Result<(), String> {
         let (blobs, source) = (&self.blobs.clone(), self.source);
-        let mut wanted = Vec::new();
+        let (mut wanted, mut frozen) = (Vec::new(), Vec::new());
         let read = async |(address, aliases): (Extent, Vec<usize>)| {
             let read = async |store: &Store| Manifest::read(store, address).await;
             (blobs.retrying_for(source, read).await, aliases)
         };
         let mut manifests = stream::iter(manifests).map(read).buffered(READ_AHEAD);
         while let Some((manifest, aliases)) = manifests.next().await {
-            let pages = manifest?.pages.into_iter();
-            let pages = pages.filter(|((alias, _), _)| aliases.contains(alias));
-            wanted.extend(pages.map(|(name, page)| (page.content, name)));
+            let mut manifest = manifest?;
+            (manifest.pages).retain(|(alias, _), _| aliases.contains(alias));
+            let hot = manifest.pages.iter().filter(|(_, it)| it.segment.is_none());
+            wanted.extend(hot.map(|(name, page)| (page.content, *name)));
+            frozen.extend(SavedSegment::all_in(&manifest, self.program.view())?);
         }
         wanted.sort_unstable();
         // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
         let (sender, mut arrivals) = tokio::sync::mpsc::channel(READ_AHEAD);
+        let hot = runs(&wanted).into_iter().map(|run| (run, None));
+        let jobs = Vec::from_iter(hot.chain(frozen.iter().map(|it| (&it.pages[..], Some(it)))));
         let reading = async move {
-            let read = async |run: &&Run| {
-                (blobs.retrying_for(source, async |store| read_run(store, run).await)).await
+            let read = |&(pages, segment)| {
+                blobs.retrying_for(source, async move |store| {
+                    read_pages(store, pages, segment).await
+                })
             };
-            for batch in runs(&wanted).chunks(READ_AHEAD) {
+            for batch in jobs.chunks(READ_AHEAD) {
                 for arrival in futures::future::join_all(batch.iter().map(read)).await {
                     (sender.send(arrival).await).map_err(|gone| gone.to_string())?;
                 }
@@ -92,9 +99,19 @@ impl Restorer {
             Ok(())
         };
         let delivering = async {
-            while let Some(pages) = arrivals.recv().await {
-                for ((alias, _), rows) in pages? {
-                    self.carry(alias, &rows).await?;
+            while let Some(arrival) = arrivals.recv().await {
+                let (pages, segment) = arrival?;
+                for ((alias, _), bytes) in pages {
+                    let strings = match &segment {
+                        Some((saved, file)) => {
+                            saved.own_rows(&self.program, alias, file, &bytes)?
+                        }
+                        None => vec![bytes],
+                    };
+                    for rows in strings {
+                        self.carry(alias, &rows).await?;
+                    }
+                    self.pace.step().await;
                 }
             }
             Ok::<(), String>(())
@@ -129,6 +146,20 @@ fn runs(pages: &Run) -> Vec<&Run> {
         goes_on
     };
     pages.chunk_by(goes_on).collect()
+}
+
+/// Reads some sorted pages, and the segment that they refer to if they are frozen.
+async fn read_pages<'a>(
+    store: &Store,
+    pages: &Run,
+    segment: Option<&'a SavedSegment>,
+) -> Result<(OldPages, Option<(&'a SavedSegment, Arc<dyn SegmentFile>)>), Error> {
+    let strings = futures::future::try_join_all(runs(pages).iter().map(|it| read_run(store, it)));
+    let strings = strings.await?.concat();
+    match segment {
+        Some(segment) => Ok((strings, Some((segment, segment.fetch(store).await?)))),
+        None => Ok((strings, None)),
+    }
 }
 
 /// The byte strings that a run's pages consist of.

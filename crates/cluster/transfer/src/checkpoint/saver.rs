@@ -4,22 +4,24 @@
 //! checkpoint therefore holds each row once.
 //!
 //! A page is written if it has changed since the cell's base, or if the pack that holds it is being emptied.
-//! A cell that has no such page writes nothing, and reports its old manifest.
+//! A cell that has no such page writes nothing, and reports its old manifest. A frozen page is only a
+//! reference to its segment, which is written once.
 //!
 //! Encoding shares the worker's thread with live versions, and every version waits for the slowest
 //! worker. So each cell encodes its pages at an even pace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
-use skewproof_control::{Blob, CellId, Version};
+use skewproof_control::{Blob, CellId, STORED, Version};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{Page, Program, join_graph};
 use tokio::time::{Instant, sleep_until};
 
 use crate::checkpoint::manifest::{Draft, PageName, SavedPage};
+use crate::shelf::Segment;
 use crate::{Blobs, Manifest, Pace, Routable, owned_by};
 
 /// About this much of one cell lies side by side in a pack, and can be read in one request.
@@ -52,12 +54,17 @@ struct Sorted {
     changed: Vec<Page>,
     /// The unchanged pages that must leave their packs.
     moved: Vec<Page>,
+    /// The segments that the store lacks, or that must leave their packs.
+    segments: BTreeMap<u64, Arc<Segment>>,
 }
 
 impl Sorted {
     fn new(pages: Vec<Page>, base: Option<&Base>, sparse: &BTreeSet<Blob>) -> Self {
         let mut sorted = Self::default();
         for page in pages {
+            if let Some(file) = page.segment() {
+                sorted.add_segment(Segment::of(file), base, sparse);
+            }
             let Some(base) = base.filter(|base| page.changed_at() <= base.version) else {
                 sorted.changed.push(page);
                 continue;
@@ -76,6 +83,15 @@ impl Sorted {
             }
         }
         sorted
+    }
+
+    fn add_segment(&mut self, segment: Arc<Segment>, base: Option<&Base>, sparse: &BTreeSet<Blob>) {
+        let saved = base.and_then(|base| base.manifest.segments.get(&segment.number));
+        let saved = saved.filter(|it| !sparse.contains(&it.blob));
+        match saved.and_then(|it| Some(Draft::Saved(it.blob, it.part?))) {
+            Some(saved) => drop(self.draft.segments.insert(segment.number, saved)),
+            None => drop(self.segments.insert(segment.number, segment)),
+        }
     }
 }
 
@@ -124,11 +140,13 @@ impl Saver {
             mut draft,
             mut changed,
             mut moved,
+            segments,
         } = Sorted::new(pages, base.as_ref(), &sparse);
         let unchanged = |draft: &Manifest<Draft>| {
             let is_same = |base: &&Base| {
                 !sparse.contains(&base.address.blob)
                     && draft.pages.len() == base.manifest.pages.len()
+                    && draft.segments.len() == base.manifest.segments.len()
                     && draft.extents().all(|it| matches!(it, Draft::Saved(..)))
             };
             let base = base.as_ref().filter(is_same)?.clone();
@@ -149,6 +167,13 @@ impl Saver {
         let gap = (short.due() - Instant::now()) / pages.max(1) as u32;
         self.write(changed, gap, &mut short, &mut draft).await?;
         self.write(moved, gap, &mut long, &mut draft).await?;
+        for (number, segment) in &segments {
+            let bytes = segment.whole(&self.blobs.store()).await?;
+            let added = long.add(vec![bytes]).await?.into_iter();
+            (draft.segments).extend(added.map(|it| (*number, Draft::Pending(it))));
+        }
+        let owner = || STORED.encode(&(&*self.plan, self.cell.1));
+        draft.owner = (!draft.segments.is_empty()).then(owner);
         if let Some(base) = unchanged(&draft) {
             return Ok(base);
         }
@@ -161,6 +186,9 @@ impl Saver {
         let address = last.add_index(|| draft.encode());
         last.finish().await?;
         let (address, manifest) = (address.saved().zip(draft.saved())).expect("all has been saved");
+        for (number, segment) in segments {
+            segment.note_saved(manifest.segments[&number]);
+        }
         let mut claim = Claim::new();
         for extent in manifest.extents().chain([&address]) {
             *claim.entry(extent.blob).or_default() += extent.bytes();
@@ -192,12 +220,17 @@ impl Saver {
                 }
                 self.pace.step().await;
                 due += gap;
-                let all = Routable::new(view, page.inputs());
-                let rows = all.hand_over(1, &own_rows).save_in_pieces(0);
+                let (segment, rows) = match page.frozen() {
+                    Some((file, place)) => (Some(Segment::of(file).number), vec![place.into()]),
+                    None => {
+                        let all = Routable::new(view, page.inputs());
+                        (None, all.hand_over(1, &own_rows).save_in_pieces(0))
+                    }
+                };
                 if !rows.is_empty() {
                     let content = Extent::encode(&rows);
                     bytes += content.len();
-                    names.push((name(&page), None));
+                    names.push((name(&page), segment));
                     run.push(content);
                 }
             }

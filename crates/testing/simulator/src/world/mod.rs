@@ -1,6 +1,7 @@
 //! The simulated machines, network, log and checkpoint store, with the real nodes running on them.
 
 pub mod bucket;
+mod disk;
 pub mod machine;
 pub mod network;
 mod process;
@@ -27,6 +28,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use self::bucket::Bucket;
+use self::disk::Disks;
 pub use self::machine::Machine;
 use self::network::Network;
 pub use self::process::Process;
@@ -42,6 +44,7 @@ pub struct World {
     pub network: Network,
     pub storage: Storage,
     pub bucket: Bucket,
+    pub disks: Disks,
     pub verdict: Verdict,
     random: Random,
     policy: Policy,
@@ -85,6 +88,7 @@ impl World {
             network,
             storage: Storage::new(setup.partitions, storage_random.clone()),
             bucket: Bucket::new(setup.shard_bytes, storage_random.fork()),
+            disks: Disks::new(storage_random.fork()),
             verdict,
             random: random.fork(),
             policy: setup.policy.clone(),
@@ -159,6 +163,7 @@ impl World {
         let coordinators = self.machines_of(Role::Coordinator);
         let coordinators: Vec<_> = coordinators.iter().map(|c| c.name.clone()).collect();
         let (log, store) = (self.storage.connect(name), self.bucket.connect());
+        let store = store.with_disk(Arc::new(self.disks.clone()));
         let (process, mut client) = (Process::new(name, self.verdict.clone()), None);
         for (thread, endpoint, inbox) in self.connect(machine, &process, node, &coordinators) {
             let (log, store) = (log.clone(), store.clone());
