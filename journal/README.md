@@ -55,6 +55,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Declaring how a topic is written](declared-spellings.md): why a table no longer learns from earlier messages, what it rejects instead, and how `ALTER TABLE` gets the rejected changes back.
 - [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
 - [A review of tables that follow topics](review-of-topics.md): a merge that stopped for good, six silent differences from the source, and one that was mended later.
+- [Reading what a team has](input-formats.md): Parquet in a child process, Avro and Protobuf through JSON, nested fields, and loading a file once.
+- [Packaging](packaging.md): the wheel, the Python client, and OpenSSL in every build.
 - [Changes that a copier cannot see](forgotten-changes.md): why `ALTER TABLE` and very late messages no longer bring back the older row of a moved key.
 
 ## Many users

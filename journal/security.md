@@ -26,7 +26,7 @@ three ways into a session: run, describe and infer. A route or command that nobo
 an administrator (or a reader, for a GET), so forgetting one closes it.
 
 **rustls with ring, but OpenSSL for Kafka, as a feature.** The demo must need only Rust and a C
-compiler, and librdkafka can use nothing else for TLS. So `kafka-tls` is off by default.
+compiler, and librdkafka can use nothing else for TLS. So `kafka-tls` was off by default, [until there were packages](packaging.md).
 
 **Off means absent.** There is no HTTP layer, a connection is the bare socket behind one branch, and
 the embedded log still uses `sendfile`. This was not timed against the commit before it: on a shared

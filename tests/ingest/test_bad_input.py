@@ -38,7 +38,7 @@ BODIES = {
     "arrow type": (ARROW, arrow(pa.table({"id": ["1"]})), 400, 'row 1, column "id": expected BIGINT'),
     "cut arrow": (ARROW, TABLE[:-20], 400, "cut short"),
     "not arrow": (ARROW, GOOD, 400, "Arrow"),
-    "media type": ("application/json", GOOD, 415, NDJSON),
+    "media type": ("application/xml", GOOD, 415, NDJSON),
     "oversized": (NDJSON, GOOD * 2_000_000, 413, "16 MiB"),
     "oversized in chunks": (NDJSON, (GOOD * 100_000,) * 20, 413, "16 MiB"),
 }

@@ -10,6 +10,7 @@ mod checkpoints;
 mod credentials;
 mod demo;
 mod deploy;
+mod load;
 mod node;
 mod output;
 mod private;
@@ -48,6 +49,10 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Make a new cluster from a backup. It can be killed and run again.
     Restore(backup::RestoreArgs),
+    /// Load files into a stream or a table, each once. It can be killed and run again.
+    Load(load::Args),
+    #[command(name = skewproof_http::DECODER_COMMAND, hide = true)]
+    DecodeForParent,
     /// Send a seeded feed to a cluster, or write it to files.
     Generate(generate::Args),
     /// Compute a view with an independent engine, and compare it with the cluster's.
@@ -68,6 +73,7 @@ fn main() -> ExitCode {
         .init();
     process::abort_on_panic();
     process::raise_open_file_limit();
+    skewproof_http::offer_decoders();
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -97,6 +103,8 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(args) => process::block_on(None, upgrade::run(args)),
         Command::Backup(args) => process::block_on(Some(2), backup::backup(args)),
         Command::Restore(args) => process::block_on(Some(2), backup::restore(args)),
+        Command::Load(args) => process::block_on(Some(2), load::run(args)),
+        Command::DecodeForParent => Ok(skewproof_http::decode_for_parent()?),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(_) | Command::Bench(_) => bench::run(),
     }

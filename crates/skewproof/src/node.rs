@@ -134,6 +134,9 @@ pub struct Args {
         requires = "source_kafka"
     )]
     source_kafka_settings: Option<PathBuf>,
+    /// The URL of the schema registry of streams that name none, and how a gateway logs in to it.
+    #[arg(long, env = "SKEWPROOF_SCHEMA_REGISTRY_SETTINGS", value_name = "FILE")]
+    schema_registry_settings: Option<PathBuf>,
     #[command(flatten)]
     log: LogArgs,
     #[command(flatten)]
@@ -229,6 +232,11 @@ impl Args {
         let brokers = |addresses| Brokers::new(addresses, settings.as_deref());
         Ok(Topics {
             default_brokers: addresses.clone().map(brokers).transpose()?,
+            registry: (self
+                .schema_registry_settings
+                .as_deref()
+                .map(skewproof_connectors::RegistrySettings::read))
+            .transpose()?,
             log_prefix: (self.log.kafka.as_ref()).map(|_| self.log.kafka_prefix.clone()),
         })
     }

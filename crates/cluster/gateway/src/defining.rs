@@ -126,12 +126,16 @@ impl Client {
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
         let (mut is_stream_checked, mut checked, mut deadline) = (false, Checked::default(), None);
+        let mut start = None;
         loop {
             self.fresh_state().await?;
             let attempt = |state: &ControlState| {
                 let (mut definition, defined) = compile(state, self.author(author), sql)?;
                 if let Some(ids) = may_drop {
                     transaction::check_dropped(&state.catalog, &defined, ids)?;
+                }
+                if let Some((stream, start)) = defined.stream.as_ref().zip(start.clone()) {
+                    definition.change.set_start(&stream.name, start);
                 }
                 definition.premise = dropping::premise(&defined, &checked);
                 let droppable =
@@ -154,7 +158,7 @@ impl Client {
             checked = self
                 .check_droppable(&self.0.control.state(), &defined)
                 .await?;
-            self.check_topic(&defined).await?;
+            start = self.check_topic(&defined).await?;
             is_stream_checked = defined.stream.is_some();
         }
     }

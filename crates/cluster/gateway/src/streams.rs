@@ -15,14 +15,14 @@ use serde::Serialize;
 use skewproof_control::timing;
 use skewproof_input::{Meter, Tally};
 use skewproof_net::{CopyProgress, Copying, Status, StreamReport};
-use skewproof_query::{Catalog, Defined, SqlError, Stream, Topic};
+use skewproof_query::{Catalog, Defined, SqlError, Stream, Topic, TopicStart};
 use tokio::time::timeout;
 
 use crate::{Client, Snapshot};
 
-/// Fails if a new stream could not read this topic.
+/// Fails if a new stream could not read this topic. Otherwise it says where that would start.
 pub(super) type TopicCheck =
-    Box<dyn Fn(Topic) -> BoxFuture<'static, Result<(), SqlError>> + Send + Sync>;
+    Box<dyn Fn(Topic) -> BoxFuture<'static, Result<TopicStart, SqlError>> + Send + Sync>;
 
 /// One stream's input. A field is `None` if it is unknown, or if what it times has never happened.
 #[derive(Clone, Debug, Serialize)]
@@ -91,17 +91,23 @@ impl Client {
     /// call has effect.
     pub fn check_topics_with(
         &self,
-        check: impl Fn(Topic) -> BoxFuture<'static, Result<(), SqlError>> + Send + Sync + 'static,
+        check: impl Fn(Topic) -> BoxFuture<'static, Result<TopicStart, SqlError>>
+        + Send
+        + Sync
+        + 'static,
     ) {
         self.0.topic_check.get_or_init(|| Box::new(check));
     }
 
-    pub(super) async fn check_topic(&self, defined: &Defined) -> Result<(), SqlError> {
+    pub(super) async fn check_topic(
+        &self,
+        defined: &Defined,
+    ) -> Result<Option<TopicStart>, SqlError> {
         (defined.stream.iter()).try_for_each(|stream| stream.check_captured_version())?;
         let topic = (defined.stream.as_ref()).and_then(|stream| stream.topic.clone());
         match topic.zip(self.0.topic_check.get()) {
-            Some((topic, check)) => check(topic).await,
-            None => Ok(()),
+            Some((topic, check)) => check(topic).await.map(Some),
+            None => Ok(None),
         }
     }
 

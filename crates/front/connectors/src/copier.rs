@@ -15,8 +15,8 @@
 //! fails meanwhile, and starts again once that partition has a leader. A merge waits for it instead.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
@@ -25,8 +25,8 @@ use futures::future::try_join_all;
 use rdkafka::consumer::Consumer;
 use skewproof_gateway::Client;
 use skewproof_input::{Producer, Progress, Records};
-use skewproof_net::{CopyProgress, Copying};
-use skewproof_query::{Catalog, Stream, Table, Topic};
+use skewproof_net::{CopyProgress, Copying, lock};
+use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -40,9 +40,10 @@ use crate::lookups::Lookups;
 use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
 use crate::recent::Recent;
+use crate::registered::Transcoder;
 use crate::sequence::{Floor, Sequence};
 use crate::stretch::Stretch;
-use crate::topics::{Access, BROKER_TIMEOUT};
+use crate::topics::{Access, BROKER_TIMEOUT, first_wanted};
 use crate::{Share, Topics, reread, rows};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
@@ -62,13 +63,15 @@ pub struct Copier {
     topic: Topic,
     topics: Topics,
     share: Share,
+    /// Its place among the [copiers of that share](crate::lanes), and their number.
+    lane: (u64, u64),
+    /// Present once it has started, unless the topic is JSON.
+    transcoder: Mutex<Option<Transcoder>>,
     state: watch::Sender<Option<Copying>>,
 }
 
 /// A handle on a running copier. Dropping it stops the copier.
 pub struct Running {
-    /// The definition that it copies by.
-    pub stream: Arc<Stream>,
     _sender: mpsc::Sender<()>,
     state: watch::Receiver<Option<Copying>>,
 }
@@ -127,6 +130,7 @@ impl Copier {
         catalog: &Catalog,
         stream: &Arc<Stream>,
         share: Share,
+        lane: (u64, u64),
         topics: &Topics,
     ) -> Option<Self> {
         let topic = stream.topic.clone()?;
@@ -140,13 +144,14 @@ impl Copier {
             state: watch::Sender::new(None),
             topic,
             share,
+            lane,
+            transcoder: Mutex::default(),
         })
     }
 
     pub fn start(self) -> Result<Running> {
         let (_sender, receiver) = mpsc::channel();
         let (stop, state) = (Stop(receiver), self.state.subscribe());
-        let stream = self.stream.clone();
         let thread = std::thread::Builder::new().name("copier".into());
         thread.spawn(move || {
             let (mut pause, mut distance) = (Duration::ZERO, overlap::STEP);
@@ -176,11 +181,7 @@ impl Copier {
                 );
             }
         })?;
-        Ok(Running {
-            stream,
-            _sender,
-            state,
-        })
+        Ok(Running { _sender, state })
     }
 
     fn report(&self, state: Result<CopyProgress>) {
@@ -191,6 +192,7 @@ impl Copier {
     /// It starts `distance` offsets before those that the cluster lacks.
     fn attempt(&self, access: Access, distance: u64, stop: &Stop) -> Result<Ended> {
         self.stream.check_captured_version()?;
+        self.restart_transcoder()?;
         let readers = &Readers::connect(
             access,
             self.is_in_order().then_some(REPORTS_ENDS).as_slice(),
@@ -251,6 +253,21 @@ impl Copier {
         })
     }
 
+    fn restart_transcoder(&self) -> Result<()> {
+        match &mut *lock(&self.transcoder) {
+            _ if self.topic.encoding == TopicEncoding::Json => {}
+            Some(transcoder) => transcoder.restart()?,
+            none => {
+                *none = Some(Transcoder::new(
+                    &self.topic,
+                    self.topics.registry.as_ref(),
+                    self.runtime.clone(),
+                )?)
+            }
+        }
+        Ok(())
+    }
+
     /// `None` if the copier is stopped while it looks for a new reading's floor.
     fn start_of(
         &self,
@@ -293,7 +310,12 @@ impl Copier {
     ) -> Result<Ended> {
         let mut checked = Instant::now();
         while !stop.comes_within(Duration::ZERO) {
-            gathering.gather(&self.stream, &mut feed, &mut lookups)?;
+            gathering.gather(
+                &self.stream,
+                &mut feed,
+                &mut lookups,
+                lock(&self.transcoder).as_mut(),
+            )?;
             if gathering.has_started_too_late() {
                 return Ok(Ended::StartedTooLate);
             }
@@ -332,7 +354,7 @@ impl Copier {
     /// Whether a partition is in our share.
     fn holds(&self, partition: i32) -> bool {
         let partition = if self.is_in_order() { 0 } else { partition };
-        self.share.holds(self.stream.id, partition)
+        self.share.holds(self.lane, self.stream.id, partition)
     }
 
     /// The partitions of our share that can be read.
@@ -393,7 +415,11 @@ impl Copier {
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
         let mut likely = BTreeMap::new();
         let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
-        let held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
+        let mut held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
+        for (partition, offsets) in &mut held {
+            offsets.start =
+                first_wanted(&self.topic, topic.id, *partition).clamp(offsets.start, offsets.end);
+        }
         let is_merged = self.is_in_order() && held.len() > 1;
         let (times, may_move) = (
             distance / overlap::STEP,

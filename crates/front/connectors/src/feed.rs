@@ -15,6 +15,7 @@ use crate::describe::has_header;
 use crate::horizon::Horizon;
 use crate::merge::{Merge, Waiting};
 use crate::readers::{Reading, SEES_UNCOMMITTED, offsets_of};
+use crate::registered::Transcoder;
 use crate::topics::Access;
 
 /// The brokers are asked where the partitions end no more often than this.
@@ -33,8 +34,11 @@ pub struct Fetched<'a> {
     /// [`Reading::breaks`] when it came.
     pub breaks: u64,
     key: Option<Cow<'a, [u8]>>,
+    json_key: Option<Vec<u8>>,
     value: Option<Cow<'a, [u8]>>,
     has_old_key: bool,
+    /// Why its value could not be turned into JSON.
+    pub fault: Option<String>,
 }
 
 impl<'a> Fetched<'a> {
@@ -47,12 +51,37 @@ impl<'a> Fetched<'a> {
             key: message.key().map(Cow::from),
             value: message.payload().map(Cow::from),
             has_old_key: has_header(message, OLD_KEY_HEADER),
+            fault: None,
+            json_key: None,
         }
+    }
+
+    /// Turns its value into JSON, and its key if that is wanted.
+    pub fn transcode(&mut self, transcoder: &mut Transcoder, with_key: bool) -> Result<()> {
+        match self
+            .value
+            .as_deref()
+            .map(|it| transcoder.value(it))
+            .transpose()?
+        {
+            Some(Ok(json)) => self.value = Some(json.into()),
+            Some(Err(why)) => self.fault = Some(why),
+            None => {}
+        }
+        if let Some(key) = self.key.as_deref().filter(|_| with_key) {
+            self.json_key = transcoder.key(key)?;
+        }
+        Ok(())
+    }
+
+    /// The key as the topic has it.
+    pub fn stored_key(&self) -> Option<&[u8]> {
+        self.key.as_deref()
     }
 
     pub fn raw(&self) -> Raw<'_> {
         Raw {
-            key: self.key.as_deref(),
+            key: self.json_key.as_deref().or(self.stored_key()),
             value: self.value.as_deref(),
             has_old_key: self.has_old_key,
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use skewproof_http::Scales;
 use skewproof_query::Stream;
 
 use crate::changes::Records;
@@ -12,6 +13,7 @@ use crate::lag::Saved;
 use crate::lookups::{Known, Lookups};
 use crate::message::{Message, most_messages};
 use crate::overlap::Overlap;
+use crate::registered::Transcoder;
 use crate::sequence::Sequence;
 use crate::stretch::Stretch;
 
@@ -63,10 +65,15 @@ impl Gathering {
         stream: &Stream,
         feed: &mut Feed,
         lookups: &mut Lookups,
+        mut transcoder: Option<&mut Transcoder>,
     ) -> Result<()> {
         self.sequence.iter_mut().for_each(Sequence::begin_fetch);
         let (most, mut count, mut bytes) = (most_messages(stream), 0, 0);
-        feed.deliver(Instant::now() + GATHERING, |fetched| {
+        let scales = Scales::new(stream);
+        feed.deliver(Instant::now() + GATHERING, |mut fetched| {
+            if let Some(transcoder) = &mut transcoder {
+                fetched.transcode(transcoder, self.sequence.is_some())?;
+            }
             let it = self.partitions.get_mut(&fetched.partition);
             let it = it.context("a message came from another partition")?;
             if std::mem::replace(&mut it.breaks, fetched.breaks) != it.breaks {
@@ -74,12 +81,16 @@ impl Gathering {
             }
             let read = |place| {
                 let mut read = match &mut self.sequence {
+                    None if let Some(why) = &fetched.fault => {
+                        Message::bad(place, fetched.millis, why.clone())
+                            .made_from(fetched.raw().value)
+                    }
                     None => Message::new(place, fetched.millis, fetched.raw().value)
                         .into_records(stream, &self.records),
                     Some(sequence) => sequence.read(place, &fetched)?,
                 };
                 read.turn = count;
-                (count, bytes) = (count + 1, bytes + read.weigh(stream));
+                (count, bytes) = (count + 1, bytes + read.weigh(&scales));
                 Some(read)
             };
             let source = &mut lookups.of(fetched.partition, std::mem::take(&mut it.known));

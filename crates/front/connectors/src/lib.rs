@@ -1,4 +1,4 @@
-//! Copies existing Kafka topics of JSON records into streams and tables, exactly once.
+//! Copies existing Kafka topics into streams and tables, exactly once.
 //!
 //! A partition of a topic is a producer, and an offset gives a sequence number. The log's duplicate
 //! filter thus makes any repeat harmless, and `skewproof.producers` says where to resume. So the
@@ -21,6 +21,7 @@ mod gathering;
 mod history;
 mod horizon;
 mod lag;
+mod lanes;
 mod lookups;
 mod lsn;
 mod merge;
@@ -29,6 +30,7 @@ mod overlap;
 mod placement;
 mod readers;
 mod recent;
+mod registered;
 mod reread;
 mod rows;
 mod sequence;
@@ -39,8 +41,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use copier::{Copier, Running};
+use copier::Copier;
 use futures::FutureExt;
+use lanes::Lanes;
+pub use registered::RegistrySettings;
 use skewproof_gateway::Client;
 use skewproof_net::{NodeStatus, Status};
 use skewproof_query::SqlError;
@@ -59,8 +63,10 @@ struct Share {
 }
 
 impl Share {
-    fn holds(self, stream: u64, partition: i32) -> bool {
-        (stream + partition as u64) % self.gateways == self.place
+    /// Whether a partition is in this share, and in the `lane` of so many `lanes` within that.
+    fn holds(self, (lane, lanes): (u64, u64), stream: u64, partition: i32) -> bool {
+        let turn = stream + partition as u64;
+        turn % self.gateways == self.place && turn / self.gateways % lanes == lane
     }
 }
 
@@ -145,7 +151,7 @@ pub fn check_new_topics(client: &Client, topics: Topics) {
 
 /// Copies this gateway's share of every stream's topic, and reports how that goes, for ever.
 pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> {
-    let (mut copiers, mut team) = (BTreeMap::<(u64, Share), Running>::new(), None::<Team>);
+    let (mut copiers, mut team) = (BTreeMap::<(u64, Share), Lanes>::new(), None::<Team>);
     let mut unreported = Unreported::default();
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
@@ -171,10 +177,15 @@ pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> 
         copiers.retain(|(id, share), _| team.shares(*id).any(|wanted| wanted == *share));
         for (id, stream) in streams {
             for share in team.shares(id) {
-                if !copiers.contains_key(&(id, share))
-                    && let Some(copier) = Copier::new(&client, &catalog, stream, share, &topics)
-                {
-                    copiers.insert((id, share), copier.start()?);
+                let old = copiers.get_mut(&(id, share));
+                let state = old.as_ref().and_then(|it| it.state());
+                if let Some(count) = old.map_or(Some(1), Lanes::other_count) {
+                    let lanes = (0..count as u64).map(|lane| (lane, count as u64));
+                    let new = lanes.filter_map(|lane| {
+                        Copier::new(&client, &catalog, stream, share, lane, &topics)
+                    });
+                    let running = Result::<Vec<_>>::from_iter(new.map(Copier::start))?;
+                    copiers.insert((id, share), Lanes::new(stream.clone(), running, state));
                 }
             }
         }

@@ -3,17 +3,18 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use skewproof_http::decoded_bytes;
+use skewproof_http::Scales;
 use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Stream, Value};
 
 use crate::changes::{Doubts, Records};
 
-const MAX_MESSAGE_BYTES: usize = 8 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
 const MAX_DECODED_BYTES: usize = 16 << 20;
 const MAX_VALUES: usize = 1 << 18;
-const MAX_MESSAGES: usize = 8192;
+/// A table may have to read a row for each.
+const MAX_CHANGES: usize = 8192;
 /// The records of one message are counted in as many bits as fit in a sequence number beside an offset.
 pub const RECORD_BITS: u32 = 17;
 /// How much of a bad record, and of its error, is kept.
@@ -22,7 +23,11 @@ const QUOTED_BYTES: usize = 400;
 const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
 
 pub fn most_messages(stream: &Stream) -> usize {
-    MAX_MESSAGES.min(MAX_VALUES / stream.columns.len())
+    let most = MAX_VALUES / stream.columns.len();
+    stream
+        .table
+        .as_ref()
+        .map_or(most, |_| most.min(MAX_CHANGES))
 }
 
 pub struct Message {
@@ -101,8 +106,8 @@ impl Message {
     }
 
     /// The room that its record takes. One that would take too much is rejected.
-    pub fn weigh(&mut self, stream: &Stream) -> usize {
-        let weigh = |json: &[u8]| decoded_bytes(stream, json, MAX_MESSAGE_BYTES);
+    pub fn weigh(&mut self, scales: &Scales) -> usize {
+        let weigh = |json: &[u8]| scales.decoded_bytes(json, MAX_MESSAGE_BYTES);
         let mut bytes = if self.records.is_empty() {
             weigh(self.bytes())
         } else {

@@ -109,10 +109,14 @@ impl Sequence {
         if let Some(placement) = self.recent.as_mut().and_then(|it| it.placement.as_mut()) {
             let has_keys = (self.changes.stream().topic.iter())
                 .all(|it| it.spelling.message_key != Some(MessageKey::Other));
-            let key = fetched.raw().key.filter(|_| has_keys);
+            let key = fetched.stored_key().filter(|_| has_keys);
             placement.note(key, fetched.partition, fetched.fingerprint.millis);
         }
         let deletion = self.deletions.entry(fetched.partition).or_default();
+        if let Some(why) = &fetched.fault {
+            *deletion = None;
+            return Err(why.clone());
+        }
         let Some(change) = self.changes.read_after(fetched.raw(), deletion)? else {
             return Ok(None);
         };

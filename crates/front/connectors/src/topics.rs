@@ -6,14 +6,17 @@
 
 use std::time::{Duration, Instant};
 
-use rdkafka::ClientConfig;
 use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
+use rdkafka::{ClientConfig, Offset};
 use skewproof_log::{Brokers, Topic as LogTopic};
-use skewproof_query::{SqlError, Topic};
+use skewproof_query::{SqlError, Topic, TopicEncoding, TopicStart};
+use tokio::runtime::Handle;
 
 use crate::breaks::{Breaks, TopicConsumer};
 use crate::describe::{TopicError, describe};
+use crate::readers::offsets_of;
+use crate::registered::{RegistrySettings, Transcoder};
 
 /// How long a request to the brokers may take.
 pub(crate) const BROKER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +34,8 @@ pub struct Topics {
     pub default_brokers: Option<Brokers>,
     /// What starts the names of the cluster's own topics, if its log is in Kafka.
     pub log_prefix: Option<String>,
+    /// The schema registry of streams that name none, and how to log in to it.
+    pub registry: Option<RegistrySettings>,
 }
 
 /// How to connect to the brokers of one topic.
@@ -86,8 +91,13 @@ impl Topics {
             .map_err(|error| unreadable(topic, error))
     }
 
-    /// Fails unless a new stream can read the topic now. This blocks for up to a few seconds.
-    pub(crate) fn check(&self, topic: &Topic) -> Result<(), SqlError> {
+    /// Fails unless a new stream can read the topic now, and says where it would start. This blocks for up
+    /// to a few seconds.
+    pub(crate) fn check(&self, topic: &Topic) -> Result<TopicStart, SqlError> {
+        if topic.encoding != TopicEncoding::Json {
+            Transcoder::new(topic, self.registry.as_ref(), Handle::current())
+                .map_err(|error| SqlError::new("22023", format!("{error:#}")))?;
+        }
         let consumer = self.connect(topic, &[])?;
         let describe = |name: &str| describe(consumer.client(), name, BROKER_TIMEOUT);
         let began = Instant::now();
@@ -109,8 +119,37 @@ impl Topics {
         };
         match log_prefix_of(&topic.name).is_some_and(is_log) {
             true => Err(internal(topic)),
-            false => Ok(()),
+            false if topic.start != TopicStart::Latest => Ok(topic.start.clone()),
+            false => end_of(&consumer, &topic.name).map_err(|error| unreadable(topic, error)),
         }
+    }
+}
+
+fn end_of(consumer: &TopicConsumer, topic: &str) -> anyhow::Result<TopicStart> {
+    let found = describe(consumer.client(), topic, BROKER_TIMEOUT)?;
+    let ends = offsets_of(
+        consumer,
+        topic,
+        &Vec::from_iter(0..found.partitions),
+        Offset::End,
+    )?;
+    Ok(TopicStart::Offsets(
+        halves(found.id),
+        ends.into_values().collect(),
+    ))
+}
+
+fn halves(id: u128) -> [u64; 2] {
+    [(id >> 64) as u64, id as u64]
+}
+
+/// The offset below which a stream wants nothing of a partition, while its topic has this `id`.
+pub(crate) fn first_wanted(topic: &Topic, id: u128, partition: i32) -> u64 {
+    match &topic.start {
+        TopicStart::Offsets(of, ends) if *of == halves(id) => {
+            ends.get(partition as usize).copied().unwrap_or(0)
+        }
+        _ => 0,
     }
 }
 

@@ -12,7 +12,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Query, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -29,7 +29,7 @@ use tokio::sync::Semaphore;
 
 use crate::body::Bodies;
 use crate::decode::too_many_records;
-use crate::{Decoder, Format, Rejection, guard};
+use crate::{Decoder, EmptyRows, Format, Reading, Rejection, Unknown, guard};
 
 /// The reply's hint about which gateway a producer should use, so that entries are fewer and larger.
 const AFFINITY: HeaderName = HeaderName::from_static("skewproof-affinity");
@@ -70,7 +70,7 @@ struct Head {
     user: Option<Arc<User>>,
     expects_continue: bool,
     parameters: Result<Parameters, Rejection>,
-    format: Result<Format, Rejection>,
+    format: Result<Reading, Rejection>,
 }
 
 /// The query string. An unknown name is refused, so that a misspelt one cannot turn off deduplication.
@@ -80,6 +80,12 @@ struct Parameters {
     /// Present exactly if `sequence` is.
     producer: Option<Arc<str>>,
     sequence: Option<u64>,
+    delimiter: Option<char>,
+    unknown: Option<Unknown>,
+    empty_rows: Option<EmptyRows>,
+    /// Whether the records are only checked and counted.
+    #[serde(default)]
+    dry_run: bool,
     wait: Option<Wait>,
 }
 
@@ -156,7 +162,7 @@ impl Ingest {
             user,
             expects_continue: headers.contains_key(header::EXPECT),
             parameters: parameters(uri),
-            format: format(headers),
+            format: Reading::of(headers),
         })
     }
 
@@ -185,7 +191,7 @@ impl Ingest {
             duplicates: wait.map(|_| 0),
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
-        if count > 0 {
+        if count > 0 && head.parameters.as_ref().is_ok_and(|it| !it.dry_run) {
             let receipt = self.client.save(records).await?;
             self.client.confirm_names(&stream)?;
             // A request that only waits must not use up the room for other requests' bodies.
@@ -235,7 +241,12 @@ impl Ingest {
         }
         let body = body.map_err(Rejection::clone)?;
         let parameters = head.parameters.clone()?;
-        let batch = self.decode(head.format.clone()?, stream, body).await?;
+        let reading = head.format.clone()?.with(
+            parameters.delimiter,
+            parameters.unknown,
+            parameters.empty_rows,
+        )?;
+        let batch = self.decode(reading, stream, body).await?;
         let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
         let records = Records {
             stream: stream.id,
@@ -310,12 +321,12 @@ impl Ingest {
     /// Decodes in place if that takes well under a millisecond, and otherwise on another thread.
     async fn decode(
         &self,
-        format: Format,
+        reading: Reading,
         stream: &Arc<Stream>,
         body: &Bytes,
     ) -> Result<RecordBatch, Rejection> {
         let stream = self.decoder(stream);
-        let small_bytes = match format {
+        let small_bytes = match reading.format {
             Format::Arrow => 1 << 20,
             _ => 64 << 10,
         };
@@ -323,16 +334,17 @@ impl Ingest {
             true => 1 << 10,
             false => small_bytes,
         };
-        if body.len() <= inline_bytes {
-            return stream.decoder.decode(format, body);
+        let may_block = stream.decoder.may_block(reading, body);
+        if body.len() <= inline_bytes && !may_block {
+            return stream.decoder.decode(reading, body);
         }
-        let queue = usize::from(body.len() > small_bytes);
+        let queue = usize::from(body.len() > small_bytes || may_block);
         let _turn = stream.turns[queue].acquire().await;
         let slot = self.decoding_slots[queue].clone().acquire_owned().await;
         let (its, body) = (stream.clone(), body.clone());
         let decoded = tokio::task::spawn_blocking(move || {
             let _slot = slot;
-            its.decoder.decode(format, &body)
+            its.decoder.decode(reading, &body)
         });
         decoded
             .await
@@ -383,32 +395,4 @@ fn parameters(uri: &Uri) -> Result<Parameters, Rejection> {
         return Err(Rejection::invalid(error));
     }
     Ok(parameters)
-}
-
-fn format(headers: &HeaderMap) -> Result<Format, Rejection> {
-    let unsupported = |error: String| Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, error);
-    if headers
-        .get(header::CONTENT_ENCODING)
-        .is_some_and(|encoding| encoding != "identity")
-    {
-        return Err(unsupported(
-            "expected no Content-Encoding: compress inside Arrow instead".into(),
-        ));
-    }
-    let declared = headers
-        .get(header::CONTENT_TYPE)
-        .and_then(|value| value.to_str().ok());
-    let media_type = declared
-        .and_then(|value| value.split(';').next())
-        .unwrap_or_default()
-        .trim();
-    let known = Format::MEDIA_TYPES
-        .iter()
-        .find(|(name, _)| name.eq_ignore_ascii_case(media_type));
-    known.map(|(_, format)| *format).ok_or_else(|| {
-        let names = Format::MEDIA_TYPES.map(|(name, _)| name).join(", ");
-        unsupported(format!(
-            "expected a Content-Type among {names}, found \"{media_type}\""
-        ))
-    })
 }

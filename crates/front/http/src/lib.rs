@@ -25,7 +25,10 @@ use axum::routing::{MethodRouter, get};
 use axum::serve::IncomingStream;
 use axum::{Router, middleware};
 use connections::AxumListener;
-pub use decode::{Decoder, Format, decode_objects, decoded_bytes};
+pub use decode::{
+    Compression, DECODER_COMMAND, Decoder, EmptyRows, Format, Reading, Scales, Unknown,
+    decode_for_parent, decode_objects, offer_decoders,
+};
 use futures::FutureExt;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;

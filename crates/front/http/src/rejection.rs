@@ -5,13 +5,13 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use skewproof_input::Refusal;
 use skewproof_query::{Column, SqlError};
 use skewproof_security::Forbidden;
 
 /// Why a request was not carried out.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rejection {
     /// The HTTP status.
     #[serde(skip)]
@@ -78,6 +78,20 @@ impl Rejection {
         let separator = if self.column.is_some() { "," } else { ":" };
         self.error = format!("row {}{separator} {}", index + 1, self.error);
         self.row = Some(index + 1);
+        self
+    }
+
+    /// The same, unless the request is only too large.
+    pub(crate) fn at_row_if_invalid(self, index: usize) -> Self {
+        match self.status {
+            StatusCode::BAD_REQUEST => self.at_row(index),
+            _ => self,
+        }
+    }
+
+    /// Adds what to do about it.
+    pub(crate) fn with_remedy(mut self, remedy: impl Display) -> Self {
+        self.error = format!("{}; {remedy}", self.error);
         self
     }
 

@@ -52,6 +52,7 @@ fn stream() -> Stream {
         name: "s".into(),
         columns: columns.into(),
         lengths: Vec::new(),
+        mapping: Default::default(),
         topic: None,
         retention_micros: None,
         past: Default::default(),
@@ -175,8 +176,8 @@ fn json_numbers_keep_every_digit() {
 fn bad_json_is_named() {
     for (line, error) in [
         (
-            r#"{"id":"7"}"#,
-            r#"row 2, column "id": expected BIGINT NOT NULL, found "7""#,
+            r#"{"id":"7x"}"#,
+            r#"row 2, column "id": expected BIGINT NOT NULL, found "7x""#,
         ),
         (r#"{"id":1.5}"#, r#"row 2, column "id": expected BIGINT"#),
         (
@@ -269,7 +270,7 @@ fn lossy_arrow_is_named() {
     let cases: [(&str, ArrayRef, usize); 8] = [
         ("name", Arc::new(StringArray::from(vec!["a", "\0"])), 2),
         ("n", Arc::new(Int64Array::from(vec![1, 1 << 31])), 2),
-        ("n", Arc::new(Float64Array::from(vec![1.0, 1.5])), 1),
+        ("n", Arc::new(Float64Array::from(vec![1.0, 1.5])), 2),
         ("x", Arc::new(Int64Array::from(vec![1, (1 << 53) + 1])), 2),
         ("price", decimals(vec![None, Some(100_000)], 2), 2),
         ("name", Arc::new(Int64Array::from(vec![1, 2])), 1),

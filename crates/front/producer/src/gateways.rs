@@ -107,8 +107,12 @@ impl Gateways {
         })
     }
 
-    /// The answer, and its body.
-    async fn attempt(&self, batch: &Batch<'_>, options: &str) -> Result<(Answer, Bytes), Error> {
+    /// Makes one attempt with more `options`, such as `&unknown=ignore`, and also returns the answer's body.
+    pub async fn attempt(
+        &self,
+        batch: &Batch<'_>,
+        options: &str,
+    ) -> Result<(Answer, Bytes), Error> {
         let (key, affinity) = {
             let affinities = lock(&self.affinities);
             let key = affinities.hasher().hash_one((batch.stream, batch.producer));

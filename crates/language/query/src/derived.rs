@@ -19,6 +19,7 @@ impl View {
             name: self.name.clone(),
             columns: self.visible_columns().to_vec(),
             lengths: Vec::new(),
+            mapping: Default::default(),
             topic: None,
             retention_micros: None,
             is_signed: true,

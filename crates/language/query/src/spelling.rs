@@ -1,7 +1,5 @@
 //! What a definition declares about its topic's messages, where they do not say it themselves.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
 /// How a topic writes what could mean two things. By default nothing is declared, and such a message
@@ -9,8 +7,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Spelling {
-    /// `epoch`: the units of times that are numbers.
-    pub epoch: Epoch,
     /// `decimals`: how numbers are written in strings.
     pub decimals: Option<Decimals>,
     /// `message_key`: how a message's key is written, or that it is not the table's.
@@ -23,28 +19,6 @@ pub struct Spelling {
     pub has_fixed_keys: bool,
     /// `envelope`: whether a stream's `{"schema": ..., "payload": ...}` is Kafka Connect's, or a record.
     pub is_enveloped: Option<bool>,
-}
-
-/// The units in which times are counted from 1970.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Epoch {
-    /// By the column's name.
-    pub columns: BTreeMap<String, EpochUnit>,
-    /// For the other columns.
-    pub others: Option<EpochUnit>,
-}
-
-/// A unit of time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum EpochUnit {
-    /// `s`
-    Seconds,
-    /// `ms`
-    Milliseconds,
-    /// `us`
-    Microseconds,
-    /// `ns`
-    Nanoseconds,
 }
 
 /// How a number is written in a string.
@@ -65,30 +39,4 @@ pub enum MessageKey {
     Text,
     /// Something else. The table's key is only in the value, and never changes.
     Other,
-}
-
-impl Epoch {
-    /// The unit of the column with this name, if one is declared. The times that Debezium adds to a row
-    /// have theirs in their names.
-    pub fn unit_of(&self, column: &str) -> Option<EpochUnit> {
-        let unit = match column {
-            "__ts_ms" | "__source_ts_ms" => Some(EpochUnit::Milliseconds),
-            "__ts_us" | "__source_ts_us" => Some(EpochUnit::Microseconds),
-            "__ts_ns" | "__source_ts_ns" => Some(EpochUnit::Nanoseconds),
-            _ => self.others,
-        };
-        self.columns.get(column).copied().or(unit)
-    }
-}
-
-impl EpochUnit {
-    /// Its length.
-    pub fn nanoseconds(self) -> i64 {
-        match self {
-            Self::Seconds => 1_000_000_000,
-            Self::Milliseconds => 1_000_000,
-            Self::Microseconds => 1000,
-            Self::Nanoseconds => 1,
-        }
-    }
 }

@@ -20,6 +20,9 @@ pub struct Stream {
     pub columns: Vec<Column>,
     /// Each VARCHAR column that has a length, with that length. Its type is TEXT.
     pub lengths: Vec<(usize, u32)>,
+    /// How the fields of its records become its columns.
+    #[serde(default)]
+    pub mapping: crate::Mapping,
     /// The Kafka topic that it copies, if any.
     pub topic: Option<crate::Topic>,
     /// For how many microseconds, at least, the log keeps its records; `None` is for ever. It

@@ -25,6 +25,39 @@ pub struct Topic {
     /// How often those declarations have been altered. Each time, the topic is copied again.
     #[serde(default)]
     pub rereads: u16,
+    /// How its values are encoded.
+    #[serde(default)]
+    pub encoding: TopicEncoding,
+    /// The URL of the registry that has their schemas, or `None` for the one that gateways were told of.
+    #[serde(default)]
+    pub registry: Option<String>,
+    /// Its first messages to copy.
+    #[serde(default)]
+    pub start: TopicStart,
+}
+
+/// How a topic's values are encoded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TopicEncoding {
+    /// With or without a registry's prefix.
+    #[default]
+    Json,
+    /// After a registry's prefix.
+    Avro,
+    /// After a registry's prefix, and the place of the message's type in its schema.
+    Protobuf,
+}
+
+/// Where copying starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TopicStart {
+    /// At all that the topic holds.
+    #[default]
+    Earliest,
+    /// At its end. A gateway turns this into the next before it logs the definition.
+    Latest,
+    /// At these offsets, by partition, while the topic has the id whose halves these are.
+    Offsets([u64; 2], Vec<u64>),
 }
 
 /// How a topic's messages change a table.

@@ -42,7 +42,7 @@ pub(crate) enum Definition {
         if_not_exists: bool,
         columns: Vec<Column>,
         lengths: Vec<(usize, u32)>,
-        topic: TopicOptions,
+        topic: Box<TopicOptions>,
         retention_micros: Option<i64>,
         table: Option<Table>,
     },
@@ -167,7 +167,7 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
     syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
     let mut options = parser.parse_options(Keyword::WITH)?;
     let declared = Result::<Vec<_>, _>::from_iter(columns.iter().map(column))?;
-    let topic = TopicOptions::take_for_stream(&mut options, &declared)?;
+    let topic = Box::new(TopicOptions::take_for_stream(&mut options, &declared)?);
     Ok(Definition::Stream {
         name,
         topic,

@@ -1,22 +1,26 @@
-//! The options by which a table declares how its topic is written.
+//! The options by which a stream or a table declares how its input is written.
+
+use std::collections::BTreeMap;
 
 use sqlparser::ast::SqlOption;
 
 use crate::topic::take_string;
 use crate::{
-    ChangeFormat, Column, Decimals, Epoch, EpochUnit, MessageKey, Spelling, SqlError, Type,
+    ChangeFormat, Column, Decimals, Epoch, EpochUnit, Mapping, MessageKey, Spelling, SqlError, Type,
 };
 
 /// These are also the options that `ALTER TABLE` can change.
-pub(crate) const OPTIONS: [&str; 7] = [
+pub(crate) const OPTIONS: [&str; 8] = [
     "format",
     "epoch",
+    "fields",
     "decimals",
     "message_key",
     "replica_identity",
     "nulls",
     "key_partition",
 ];
+const MAX_PATH_NAMES: usize = 32;
 const FORMATS: [(&str, ChangeFormat); 4] = [
     ("debezium", ChangeFormat::Debezium),
     ("flattened", ChangeFormat::Flattened),
@@ -37,13 +41,11 @@ const KEYS: [(&str, MessageKey); 3] = [
     ("other", MessageKey::Other),
 ];
 
-/// Takes these options out of the WITH list of a table that has `columns`.
+/// Takes these options out of the WITH list of a table, but for those of its mapping.
 pub(crate) fn take(
     options: &mut Vec<SqlOption>,
-    columns: &[Column],
 ) -> Result<(Option<ChangeFormat>, Spelling), SqlError> {
     let spelling = Spelling {
-        epoch: take_epoch(options, columns)?,
         decimals: take_choice(options, "decimals", &DECIMALS)?,
         message_key: take_choice(options, "message_key", &KEYS)?,
         has_whole_rows: take_choice(options, "replica_identity", &[("full", ())])?.is_some(),
@@ -55,22 +57,57 @@ pub(crate) fn take(
 }
 
 /// The same for a stream.
-pub(crate) fn take_for_stream(
-    options: &mut Vec<SqlOption>,
-    columns: &[Column],
-) -> Result<Spelling, SqlError> {
+pub(crate) fn take_for_stream(options: &mut Vec<SqlOption>) -> Result<Spelling, SqlError> {
     Ok(Spelling {
-        epoch: take_epoch(options, columns)?,
         is_enveloped: take_choice(options, "envelope", &[("connect", true), ("none", false)])?,
         ..Spelling::default()
     })
 }
 
-fn take_epoch(options: &mut Vec<SqlOption>, columns: &[Column]) -> Result<Epoch, SqlError> {
-    take_string(options, "epoch")?.map_or(Ok(Epoch::default()), |it| epoch(&it, columns))
+/// Takes the options that any stream or table of these columns may have.
+pub(crate) fn take_mapping(
+    options: &mut Vec<SqlOption>,
+    columns: &[Column],
+) -> Result<Mapping, SqlError> {
+    let epoch = take_string(options, "epoch")?.map(|it| epoch(&it, columns));
+    let paths = take_string(options, "fields")?.map(|it| paths(&it, columns));
+    Ok(Mapping {
+        epoch: epoch.transpose()?.unwrap_or_default(),
+        paths: paths.transpose()?.unwrap_or_default(),
+    })
 }
 
-fn take_choice<T: Copy>(
+/// The new texts of those options of a `mapping` that name a column, once that has a `new` name or is dropped.
+pub(crate) fn renamed(
+    mapping: &Mapping,
+    old: &str,
+    new: Option<&str>,
+) -> Vec<(&'static str, Option<String>)> {
+    let unit = |unit: &EpochUnit| {
+        String::from_iter(UNITS.iter().filter(|it| it.1 == *unit).map(|it| it.0))
+    };
+    let item = |name: &str, value: String| {
+        let name = if name == old { new? } else { name };
+        Some(format!("\"{name}\" = {value}"))
+    };
+    let units = (mapping.epoch.columns.iter()).filter_map(|(name, it)| item(name, unit(it)));
+    let units = Vec::from_iter(mapping.epoch.others.iter().map(unit).chain(units));
+    let paths = (mapping.paths.iter())
+        .filter_map(|(name, it)| item(name, format!("\"{}\"", it.join("\".\""))));
+    let lists = [
+        (mapping.epoch.columns.contains_key(old)).then_some(("epoch", units)),
+        (mapping.paths.contains_key(old)).then(|| ("fields", paths.collect())),
+    ];
+    let text = |items: Vec<String>| (!items.is_empty()).then(|| items.join(", "));
+    Vec::from_iter(
+        lists
+            .into_iter()
+            .flatten()
+            .map(|(option, items)| (option, text(items))),
+    )
+}
+
+pub(crate) fn take_choice<T: Copy>(
     options: &mut Vec<SqlOption>,
     key: &str,
     choices: &[(&str, T)],
@@ -96,7 +133,7 @@ fn epoch(list: &str, columns: &[Column]) -> Result<Epoch, SqlError> {
             None => epoch.others.replace(unit(item)?),
             Some((name, text)) => epoch
                 .columns
-                .insert(time_column(name.trim(), columns)?, unit(text)?),
+                .insert(time_column(name, columns)?, unit(text)?),
         };
         if earlier.is_some() {
             return Err(SqlError::new("22023", "epoch gives a column two units"));
@@ -105,9 +142,52 @@ fn epoch(list: &str, columns: &[Column]) -> Result<Epoch, SqlError> {
     Ok(epoch)
 }
 
-fn time_column(name: &str, columns: &[Column]) -> Result<String, SqlError> {
+/// Reads a list such as `cpu = cpuPct, host = resource."host.name"`.
+fn paths(list: &str, columns: &[Column]) -> Result<BTreeMap<String, Vec<String>>, SqlError> {
+    let mut paths = BTreeMap::new();
+    for item in split_outside_quotes(list, ',') {
+        let invalid = || {
+            let message = format!(
+                "fields must give columns one path each, as in 'host = resource.host', and not \"{item}\""
+            );
+            SqlError::new("22023", message)
+        };
+        let (name, path) = item.split_once('=').ok_or_else(invalid)?;
+        let column = column_named(name, columns).ok_or_else(invalid)?;
+        let path = split_outside_quotes(path, '.').map(|it| unquoted(it).to_owned());
+        let path = Vec::from_iter(path);
+        if path.len() > MAX_PATH_NAMES
+            || path.iter().any(|it| it.is_empty() || it.contains('"'))
+            || paths.insert(column.name.clone(), path).is_some()
+        {
+            return Err(invalid());
+        }
+    }
+    Ok(paths)
+}
+
+fn split_outside_quotes(text: &str, separator: char) -> impl Iterator<Item = &str> {
+    let mut is_quoted = false;
+    let parts = text.split(move |it| {
+        is_quoted ^= it == '"';
+        it == separator && !is_quoted
+    });
+    parts.map(str::trim)
+}
+
+fn unquoted(name: &str) -> &str {
+    (name.strip_prefix('"').and_then(|it| it.strip_suffix('"'))).unwrap_or(name)
+}
+
+fn column_named<'a>(name: &str, columns: &'a [Column]) -> Option<&'a Column> {
+    let name = unquoted(name.trim());
     let find = |name: &str| columns.iter().find(|it| it.name == name);
-    match find(name).or_else(|| find(&name.to_lowercase())) {
+    find(name).or_else(|| find(&name.to_lowercase()))
+}
+
+fn time_column(name: &str, columns: &[Column]) -> Result<String, SqlError> {
+    let name = name.trim();
+    match column_named(name, columns) {
         Some(it) if matches!(it.ty, Type::Timestamp | Type::TimestampTz) => Ok(it.name.clone()),
         _ => {
             let message = format!("epoch names \"{name}\", which is not a column of times");

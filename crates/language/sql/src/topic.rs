@@ -2,39 +2,75 @@
 
 use sqlparser::ast;
 
-use crate::{ChangeFormat, Column, Spelling, SqlError, Stream, Topic, spelling};
+use crate::spelling::{self, take_choice};
+use crate::{
+    ChangeFormat, Column, Mapping, Spelling, SqlError, Stream, Topic, TopicEncoding, TopicStart,
+};
 
-/// The options `kafka_topic` and `kafka_brokers` of CREATE STREAM.
+const ENCODINGS: [(&str, TopicEncoding); 3] = [
+    ("json", TopicEncoding::Json),
+    ("avro", TopicEncoding::Avro),
+    ("protobuf", TopicEncoding::Protobuf),
+];
+const OF_ANY_TOPIC: [&str; 4] = ["kafka_brokers", "encoding", "schema_registry", "start"];
+
+/// The options of CREATE STREAM or CREATE TABLE that say where its records come from, and how.
 #[derive(Default)]
 pub(crate) struct TopicOptions {
+    pub mapping: Mapping,
     name: Option<String>,
     brokers: Option<String>,
+    encoding: TopicEncoding,
+    registry: Option<String>,
+    starts_at_end: bool,
     format: Option<ChangeFormat>,
     spelling: Spelling,
 }
 
 impl TopicOptions {
     /// Takes these options out of a WITH list.
-    fn take(options: &mut Vec<ast::SqlOption>) -> Result<Self, SqlError> {
-        let taken = Self {
-            name: take_text(options, "kafka_topic", "._-")?,
-            brokers: take_text(options, "kafka_brokers", "._-:,[] ")?,
-            ..Self::default()
-        };
-        if taken.name.is_none() && taken.brokers.is_some() {
-            return Err(SqlError::new("22023", "kafka_brokers needs kafka_topic"));
+    fn take(options: &mut Vec<ast::SqlOption>, columns: &[Column]) -> Result<Self, SqlError> {
+        let mapping = spelling::take_mapping(options, columns)?;
+        let name = take_text(options, "kafka_topic", "._-")?;
+        let declared =
+            (OF_ANY_TOPIC.iter().chain(&spelling::OPTIONS)).find(|it| find(options, it).is_some());
+        if let Some(option) = declared.filter(|_| name.is_none()) {
+            return Err(SqlError::new(
+                "22023",
+                format!("{option} needs kafka_topic"),
+            ));
         }
-        Ok(taken)
+        // Without an @, it can hold no password.
+        let registry = take_text(options, "schema_registry", "._-:/[]~%")?;
+        if registry
+            .iter()
+            .any(|it| !it.starts_with("http://") && !it.starts_with("https://"))
+        {
+            return Err(SqlError::new(
+                "22023",
+                "schema_registry must start with http:// or https://",
+            ));
+        }
+        Ok(Self {
+            mapping,
+            name,
+            brokers: take_text(options, "kafka_brokers", "._-:,[] ")?,
+            encoding: take_choice(options, "encoding", &ENCODINGS)?.unwrap_or_default(),
+            registry,
+            starts_at_end: take_choice(options, "start", &[("earliest", false), ("latest", true)])?
+                == Some(true),
+            ..Self::default()
+        })
     }
 
-    /// The same for a stream of these columns, which can also give the units of its times.
+    /// The same for a stream of these columns.
     pub fn take_for_stream(
         options: &mut Vec<ast::SqlOption>,
         columns: &[Column],
     ) -> Result<Self, SqlError> {
-        let mut taken = Self::take(options)?;
+        let mut taken = Self::take(options, columns)?;
         if taken.is_given() {
-            taken.spelling = spelling::take_for_stream(options, columns)?;
+            taken.spelling = spelling::take_for_stream(options)?;
         }
         Ok(taken)
     }
@@ -44,17 +80,9 @@ impl TopicOptions {
         options: &mut Vec<ast::SqlOption>,
         columns: &[Column],
     ) -> Result<Self, SqlError> {
-        let taken = Self::take(options)?;
-        let declared = (spelling::OPTIONS.iter()).find(|it| find(options, it).is_some());
-        if let Some(name) = declared.filter(|_| !taken.is_given()) {
-            return Err(SqlError::new("22023", format!("{name} needs kafka_topic")));
-        }
-        let (format, spelling) = spelling::take(options, columns)?;
-        Ok(Self {
-            format,
-            spelling,
-            ..taken
-        })
+        let mut taken = Self::take(options, columns)?;
+        (taken.format, taken.spelling) = spelling::take(options)?;
+        Ok(taken)
     }
 
     pub fn is_given(&self) -> bool {
@@ -70,6 +98,12 @@ impl TopicOptions {
             format: self.format,
             spelling: self.spelling,
             rereads: 0,
+            encoding: self.encoding,
+            registry: self.registry,
+            start: match self.starts_at_end {
+                true => TopicStart::Latest,
+                false => TopicStart::Earliest,
+            },
         })
     }
 }

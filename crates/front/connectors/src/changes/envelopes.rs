@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
-use skewproof_query::{ChangeFormat, Column, DELETED, Table};
+use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
 
 use super::values::Writer;
 
@@ -51,27 +51,33 @@ pub struct Event<'a> {
 impl<'a> Event<'a> {
     pub fn of(
         value: Object<'a>,
+        stream: &Stream,
         table: &Table,
         format: Option<ChangeFormat>,
     ) -> Result<Self, String> {
         let looks_like_event =
             |has: &dyn Fn(&str) -> bool| has("op") && (has("before") || has("after"));
         match format {
-            Some(ChangeFormat::Debezium) => Self::of_debezium(&value, table),
+            Some(ChangeFormat::Debezium) => Self::of_debezium(&value, stream, table),
             None if looks_like_event(&|name| value.contains_key(name)) => {
                 let may_be_row = value.keys().all(|name| is_column(table, name))
                     || (is_column(table, "op") && has_key(&value, table));
                 match may_be_row {
                     true => Err(ROW_OR_EVENT.into()),
-                    false => Self::of_debezium(&value, table),
+                    false => Self::of_debezium(&value, stream, table),
                 }
             }
-            _ => Self::of_row(value, table, format),
+            _ => Self::of_row(by_columns(stream, value), table, format),
         }
     }
 
-    fn of_debezium(event: &Object<'a>, table: &Table) -> Result<Self, String> {
-        let part = |name: &str| object(event.get(name)?.get().as_bytes());
+    fn of_debezium(event: &Object<'a>, stream: &Stream, table: &Table) -> Result<Self, String> {
+        let part = |name: &str| {
+            Some(by_columns(
+                stream,
+                object(event.get(name)?.get().as_bytes())?,
+            ))
+        };
         let op = op_in(event, "op")?.ok_or("expected a Debezium event whose op is c, r, u or d")?;
         let row = match op {
             Op::Delete => part("before").unwrap_or_default(),
@@ -189,6 +195,32 @@ fn check_that_it_is_a_row(row: &Object, table: &Table, has_format: bool) -> Resu
              itself, say format = 'plain'"
         ))
     })
+}
+
+/// Gives the fields that are nested, or have other names, the names of the columns that they fill.
+pub fn by_columns<'a>(stream: &Stream, mut row: Object<'a>) -> Object<'a> {
+    let get = |object: &Object<'a>, name: &str| {
+        let folded = || object.iter().find(|it| it.0.to_lowercase() == name);
+        object.get(name).or_else(|| Some(folded()?.1)).copied()
+    };
+    let mut found = Vec::new();
+    for Column { name, .. } in &stream.columns {
+        if stream.mapping.paths.contains_key(name) || name.contains('.') {
+            let path = stream.mapping.path_of(name);
+            let inside =
+                |outer: &'a RawValue, name: &&str| get(&object(outer.get().as_bytes())?, name);
+            let nested = || path[1..].iter().try_fold(get(&row, path[0])?, inside);
+            found.push((name, get(&row, &path.join(".")).or_else(nested)));
+        }
+    }
+    for (name, json) in found {
+        let fills_it = |field: &str| {
+            position(&stream.columns, field).is_some_and(|at| stream.columns[at].name == *name)
+        };
+        row.retain(|field, _| !fills_it(field));
+        row.extend(json.map(|it| (name.clone(), it)));
+    }
+    row
 }
 
 fn has_key(row: &Object, table: &Table) -> bool {

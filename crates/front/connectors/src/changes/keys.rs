@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use skewproof_query::{Column, MessageKey, Row, Type, Value};
 
 use super::doubts::Identity;
-use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
+use super::envelopes::{
+    Event, Object, Op, by_columns, field, object, position, without_prefix, wrapped,
+};
 use super::values::{Reader, Writer, is_json, text};
 use super::{Changes, Values};
 
@@ -43,12 +45,19 @@ impl Changes {
             let bare = str::from_utf8(key).map_err(|_| "expected a key that is JSON or a text")?;
             return Ok((Key::Bare(bare), None));
         };
+        // A key need not be nested as its row is.
+        let named = |mut fields: Object<'a>| {
+            if !self.stream.mapping.paths.is_empty() {
+                fields.extend(by_columns(&self.stream, fields.clone()));
+            }
+            Key::Object(fields)
+        };
         Ok(match wrapped(&fields) {
             Some((schema, payload)) => {
                 let fields = object(payload.as_bytes());
-                (fields.map_or(Key::Json(payload), Key::Object), schema)
+                (fields.map_or(Key::Json(payload), named), schema)
             }
-            None => (Key::Object(fields), None),
+            None => (named(fields), None),
         })
     }
 

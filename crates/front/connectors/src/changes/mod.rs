@@ -119,7 +119,7 @@ impl Changes {
             *deletion = own.map(|it| Deletion { key: None, ..it });
             return (deletion.is_none().then(|| self.read_tombstone(raw.key))).transpose();
         };
-        let event = Event::of(fields, self.table(), self.topic().format)?;
+        let event = Event::of(fields, &self.stream, self.table(), self.topic().format)?;
         let has_tombstone = event.writer == Writer::Debezium || self.table().version.is_some();
         *deletion = (event.op == Op::Delete && has_tombstone).then(|| Deletion {
             key: raw.key.map(Vec::from),
@@ -225,7 +225,11 @@ impl Changes {
                 ));
             } else if values[at].is_none() {
                 doubts::check_that_it_was_sent(&column.name, json.get())?;
-                values[at] = Some(reader.read(at, json.get(), fields.get(name).copied())?);
+                values[at] = Some(reader.read(
+                    at,
+                    json.get(),
+                    schema::written(&self.stream, fields, name),
+                )?);
             }
         }
         Ok(())
@@ -239,7 +243,8 @@ impl Changes {
         };
         let nulls = (event.row.iter())
             .filter(|(name, json)| {
-                json.get() == "null" && fields.get(*name).is_none_or(|it| *it == unmarked)
+                json.get() == "null"
+                    && schema::written(&self.stream, fields, name).is_none_or(|it| it == unmarked)
             })
             .filter_map(|(name, _)| envelopes::position(columns, name))
             .filter(|&at| columns[at].ty == Type::Jsonb)

@@ -5,10 +5,10 @@
 use std::borrow::Cow;
 
 use serde_json::value::RawValue;
-use skewproof_query::{Epoch, Stream};
+use skewproof_query::Stream;
 
-use super::envelopes::{Object, is_struct, object, position, without_prefix, wrapped};
-use super::schema::{Fields, Schemas};
+use super::envelopes::{Object, by_columns, is_struct, object, position, without_prefix, wrapped};
+use super::schema::{Fields, Schemas, written};
 use super::values::{Reader, Writer};
 use crate::message::RECORD_BITS;
 
@@ -37,7 +37,6 @@ impl Records {
     }
 
     fn record<'a>(&self, stream: &Stream, json: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {
-        let has_epoch = (stream.topic.iter()).any(|it| it.spelling.epoch != Epoch::default());
         let first_name = json
             .trim_ascii_start()
             .get(1..)
@@ -50,20 +49,17 @@ impl Records {
         let may_be_wrapped = (first_name.starts_with(b"\"schema\"")
             || first_name.starts_with(b"\"payload\""))
             && is_enveloped != Some(false);
-        let Some(mut row) = (has_epoch || may_be_wrapped)
-            .then(|| object(json))
-            .flatten()
-        else {
+        let Some(mut row) = may_be_wrapped.then(|| object(json)).flatten() else {
             return Ok(json.into());
         };
         let mut schema = None;
-        if let Some((its_schema, payload)) = wrapped(&row).filter(|_| may_be_wrapped)
+        if let Some((its_schema, payload)) = wrapped(&row)
             && (is_enveloped.is_some() || is_envelope(stream, its_schema, payload)?)
         {
             row = object(payload.as_bytes()).ok_or("expected an object as the payload")?;
             schema = its_schema;
         }
-        Ok(convert(stream, &row, &*self.0.fields(schema)?)?
+        Ok(convert(stream, row, &*self.0.fields(schema)?)?
             .into_bytes()
             .into())
     }
@@ -101,12 +97,13 @@ fn several(value: &[u8]) -> Option<Vec<&[u8]>> {
         .filter(|it| it.len() > 1)
 }
 
-fn convert(stream: &Stream, row: &Object, fields: &Fields) -> Result<String, String> {
+fn convert(stream: &Stream, row: Object, fields: &Fields) -> Result<String, String> {
     let (reader, mut converted) = (Reader::new(stream, Writer::Plain), Vec::new());
-    for (name, json) in row {
-        if let Some(at) = position(&stream.columns, name) {
-            let json = reader.read(at, json.get(), fields.get(name).copied())?;
-            converted.push(format!("{}:{json}", serde_json::Value::from(&**name)));
+    for (name, json) in by_columns(stream, row) {
+        if let Some(at) = position(&stream.columns, &name) {
+            let path = stream.mapping.path_of(&stream.columns[at].name).join(".");
+            let json = reader.read(at, json.get(), written(stream, fields, &name))?;
+            converted.push(format!("{}:{json}", serde_json::Value::from(path)));
         }
     }
     Ok(format!("{{{}}}", converted.join(",")))

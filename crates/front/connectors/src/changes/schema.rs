@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use serde::Deserialize;
-use skewproof_query::EpochUnit;
+use skewproof_query::{EpochUnit, Stream};
 
 use super::values::Written;
+
+const MAX_PREFIX_BYTES: usize = 200;
 
 /// How each field of a row is written, by name.
 pub type Fields = BTreeMap<String, Written>;
@@ -44,15 +46,35 @@ impl Schemas {
         };
         let is_event = has_op || schema.fields.iter().all(|it| is_row(&it));
         let row = schema.fields.iter().rfind(is_row).filter(|_| is_event);
-        let named = row.unwrap_or(&schema).fields.iter().chain([&schema]);
-        let fields = named.map(|it| (it.field.clone().unwrap_or_default(), it.written()));
-        let fields = Rc::new(Fields::from_iter(fields));
+        let mut fields =
+            Fields::from([(schema.field.clone().unwrap_or_default(), schema.written())]);
+        row.unwrap_or(&schema).add_fields("", &mut fields);
+        let fields = Rc::new(fields);
         self.0.replace(Some((json.to_owned(), fields.clone())));
         Ok(fields)
     }
 }
 
+/// How the field is written that [`by_columns`](super::envelopes::by_columns) has given this name.
+pub fn written(stream: &Stream, fields: &Fields, name: &str) -> Option<Written> {
+    match stream.mapping.paths.get(name) {
+        Some(path) => fields.get(&path.join(".")).copied(),
+        None => fields.get(name).copied(),
+    }
+}
+
 impl Schema {
+    /// Nested fields get their names joined by dots.
+    fn add_fields(&self, prefix: &str, fields: &mut Fields) {
+        for it in &self.fields {
+            let name = format!("{prefix}{}", it.field.as_deref().unwrap_or_default());
+            if name.len() < MAX_PREFIX_BYTES {
+                it.add_fields(&format!("{name}."), fields);
+            }
+            fields.insert(name, it.written());
+        }
+    }
+
     /// The last part of its name, if that is one of Debezium's or of Kafka Connect's.
     fn logical_name(&self) -> Option<&str> {
         let name = self.name.as_deref()?;

@@ -10,7 +10,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use num_bigint::BigInt;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use skewproof_query::{ChangeFormat, Column, Decimals, EpochUnit, Spelling, Stream, Type, Value};
+use skewproof_query::{
+    ChangeFormat, Column, Decimals, EpochUnit, Spelling, Stream, TopicEncoding, Type, Value,
+};
 
 /// No decimal that a column can hold takes more, unless it has thousands of trailing zeros.
 const MAX_DECIMAL_BYTES: usize = 1024;
@@ -76,6 +78,8 @@ pub struct Reader<'a> {
     pub writer: Writer,
     /// Whether the table's format says that a string which looks like digits is.
     presumes_digits: bool,
+    /// Whether a registered schema has already turned decimals into numbers.
+    is_transcoded: bool,
 }
 
 #[derive(Deserialize)]
@@ -91,6 +95,7 @@ impl<'s> Reader<'s> {
             stream,
             spelling: &topic.spelling,
             writer,
+            is_transcoded: topic.encoding != TopicEncoding::Json,
             presumes_digits: writer == Writer::Either && topic.format == Some(ChangeFormat::Upsert),
         }
     }
@@ -115,7 +120,7 @@ impl<'s> Reader<'s> {
         let is_key = (self.stream.table.iter()).any(|it| it.key.contains(&at));
         let read = written.and_then(|it| match it {
             Written::Time(unit)
-                if is_time && is_key && micros(json, unit).is_some_and(|it| !it.1) =>
+                if is_time && is_key && unit.micros(json).is_some_and(|it| !it.1) =>
             {
                 Err(FINE_KEY)
             }
@@ -131,7 +136,7 @@ impl<'s> Reader<'s> {
 
     fn unit(self, column: &Column, json: &str) -> Result<Written, &'static str> {
         let any = (json == "0").then_some(EpochUnit::Seconds);
-        let unit = self.spelling.epoch.unit_of(&column.name).or(any);
+        let unit = self.stream.mapping.epoch.unit_of(&column.name).or(any);
         unit.map(Written::Time).ok_or(NO_UNIT)
     }
 
@@ -164,7 +169,9 @@ impl<'s> Reader<'s> {
             (Some(Decimals::Base64), _) => in_base_64,
             (Some(Decimals::Digits), _) | (_, Writer::Plain) => Ok(Written::Plainly),
             _ if digits(&text).is_none() => Ok(Written::Plainly),
-            _ if is_digits(&text) && self.presumes_digits => Ok(Written::Plainly),
+            _ if is_digits(&text) && (self.presumes_digits || self.is_transcoded) => {
+                Ok(Written::Plainly)
+            }
             _ if is_digits(&text) => Err(DIGITS_OR_BASE_64),
             _ => in_base_64.and(Err(UNDECLARED_SCALE)),
         }
@@ -180,7 +187,7 @@ impl Written {
         let converted = match self {
             Self::Days | Self::Time(_) if ty.is_number() => return Ok(json.into()),
             Self::Days => (json.parse().ok()).map(Value::Date).map(quoted),
-            Self::Time(unit) => micros(json, unit).map(|it| quoted(Value::Timestamp(it.0))),
+            Self::Time(unit) => unit.micros(json).map(|it| quoted(Value::Timestamp(it.0))),
             Self::Decimal(scale) if let Some(text) = text(json) => decimal(&text, scale),
             Self::VariableDecimal => (serde_json::from_str(json).ok())
                 .and_then(|it: VariableDecimal| decimal(&it.value, it.scale)),
@@ -219,24 +226,6 @@ fn plainly(json: &str, ty: Type) -> Result<Cow<'_, str>, &'static str> {
         }
         _ => json.into(),
     })
-}
-
-/// A time, and whether that is exact. As when it is a text, finer parts are rounded.
-fn micros(json: &str, unit: EpochUnit) -> Option<(i64, bool)> {
-    const BILLION: i128 = 1_000_000_000;
-    let (precision, scale) = (38, 9);
-    let billionths = match json.parse::<i64>() {
-        Ok(whole) => i128::from(whole) * BILLION,
-        Err(_) => match Value::parse(json, Type::Decimal { precision, scale }).ok()? {
-            Value::Decimal { digits, scale: 9 } => digits,
-            _ => return None,
-        },
-    };
-    let scaled = billionths.checked_mul(unit.nanoseconds().into())?;
-    let micros = scaled
-        .checked_add(500 * BILLION)?
-        .div_euclid(1000 * BILLION);
-    Some((micros.try_into().ok()?, scaled % (1000 * BILLION) == 0))
 }
 
 fn digits(base64: &str) -> Option<BigInt> {

@@ -6,24 +6,35 @@ use arrow::array::{
     Array, ArrayRef, ArrowNumericType, ArrowPrimitiveType, AsArray, Decimal128Array,
     PrimitiveArray, new_null_array,
 };
-use arrow::compute::{max, min};
+use arrow::compute::{cast, max, min};
 use arrow::datatypes::{
     DataType, Date32Type, Date64Type, Decimal32Type, Decimal64Type, Decimal128Type, Float32Type,
     Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
     TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType, UInt8Type, UInt16Type,
     UInt32Type, UInt64Type,
 };
-use skewproof_query::{Column, Type, Value};
+use skewproof_query::{Column, Stream, Type, Value};
 
 use super::exact::Exact;
 use super::parsed::Parsed;
+use super::table::parse_column;
 use crate::Rejection;
 
 const INEXACT: &str = "a value that it cannot hold exactly";
 const NANOS_PER_DAY: i128 = 86_400_000_000_000;
 
 /// `array` as the type of `column`.
-pub fn convert(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
+pub fn convert(array: ArrayRef, column: &Column, stream: &Stream) -> Result<ArrayRef, Rejection> {
+    let found = array.data_type();
+    let is_read_as_text = match column.ty {
+        Type::Timestamp | Type::TimestampTz => found.is_numeric() || *found == DataType::Utf8,
+        Type::Date => *found == DataType::Utf8,
+        _ => false,
+    };
+    if is_read_as_text {
+        let texts = cast(&array, &DataType::Utf8).map_err(Rejection::invalid)?;
+        return parse_column(stream, column, texts.as_string::<i32>().iter());
+    }
     let array = retype(array, column)?;
     let beyond = match column.ty {
         Type::Date => first_beyond_calendar::<Date32Type>(&array, Value::Date),
@@ -92,6 +103,9 @@ fn retype(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
                 .to_double()
                 .filter(|double| f64::from(*double as f32) == *double)
         }),
+        Type::SmallInt | Type::Int | Type::BigInt if *found == DataType::Float64 => {
+            retype(integers(&array, column)?, column)
+        }
         Type::SmallInt => each::<Int32Type>(numbers()?, column, |number| {
             number.to_integer::<i16>().map(i32::from)
         }),
@@ -121,6 +135,16 @@ fn retype(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
             })
         }
         _ => Err(mismatch()),
+    }
+}
+
+/// pandas turns integers into doubles if any is missing. Beyond 2^53 that may have changed them.
+fn integers(array: &ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
+    let doubles = array.as_primitive::<Float64Type>();
+    let is_lost = |it: f64| it.fract() != 0.0 || it.abs() >= (1u64 << 53) as f64;
+    match doubles.iter().position(|it| it.is_some_and(is_lost)) {
+        Some(row) => Err(Rejection::mismatch(column, INEXACT).at_row(row)),
+        None => Ok(Arc::new(doubles.unary::<_, Int64Type>(|it| it as i64))),
     }
 }
 

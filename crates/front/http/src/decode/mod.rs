@@ -3,13 +3,17 @@
 //! A body is hostile: no bytes may cause a panic or an allocation beyond a fixed limit. A value is
 //! accepted only if its column holds it without loss, and one bad value rejects the whole body.
 
+mod apart;
 mod convert;
 mod csv;
 mod exact;
+mod format;
 mod ipc;
-mod ndjson;
+mod json;
+mod names;
 mod parsed;
 mod table;
+mod times;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -20,26 +24,34 @@ use bytes::Bytes;
 use skewproof_input::MAX_RECORDS_BYTES;
 use skewproof_query::{Stream, Type};
 
+pub use self::apart::{DECODER_COMMAND, decode_for_parent, offer_decoders};
+pub use self::format::{Compression, EmptyRows, Format, Reading, Unknown};
+use self::names::Names;
 use crate::Rejection;
 
-/// An encoding of records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
-    /// Arrow's IPC stream, whose buffers may be compressed.
-    Arrow,
-    /// A JSON object on each line.
-    Ndjson,
-    /// CSV with a header. An empty field is NULL unless it is quoted.
-    Csv,
+/// What a body's fields are matched with.
+#[derive(Clone, Copy)]
+struct Target<'a> {
+    stream: &'a Stream,
+    names: &'a Names,
+    unknown: Unknown,
 }
 
-impl Format {
-    /// Each format's media type.
-    pub const MEDIA_TYPES: [(&str, Self); 3] = [
-        ("application/vnd.apache.arrow.stream", Self::Arrow),
-        ("application/x-ndjson", Self::Ndjson),
-        ("text/csv", Self::Csv),
-    ];
+impl Target<'_> {
+    /// Fails unless a field that matches no column may be ignored.
+    fn pass_over(self, name: &str) -> Result<(), Rejection> {
+        match self.unknown {
+            Unknown::Ignore => Ok(()),
+            Unknown::Error => Err(unknown_column(self.stream, name)),
+        }
+    }
+
+    fn no_column(self) -> Rejection {
+        let name = &self.stream.name;
+        Rejection::invalid(format!(
+            "expected a field that is a column of {name}, found none"
+        ))
+    }
 }
 
 /// Decodes the bodies for one stream.
@@ -47,6 +59,7 @@ pub struct Decoder {
     stream: Arc<Stream>,
     /// The stream with only the columns that a producer may name.
     posted: Stream,
+    names: Names,
     schema: SchemaRef,
     /// Producers repeat the same Arrow schema in every request, so the first is remembered.
     usual_header: OnceLock<ipc::Header>,
@@ -55,12 +68,14 @@ pub struct Decoder {
 impl Decoder {
     /// A decoder that has seen no body yet.
     pub fn new(stream: Arc<Stream>) -> Self {
+        let posted = Stream {
+            columns: stream.posted_columns().to_vec(),
+            ..Stream::clone(&stream)
+        };
         Self {
             schema: stream.schema(),
-            posted: Stream {
-                columns: stream.posted_columns().to_vec(),
-                ..Stream::clone(&stream)
-            },
+            names: Names::declared(&posted),
+            posted,
             stream,
             usual_header: OnceLock::new(),
         }
@@ -71,15 +86,66 @@ impl Decoder {
         self.stream == *stream
     }
 
+    /// Whether decoding `body` may take long however small it is, or waits for another process.
+    pub fn may_block(&self, reading: Reading, body: &Bytes) -> bool {
+        reading.compression.is_some() || self.is_decoded_apart(reading, body)
+    }
+
+    fn is_decoded_apart(&self, reading: Reading, body: &Bytes) -> bool {
+        let is_passed_over =
+            |name: &str| reading.unknown == Unknown::Ignore && self.names.find(name, 0).is_none();
+        match reading.format {
+            Format::Parquet => true,
+            Format::Arrow if !self.posted.mapping.paths.is_empty() => true,
+            Format::Arrow => ipc::has_more_than_columns(&self.usual_header, body, is_passed_over),
+            _ => false,
+        }
+    }
+
     /// The records in `body`. Columns match by name, and one that is left out is NULL.
-    pub fn decode(&self, format: Format, body: &Bytes) -> Result<RecordBatch, Rejection> {
-        let stream = &self.posted;
-        let columns = match format {
-            Format::Arrow => ipc::decode(stream, &self.usual_header, body),
-            Format::Ndjson => ndjson::decode(stream, body),
-            Format::Csv => csv::decode(stream, body),
+    pub fn decode(
+        &self,
+        reading: impl Into<Reading>,
+        body: &Bytes,
+    ) -> Result<RecordBatch, Rejection> {
+        let reading: Reading = reading.into();
+        let expanded = reading.compression.map(|it| it.expand(body)).transpose()?;
+        let body = expanded.as_ref().unwrap_or(body);
+        let target = Target {
+            stream: &self.posted,
+            names: &self.names,
+            unknown: reading.unknown,
         };
-        assemble(&self.stream, self.schema.clone(), columns?)
+        let csv = |usual| {
+            csv::decode(
+                target,
+                reading.delimiter.unwrap_or(usual),
+                reading.empty_rows,
+                format::text(body)?,
+            )
+        };
+        let mut columns = match reading.format {
+            Format::Arrow if !self.is_decoded_apart(reading, body) => {
+                ipc::decode(&self.posted, &self.usual_header, body)
+            }
+            Format::Arrow | Format::Parquet => apart::decode(target, reading.format, body),
+            Format::Ndjson => json::decode(target, format::text(body)?, false),
+            Format::Json => json::decode(target, format::text(body)?, true),
+            Format::Csv => csv(b','),
+            Format::Tsv => csv(b'\t'),
+        }?;
+        if expanded.is_some() && reading.format == Format::Arrow {
+            columns = Result::from_iter(columns.into_iter().map(ipc::without_excess))?;
+        }
+        assemble(&self.stream, self.schema.clone(), columns)
+    }
+}
+
+/// A table's copier has already named each field as its column.
+fn names_in_topic(stream: &Stream) -> Names {
+    match stream.table {
+        Some(_) => Names::of_columns(stream),
+        None => Names::declared(stream),
     }
 }
 
@@ -89,9 +155,18 @@ pub fn decode_objects(
     stream: &Stream,
     objects: &[&[u8]],
 ) -> Result<(RecordBatch, BTreeMap<usize, String>), String> {
+    let names = &names_in_topic(stream);
+    let unknown = Unknown::Ignore;
     let decode = |objects: &[&[u8]]| {
-        let batch = ndjson::decode_objects(stream, objects)
-            .and_then(|arrays| assemble(stream, stream.schema(), arrays));
+        let batch = json::decode_objects(
+            Target {
+                stream,
+                names,
+                unknown,
+            },
+            objects,
+        )
+        .and_then(|arrays| assemble(stream, stream.schema(), arrays));
         batch.map_err(Rejection::without_row)
     };
     if let Ok(batch) = decode(objects) {
@@ -107,26 +182,58 @@ pub fn decode_objects(
     Ok((decode(&good)?, faults))
 }
 
-/// At least the room that an object takes in a batch of [`decode_objects`], if it is a good one.
-/// Padding and exponents can make that far more than its length. Above `roughly`, it is measured.
-pub fn decoded_bytes(stream: &Stream, object: &[u8], roughly: usize) -> usize {
-    // A JSONB gains a space after each separator.
-    let usual = row_width(stream) + object.len() * 3 / 2;
-    let mut types = stream.columns.iter().map(|column| column.ty);
-    let may_have_exponent =
-        |pair: &[u8]| matches!(pair, [b'0'..=b'9' | b'.', b'e' | b'E'] | b"\\u");
-    let may_swell = types.any(|ty| matches!(ty, Type::Numeric | Type::Jsonb))
-        && object.windows(2).any(may_have_exponent);
-    if usual <= roughly && !may_swell {
-        return usual;
+/// Weighs the objects for one stream.
+pub struct Scales<'a> {
+    stream: &'a Stream,
+    names: Names,
+    row_width: usize,
+    /// The most columns that one part of an object fills.
+    copies: usize,
+    has_exponents: bool,
+}
+
+impl<'a> Scales<'a> {
+    /// The scales for this stream.
+    pub fn new(stream: &'a Stream) -> Self {
+        let names = names_in_topic(stream);
+        Self {
+            stream,
+            copies: names.most_copies(),
+            names,
+            row_width: row_width(stream),
+            has_exponents: (stream.columns.iter())
+                .any(|it| matches!(it.ty, Type::Numeric | Type::Jsonb)),
+        }
     }
-    let arrays = ndjson::decode_objects(stream, &[object]).unwrap_or_default();
-    let lengths = arrays.iter().filter_map(|it| {
-        let texts = it.as_string_opt::<i32>().map(|it| it.values().len());
-        texts.or_else(|| Some(it.as_binary_opt::<i32>()?.values().len()))
-    });
-    let text_bytes: usize = lengths.sum();
-    object.len().max(row_width(stream) + text_bytes)
+
+    /// At least the room that an object takes in a batch of [`decode_objects`], if it is a good one.
+    /// Padding and exponents can make that far more than its length. Above `roughly`, it is measured.
+    pub fn decoded_bytes(&self, object: &[u8], roughly: usize) -> usize {
+        let (stream, names, unknown) = (self.stream, &self.names, Unknown::Ignore);
+        // A JSONB gains a space after each separator.
+        let usual = self.row_width + object.len() * 3 / 2 * self.copies;
+        let may_have_exponent =
+            |pair: &[u8]| matches!(pair, [b'0'..=b'9' | b'.', b'e' | b'E'] | b"\\u");
+        let may_swell = self.has_exponents && object.windows(2).any(may_have_exponent);
+        if usual <= roughly && !may_swell {
+            return usual;
+        }
+        let arrays = json::decode_objects(
+            Target {
+                stream,
+                names,
+                unknown,
+            },
+            &[object],
+        )
+        .unwrap_or_default();
+        let lengths = arrays.iter().filter_map(|it| {
+            let texts = it.as_string_opt::<i32>().map(|it| it.values().len());
+            texts.or_else(|| Some(it.as_binary_opt::<i32>()?.values().len()))
+        });
+        let text_bytes: usize = lengths.sum();
+        object.len().max(self.row_width + text_bytes)
+    }
 }
 
 fn assemble(
@@ -159,7 +266,12 @@ fn column_named(stream: &Stream, name: &str) -> Option<usize> {
 fn unknown_column(stream: &Stream, name: &str) -> Rejection {
     let names = stream.columns.iter().map(|column| column.name.as_str());
     let names = names.collect::<Vec<_>>().join(", ");
-    Rejection::invalid(format!("expected a column of {} ({names})", stream.name)).in_column(name)
+    let remedy = match stream.mapping.paths.get(name) {
+        Some(path) => format!("that one is read from the field {}", path.join(".")),
+        None => "add unknown=ignore, or give it a column with the option fields".into(),
+    };
+    let error = Rejection::invalid(format!("expected a column of {} ({names})", stream.name));
+    error.in_column(name).with_remedy(remedy)
 }
 
 /// The column for each name in a header.

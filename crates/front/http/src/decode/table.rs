@@ -6,16 +6,16 @@ use arrow::array::{
     ArrayRef, BooleanBuilder, Date32Builder, Decimal128Builder, Float64Builder, Int32Builder,
     Int64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
-use skewproof_query::{Stream, Type, Value};
+use skewproof_input::MAX_RECORDS_BYTES;
+use skewproof_query::{Column, EpochUnit, Stream, Type, Value};
 
 use super::exact::Exact;
 use super::parsed::Parsed;
-use super::{max_rows, repeated, too_many_records};
+use super::{max_rows, repeated, times, too_many_records};
 use crate::Rejection;
 
 /// Room that each column starts with. Many requests are tiny.
 const INITIAL_ROWS: usize = 16;
-const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// The records so far. After an error it must be dropped.
 pub struct BatchBuilder<'a> {
@@ -25,6 +25,7 @@ pub struct BatchBuilder<'a> {
     filled: Vec<bool>,
     rows: usize,
     max_rows: usize,
+    text_bytes: usize,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -32,13 +33,14 @@ impl<'a> BatchBuilder<'a> {
         let builders = stream
             .columns
             .iter()
-            .map(|column| Builder::new(column.ty))
+            .map(|column| Builder::new(stream, column))
             .collect();
         Self {
             stream,
             builders,
             filled: vec![false; stream.columns.len()],
             rows: 0,
+            text_bytes: 0,
             max_rows: max_rows(stream),
         }
     }
@@ -62,8 +64,13 @@ impl<'a> BatchBuilder<'a> {
         match text {
             None => self.builders[index].push_null(),
             Some(text) => {
+                // One field can fill many columns.
+                self.text_bytes += text.len();
+                if self.text_bytes > 4 * MAX_RECORDS_BYTES {
+                    return Err(too_many_records());
+                }
                 let pushed = self.builders[index].push(text);
-                pushed.ok_or_else(|| Rejection::mismatch(column, format!("{text:?}")))?;
+                pushed.ok_or_else(|| unreadable(column, text))?;
             }
         }
         Ok(())
@@ -89,6 +96,45 @@ impl<'a> BatchBuilder<'a> {
     }
 }
 
+/// One column, from its values as texts.
+pub fn parse_column<'a>(
+    stream: &Stream,
+    column: &Column,
+    texts: impl Iterator<Item = Option<&'a str>>,
+) -> Result<ArrayRef, Rejection> {
+    let mut builder = Builder::new(stream, column);
+    for (row, text) in texts.enumerate() {
+        match text {
+            None => builder.push_null(),
+            Some(text) => builder
+                .push(text)
+                .ok_or_else(|| unreadable(column, text).at_row(row))?,
+        }
+    }
+    builder.finish()
+}
+
+/// Says that a column cannot take a text and, if that could mean several things, how to say which.
+#[cold]
+fn unreadable(column: &Column, text: &str) -> Rejection {
+    let mismatch = Rejection::mismatch(column, format!("{text:?}"));
+    let is_missing = ["", "-", "na", "n/a", "#n/a", "null", "none", "\\n"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(text.trim()));
+    mismatch.clone().with_remedy(match column.ty {
+        _ if is_missing => "for NULL, leave the field empty or write JSON's null",
+        Type::Timestamp | Type::TimestampTz if text.trim().parse::<f64>().is_ok() => {
+            "a number needs its right unit, so in the definition say epoch = 's', 'ms', 'us' or 'ns'"
+        }
+        Type::Timestamp | Type::TimestampTz => "write it as 2027-01-31 23:59:00, with an offset unless it is in UTC",
+        Type::Date => "write it as 2027-01-31",
+        ty if ty.is_number() && text.contains(|it: char| it.is_ascii_digit()) && text.trim().parse::<f64>().is_err() => {
+            "write it with a decimal point, and with no unit or separator of thousands"
+        }
+        _ => return mismatch,
+    })
+}
+
 enum Builder {
     Boolean(BooleanBuilder),
     Int(Int32Builder),
@@ -101,12 +147,13 @@ enum Builder {
     },
     Text(StringBuilder),
     Date(Date32Builder),
-    Timestamp(TimestampMicrosecondBuilder),
+    Timestamp(TimestampMicrosecondBuilder, Option<EpochUnit>),
     Parsed(Parsed),
 }
 
 impl Builder {
-    fn new(ty: Type) -> Self {
+    fn new(stream: &Stream, column: &Column) -> Self {
+        let ty = column.ty;
         match ty {
             Type::Boolean => Self::Boolean(BooleanBuilder::with_capacity(INITIAL_ROWS)),
             Type::Int => Self::Int(Int32Builder::with_capacity(INITIAL_ROWS)),
@@ -124,6 +171,7 @@ impl Builder {
             Type::Date => Self::Date(Date32Builder::with_capacity(INITIAL_ROWS)),
             Type::Timestamp | Type::TimestampTz => Self::Timestamp(
                 TimestampMicrosecondBuilder::with_capacity(INITIAL_ROWS).with_data_type(ty.arrow()),
+                stream.mapping.epoch.unit_of(&column.name),
             ),
             Type::Text => Self::Text(StringBuilder::with_capacity(INITIAL_ROWS, 0)),
             _ => Self::Parsed(Parsed::new(ty)),
@@ -150,12 +198,8 @@ impl Builder {
             Self::Boolean(values) => {
                 values.append_value(Value::parse(text, Type::Boolean).ok()?.is_true())
             }
-            Self::Date(values) => values.append_value(date(text)?),
-            // A time with an offset means that instant, whichever type its column has.
-            Self::Timestamp(values) => match Value::parse(text, Type::TimestampTz) {
-                Ok(Value::TimestampTz(micros)) => values.append_value(micros),
-                _ => return None,
-            },
+            Self::Date(values) => values.append_value(times::date(trimmed)?),
+            Self::Timestamp(values, unit) => values.append_value(times::instant(trimmed, *unit)?),
         }
         Some(())
     }
@@ -169,7 +213,7 @@ impl Builder {
             Self::Decimal { values, .. } => values.append_null(),
             Self::Text(values) => values.append_null(),
             Self::Date(values) => values.append_null(),
-            Self::Timestamp(values) => values.append_null(),
+            Self::Timestamp(values, _) => values.append_null(),
             Self::Parsed(values) => drop(values.push(None)),
         }
     }
@@ -183,7 +227,7 @@ impl Builder {
             Self::Decimal { mut values, .. } => Arc::new(values.finish()),
             Self::Text(mut values) => Arc::new(values.finish()),
             Self::Date(mut values) => Arc::new(values.finish()),
-            Self::Timestamp(mut values) => Arc::new(values.finish()),
+            Self::Timestamp(mut values, _) => Arc::new(values.finish()),
             Self::Parsed(values) => values.finish()?,
         })
     }
@@ -194,23 +238,6 @@ pub(super) fn integer<T: std::str::FromStr + TryFrom<i128>>(text: &str) -> Optio
     text.parse()
         .ok()
         .or_else(|| Exact::parse(text)?.to_integer())
-}
-
-/// As from Arrow, a time fills a DATE only if that instant starts a day in UTC. A cast would drop
-/// the time and its offset.
-fn date(text: &str) -> Option<i32> {
-    let ty = if text.contains(':') {
-        Type::TimestampTz
-    } else {
-        Type::Date
-    };
-    match Value::parse(text, ty).ok()? {
-        Value::Date(days) => Some(days),
-        Value::TimestampTz(micros) if micros % MICROS_PER_DAY == 0 => {
-            (micros / MICROS_PER_DAY).try_into().ok()
-        }
-        _ => None,
-    }
 }
 
 /// Infinity must be spelled out: digits that overflow to it are refused.

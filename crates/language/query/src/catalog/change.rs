@@ -33,6 +33,15 @@ impl CatalogChange {
         !self.streams.is_empty()
     }
 
+    /// Says where the topic of a stream that it adds is copied from.
+    pub fn set_start(&mut self, stream: &str, start: crate::TopicStart) {
+        if let Some(Some(stream)) = self.streams.get_mut(stream)
+            && let Some(topic) = &mut Arc::make_mut(stream).topic
+        {
+            topic.start = start;
+        }
+    }
+
     /// The ids of the views whose options it sets or removes.
     pub fn changed_options(&self) -> impl Iterator<Item = u64> {
         self.options.keys().copied()

@@ -137,6 +137,7 @@ fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
             Some(at) => {
                 dropped.push((slots.remove(at), old.columns[at].clone()));
                 text.columns.remove(at);
+                text.follow(&old, &name, None);
             }
         },
         ColumnChange::Rename { old: name, new } => {
@@ -145,6 +146,7 @@ fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
                 (_, Some(_)) => return Err(error("42701", &new, "already exists")),
                 (Some(at), None) => {
                     text.rename_column(at, &new);
+                    text.follow(&old, &name, Some(&new));
                     if old.table.as_ref().is_some_and(|it| it.version == Some(at)) {
                         text.set("version_column", Some(new));
                     }

@@ -8,8 +8,8 @@ use super::stream_text::{StreamText, name_of};
 use super::{Kind, wrong_kind};
 use crate::definition::TableSettings;
 use crate::{
-    Catalog, ChangeFormat, Column, Decimals, Defined, MessageKey, SqlError, Stream, Topic, Type,
-    spelling,
+    Catalog, ChangeFormat, Column, Decimals, Defined, Mapping, MessageKey, SqlError, Stream, Topic,
+    Type, spelling,
 };
 
 /// Gives a table the options `set`, and takes those in `reset` away. If that changes what it declares,
@@ -53,10 +53,11 @@ pub(super) fn alter_table(
     text.options.retain(|it| !changed.contains(&name_of(it)));
     text.options.extend(set);
     let (sql, mut options) = (text.to_string(), text.options);
-    let (format, spelling) = spelling::take(&mut options, stream.declared_columns())?;
+    let mapping = spelling::take_mapping(&mut options, stream.declared_columns())?;
+    let (format, spelling) = spelling::take(&mut options)?;
     if let Some(name) = options.iter().map(name_of).find(|it| changed.contains(it)) {
         return Err(SqlError::new("22023", format!("{name} is given twice")));
-    } else if (format, &spelling) == (topic.format, &topic.spelling) {
+    } else if (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping) {
         return Ok(defined);
     }
     let next = Topic {
@@ -64,7 +65,6 @@ pub(super) fn alter_table(
         spelling,
         ..topic.clone()
     };
-    check_that_rows_are_replaced(stream, topic, &next)?;
     let too_often = || SqlError::new("54000", "the table has been altered too often");
     let altered = Stream {
         topic: Some(Topic {
@@ -72,22 +72,29 @@ pub(super) fn alter_table(
             ..next
         }),
         sql,
+        mapping,
         ..Stream::clone(stream)
     };
+    check_that_rows_are_replaced(stream, &altered)?;
     catalog.streams.insert(name.to_owned(), Arc::new(altered));
     Ok(defined)
 }
 
 /// Fails if a message could give another record than before, which would not replace the earlier one: it
 /// has another key, or the same version.
-fn check_that_rows_are_replaced(stream: &Stream, old: &Topic, new: &Topic) -> Result<(), SqlError> {
-    let Some(table) = &stream.table else {
+fn check_that_rows_are_replaced(stream: &Stream, altered: &Stream) -> Result<(), SqlError> {
+    let (Some(table), Some(old), Some(new)) = (&stream.table, &stream.topic, &altered.topic) else {
         return Ok(());
     };
     let has_own_version = table.version.is_some() && stream.lsn_version().is_none();
     let would_stay = |&(at, column): &(usize, &Column)| {
         (has_own_version || table.key.contains(&at))
-            && is_read_otherwise(column, table.key == [at], [old, new])
+            && is_read_otherwise(
+                column,
+                table.key == [at],
+                [old, new],
+                [&stream.mapping, &altered.mapping],
+            )
     };
     let Some((_, column)) = table.columns.iter().enumerate().find(would_stay) else {
         return Ok(());
@@ -101,7 +108,12 @@ fn check_that_rows_are_replaced(stream: &Stream, old: &Topic, new: &Topic) -> Re
 }
 
 /// Whether the second of two topics changes, or takes back, what the first declares about a column.
-fn is_read_otherwise(column: &Column, is_whole_key: bool, topics: [&Topic; 2]) -> bool {
+fn is_read_otherwise(
+    column: &Column,
+    is_whole_key: bool,
+    topics: [&Topic; 2],
+    mappings: [&Mapping; 2],
+) -> bool {
     fn differs<T: PartialEq>([old, new]: [Option<T>; 2]) -> bool {
         old.is_some() && old != new
     }
@@ -116,8 +128,9 @@ fn is_read_otherwise(column: &Column, is_whole_key: bool, topics: [&Topic; 2]) -
     };
     let quotes = |it: &Topic| (it.spelling.message_key).filter(|it| *it != MessageKey::Other);
     match column.ty {
+        _ if differs(mappings.map(|it| Some(it.path_of(&column.name)))) => true,
         Type::Timestamp | Type::TimestampTz => {
-            differs(topics.map(|it| it.spelling.epoch.unit_of(&column.name)))
+            differs(mappings.map(|it| it.epoch.unit_of(&column.name)))
         }
         Type::Decimal { .. } => differs(topics.map(decimals)),
         Type::Jsonb => differs(topics.map(is_plain)),

@@ -239,6 +239,7 @@ impl Steps for Catalog {
                 let stream = Stream {
                     id,
                     name,
+                    mapping: topic.mapping.clone(),
                     topic: topic.topic_after(id + u64::from(table.is_some())),
                     columns,
                     lengths,

@@ -64,6 +64,13 @@ impl StreamText {
         }
     }
 
+    /// Has `epoch` and `fields` follow a column of `stream` that gets a `new` name, or is dropped.
+    pub fn follow(&mut self, stream: &Stream, old: &str, new: Option<&str>) {
+        for (option, text) in crate::spelling::renamed(&stream.mapping, old, new) {
+            self.set(option, text);
+        }
+    }
+
     /// Sets an option, or with `None` removes it.
     pub fn set(&mut self, name: &str, value: Option<String>) {
         self.options.retain(|it| name_of(it) != name);

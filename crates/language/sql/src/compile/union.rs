@@ -160,6 +160,7 @@ fn union_of(columns: Vec<Column>, branches: Vec<Branch>) -> Result<Stream, SqlEr
         name: names.join("+"),
         columns,
         lengths: Vec::new(),
+        mapping: Default::default(),
         topic: None,
         retention_micros: None,
         past: Default::default(),

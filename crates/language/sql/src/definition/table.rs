@@ -42,7 +42,7 @@ pub(super) fn parse(parser: &mut Parser) -> Result<Definition, Unparsed> {
     }
 
     let mut options = parser.parse_options(Keyword::WITH)?;
-    let topic = TopicOptions::take_for_table(&mut options, &columns)?;
+    let topic = Box::new(TopicOptions::take_for_table(&mut options, &columns)?);
     // A version column gains the same rows in any order of arrival, and lets the table use every
     // partition; the gain in speed was not measured. Off because deletions must then be remembered.
     // Turn it on if changes can arrive out of order. See journal/tables.md and

@@ -69,6 +69,24 @@ pub fn decode(
     reader.finish()
 }
 
+/// Whether a body has a field that is nested, is a UUID's bytes, or `is_passed_over`. This reader takes none.
+pub fn has_more_than_columns(
+    usual: &OnceLock<Header>,
+    body: &Bytes,
+    is_passed_over: impl Fn(&str) -> bool,
+) -> bool {
+    if usual.get().is_some_and(|it| body.starts_with(&it.bytes)) {
+        return false;
+    }
+    let first = Messages { body, position: 0 }.next().ok().flatten();
+    let fields = first.and_then(|it| it.0.header_as_schema()?.fields());
+    fields.into_iter().flatten().any(|it| {
+        it.children().is_some_and(|it| !it.is_empty())
+            || it.type_type() == ipc::Type::FixedSizeBinary
+            || is_passed_over(it.name().unwrap_or_default())
+    })
+}
+
 fn malformed(reason: impl Display) -> Rejection {
     Rejection::invalid(format!("expected an Arrow IPC stream, but {reason}"))
 }
@@ -81,7 +99,7 @@ fn length(claimed: i64) -> Result<usize, Rejection> {
 
 /// Copies an array that uses little of its buffers. The gateway's budgets count only bodies and
 /// values, so a tiny compressed body could otherwise hold megabytes for as long as the log is slow.
-fn without_excess(array: ArrayRef) -> Result<ArrayRef, Rejection> {
+pub fn without_excess(array: ArrayRef) -> Result<ArrayRef, Rejection> {
     let used = array.to_data().get_slice_memory_size().map_err(malformed)?;
     if array.get_buffer_memory_size() <= 2 * used + MAX_EXCESS_BYTES {
         return Ok(array);
@@ -265,11 +283,11 @@ impl<'a> Reader<'a> {
             let parts = field.and_then(|field| Some((field.first.take()?, &field.later[..])));
             arrays.push(match parts {
                 None => new_null_array(&column.ty.arrow(), self.rows),
-                Some((only, [])) => convert(only, column)?,
+                Some((only, [])) => convert(only, column, self.stream)?,
                 Some((first, later)) => {
                     let parts = std::iter::once(&first).chain(later);
                     let parts: Vec<&dyn Array> = parts.map(AsRef::as_ref).collect();
-                    convert(concat(&parts).map_err(malformed)?, column)?
+                    convert(concat(&parts).map_err(malformed)?, column, self.stream)?
                 }
             });
         }

@@ -1,0 +1,125 @@
+//! Turns Avro and Protobuf into JSON, by the schemas in a registry.
+//!
+//! Everything after that is as for a topic of JSON. Each message is read by the schema that it was written
+//! with, so a producer may add or drop fields at any time. A message that can never be read is a bad
+//! record. A registry that does not answer is a failure of the copier, which saves nothing and tries again.
+
+mod avro;
+mod avro_schema;
+mod json;
+mod registry;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use skewproof_query::{Topic, contain};
+use tokio::runtime::Handle;
+
+pub use self::registry::RegistrySettings;
+use self::registry::{Registry, Sources};
+
+/// A new schema may reach one server of a registry this much later than another.
+const NEW_SCHEMA_WAIT: Duration = Duration::from_secs(3);
+/// A topic of other bytes would otherwise have that wait at every message.
+const BETWEEN_WAITS: Duration = Duration::from_secs(60);
+const MOST_SCHEMAS: usize = 4096;
+
+enum Schema {
+    Avro(avro_schema::Schema),
+    Unusable(String),
+    /// The registry said at this time that it has none.
+    Missing(Instant),
+}
+
+pub struct Transcoder {
+    registry: Registry,
+    runtime: Handle,
+    schemas: BTreeMap<u32, Schema>,
+    /// The schema that the registry has last failed to give.
+    awaited: Option<u32>,
+    waited: Option<Instant>,
+}
+
+impl Transcoder {
+    pub fn new(
+        topic: &Topic,
+        settings: Option<&RegistrySettings>,
+        runtime: Handle,
+    ) -> Result<Self> {
+        Ok(Self {
+            registry: Registry::new(topic.registry.as_deref(), settings)?,
+            runtime,
+            schemas: BTreeMap::new(),
+            awaited: None,
+            waited: None,
+        })
+    }
+
+    /// Forgets its schemas, and fails if the registry still does.
+    pub fn restart(&mut self) -> Result<()> {
+        self.schemas.clear();
+        self.awaited.map_or(Ok(()), |id| self.fetch(id))
+    }
+
+    /// A value's JSON, or why it has none.
+    pub fn value(&mut self, bytes: &[u8]) -> Result<Result<Vec<u8>, String>> {
+        let [0, a @ ..0x80, b, c, d, datum @ ..] = bytes else {
+            return Ok(Err(
+                "expected a zero and a schema's number first, as a registry's serializer writes"
+                    .into(),
+            ));
+        };
+        let id = u32::from_be_bytes([*a, *b, *c, *d]);
+        let is_old =
+            |it: &Schema| matches!(it, Schema::Missing(at) if at.elapsed() > NEW_SCHEMA_WAIT);
+        if self.schemas.get(&id).is_none_or(is_old) {
+            self.fetch(id)?;
+        }
+        let mut json = Vec::with_capacity(128 + 2 * datum.len());
+        let written = match &self.schemas[&id] {
+            Schema::Avro(schema) => avro::write(schema, datum, &mut json).map_err(String::from),
+            Schema::Unusable(why) => Err(why.clone()),
+            Schema::Missing(_) => Err("the registry has no such schema".into()),
+        };
+        Ok(written
+            .map(|()| json)
+            .map_err(|why| format!("cannot read it by schema {id}: {why}")))
+    }
+
+    /// A key's JSON, unless another serializer wrote it.
+    pub fn key(&mut self, bytes: &[u8]) -> Result<Option<Vec<u8>>> {
+        // The envelope says that a text's quotes are JSON's.
+        let wrap = |json: Vec<u8>| [b"{\"schema\":null,\"payload\":", &json[..], b"}"].concat();
+        Ok(self.value(bytes)?.ok().map(wrap))
+    }
+
+    fn fetch(&mut self, id: u32) -> Result<()> {
+        self.awaited = Some(id);
+        let mut sources = self.runtime.block_on(self.registry.sources(id))?;
+        if sources.is_none() && self.waited.is_none_or(|it| it.elapsed() > BETWEEN_WAITS) {
+            std::thread::sleep(NEW_SCHEMA_WAIT);
+            sources = self.runtime.block_on(self.registry.sources(id))?;
+            self.waited = sources.is_none().then(Instant::now);
+        }
+        if self.schemas.len() >= MOST_SCHEMAS {
+            self.schemas.clear();
+        }
+        self.schemas
+            .insert(id, sources.map_or(Schema::Missing(Instant::now()), compile));
+        self.awaited = None;
+        Ok(())
+    }
+}
+
+fn compile(sources: Sources) -> Schema {
+    let compiled = contain(|| {
+        Ok(match sources.kind.as_str() {
+            "AVRO" => avro_schema::Schema::parse(&sources).map(Schema::Avro),
+            other => Err(format!("its type is {other}; say encoding = 'json'")),
+        })
+    });
+    compiled
+        .unwrap_or_else(|it| Err(it.message))
+        .unwrap_or_else(Schema::Unusable)
+}

@@ -1,0 +1,236 @@
+//! Loads files of any size into a stream, each exactly once.
+//!
+//! A file's producer is named by the hash of its bytes, and a record's number is its place in the file.
+//! So loading it again, from any machine and under any name, adds only what is missing.
+//!
+//! A file that has been corrected is another file. So a gateway first checks all of it, and nothing is
+//! saved unless every record is good.
+
+mod pieces;
+mod text;
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+pub use pieces::Kind;
+use pieces::Source;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+use skewproof_producer::{Answer, Batch, Error, Gateways};
+
+const PIECE_BYTES: usize = 2 << 20;
+const LEAST_PIECE_BYTES: usize = 512;
+/// Pieces are checked side by side. They are saved one by one, since a table's last record of a key wins.
+const CHECKS_AT_ONCE: usize = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+/// Loads files into one stream.
+pub struct Loader {
+    /// Where to send them.
+    pub gateways: Gateways,
+    /// The name of the stream or the table.
+    pub stream: String,
+    /// Their format, if their names should not decide.
+    pub kind: Option<Kind>,
+    /// What is between the fields of CSV, if not the usual.
+    pub delimiter: Option<u8>,
+    /// More parameters for every request, such as `&unknown=ignore`.
+    pub options: String,
+}
+
+/// What came of some records.
+#[derive(Default, Deserialize)]
+pub struct Loaded {
+    /// How many there were.
+    pub records: u64,
+    /// How many of them had been saved before.
+    #[serde(default)]
+    pub duplicates: u64,
+}
+
+/// A piece that a gateway has found good.
+struct Checked {
+    checksum: u32,
+    sequence: u64,
+}
+
+impl Loader {
+    /// Returns once reads see all of the file. It waits for a cluster that is down.
+    pub async fn load(&self, path: &Path) -> Result<Loaded> {
+        let before = std::fs::metadata(path)?;
+        ensure!(
+            before.is_file(),
+            "expected a file that can be read more than once"
+        );
+        let mut source = Source {
+            path: path.into(),
+            kind: self.kind.map_or_else(|| Kind::of(path), Ok)?,
+            delimiter: self.delimiter,
+            piece_bytes: PIECE_BYTES,
+        };
+        let file = File::open(path)?;
+        let producer = tokio::task::spawn_blocking(|| producer_of(file));
+        let checked = loop {
+            match self.check(&source).await.context("nothing was saved")? {
+                Some(checked) => break checked,
+                None => source.piece_bytes /= 8,
+            }
+        };
+        let (producer, now) = (producer.await??, std::fs::metadata(path)?);
+        let is_same = (before.len(), before.modified()?) == (now.len(), now.modified()?);
+        ensure!(
+            is_same,
+            "nothing was saved: the file is still being written"
+        );
+        (self.save(&source, &producer, &checked).await)
+            .context("only some of it may be saved, so load the same bytes again")
+    }
+
+    /// `None` if the pieces must be smaller.
+    async fn check(&self, source: &Source) -> Result<Option<Vec<Checked>>> {
+        let post = |body: Bytes| async move {
+            let checksum = crc32fast::hash(&body);
+            Ok((
+                checksum,
+                self.post(source, ("check", 0), body, "&dry_run=true").await,
+            ))
+        };
+        let answers = pieces(source, "checking")?.map_ok(post);
+        let mut answers = std::pin::pin!(answers.try_buffered(CHECKS_AT_ONCE));
+        let (mut checked, mut sequence) = (Vec::new(), 0);
+        while let Some((checksum, answer)) = answers.try_next().await? {
+            checked.push(Checked { checksum, sequence });
+            match answer {
+                Ok(loaded) => sequence += loaded.records,
+                Err(Error::Rejected { status: 413, .. })
+                    if source.piece_bytes > LEAST_PIECE_BYTES =>
+                {
+                    return Ok(None);
+                }
+                Err(error) => return Err(explain(error, sequence)),
+            }
+        }
+        Ok(Some(checked))
+    }
+
+    async fn save(&self, source: &Source, producer: &str, checked: &[Checked]) -> Result<Loaded> {
+        let (mut pieces, mut total) =
+            (std::pin::pin!(pieces(source, "saving")?), Loaded::default());
+        for (it, later) in checked.iter().zip((0..checked.len()).rev()) {
+            let body = pieces.next().await.transpose()?;
+            let body = body.filter(|body| crc32fast::hash(body) == it.checksum);
+            let wait = if later == 0 {
+                "&wait=visible"
+            } else {
+                "&wait=counted"
+            };
+            let saved = self.post(
+                source,
+                (producer, it.sequence),
+                body.context("the file has changed")?,
+                wait,
+            );
+            let saved = saved.await.map_err(|error| explain(error, it.sequence))?;
+            total.records += saved.records;
+            total.duplicates += saved.duplicates;
+        }
+        Ok(total)
+    }
+
+    /// Sends one piece until some gateway has answered it for good.
+    async fn post(
+        &self,
+        source: &Source,
+        (producer, sequence): (&str, u64),
+        body: Bytes,
+        options: &str,
+    ) -> Result<Loaded, Error> {
+        let mut options = self.options.clone() + options;
+        options.extend(source.delimiter().map(|it| format!("&delimiter=%{it:02X}")));
+        let batch = Batch {
+            stream: &self.stream,
+            producer,
+            sequence,
+            media_type: source.kind.media_type(),
+            body,
+        };
+        let mut pause = Duration::from_millis(50);
+        loop {
+            match self.gateways.attempt(&batch, &options).await? {
+                (Answer::Saved, said) => {
+                    return serde_json::from_slice(&said)
+                        .map_err(|_| Error::Invalid("the answer is not a gateway's".into()));
+                }
+                (Answer::Refused(asked), _) => tokio::time::sleep(asked).await,
+                (Answer::Unknown(why), _) => {
+                    tracing::warn!("trying again: {why}");
+                    pause = LONGEST_PAUSE.min(2 * pause);
+                    tokio::time::sleep(pause).await;
+                }
+            }
+        }
+    }
+}
+
+/// The pieces of a file, which another thread reads. A terminal shows how far that has come.
+fn pieces(source: &Source, doing: &str) -> Result<impl Stream<Item = Result<Bytes>> + use<>> {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
+    let bar = ProgressBar::new(std::fs::metadata(&source.path)?.len()).with_style(style);
+    let bar = bar
+        .with_message(format!("{doing} {}", source.path.display()))
+        .with_finish(ProgressFinish::AndClear);
+    let ((sender, mut receiver), source) = (tokio::sync::mpsc::channel(2), source.clone());
+    std::thread::spawn(move || {
+        let give = &mut |piece: Vec<u8>| {
+            sender
+                .blocking_send(Ok(piece.into()))
+                .ok()
+                .context("stopped")
+        };
+        if let Err(error) = source.split(&bar, give) {
+            let _is_still_wanted = sender.blocking_send(Err(error));
+        }
+    });
+    Ok(futures::stream::poll_fn(move |context| {
+        receiver.poll_recv(context)
+    }))
+}
+
+/// Files that were loaded by one release must get the same name from the next.
+fn producer_of(mut file: File) -> Result<String> {
+    let (mut hash, mut buffer) = (Sha256::new(), vec![0; 1 << 20]);
+    while let count @ 1.. = file.read(&mut buffer)? {
+        hash.update(&buffer[..count]);
+    }
+    let start = u128::from_be_bytes(hash.finalize()[..16].try_into()?);
+    Ok(format!("file-{start:032x}"))
+}
+
+/// A gateway's reason, with its row counted from the file's start.
+fn explain(error: Error, rows_before: u64) -> anyhow::Error {
+    #[derive(Deserialize)]
+    struct Said {
+        error: String,
+        row: Option<u64>,
+    }
+    let said = match &error {
+        Error::Rejected { reason, .. } => reason
+            .split_once(": ")
+            .and_then(|it| serde_json::from_str(it.1).ok()),
+        _ => None,
+    };
+    match said {
+        Some(Said {
+            error,
+            row: Some(row),
+        }) => anyhow!(error.replacen(&row.to_string(), &(rows_before + row).to_string(), 1)),
+        Some(Said { error, .. }) => anyhow!(error),
+        None => error.into(),
+    }
+}

@@ -1,0 +1,167 @@
+//! From Arrow's structs, maps and lists to flat arrays that are named as their columns.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, MapArray, RecordBatch, StringArray, StringBuilder, UInt32Array,
+};
+use arrow::compute::{cast, is_null, nullif, take};
+use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use skewproof_query::{Column, Type};
+
+use crate::Rejection;
+use crate::decode::Target;
+use crate::decode::names::{Name, Names};
+
+pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejection> {
+    let mut columns = Vec::new();
+    for (field, array) in batch.schema().fields().iter().zip(batch.columns()) {
+        match target.names.find(field.name(), 0) {
+            None => target.pass_over(field.name())?,
+            Some((_, name)) => pick(name, array.clone(), &mut columns)
+                .map_err(|error| Rejection::invalid(error).in_column(field.name()))?,
+        }
+    }
+    if columns.is_empty() {
+        return Err(target.no_column());
+    }
+    let named = columns.into_iter().map(|(at, array)| {
+        let column = &target.stream.columns[at];
+        let mismatch = |error| Rejection::mismatch(column, error).at_row(0);
+        Ok((&column.name, flat(array, column).map_err(mismatch)?, true))
+    });
+    let named = Result::<Vec<_>, Rejection>::from_iter(named)?;
+    RecordBatch::try_from_iter_with_nullable(named).map_err(Rejection::invalid)
+}
+
+/// Adds the arrays of the columns that a field fills, or that are inside it.
+fn pick(
+    name: &Name,
+    mut array: ArrayRef,
+    columns: &mut Vec<(usize, ArrayRef)>,
+) -> Result<(), ArrowError> {
+    if let DataType::Dictionary(_, values) = array.data_type() {
+        array = cast(&array, values)?;
+    }
+    columns.extend(name.columns.iter().map(|at| (*at, array.clone())));
+    if name.inner.all().is_empty() {
+        return Ok(());
+    } else if let Some(object) = array.as_struct_opt() {
+        for (field, inner) in object.fields().iter().zip(object.columns()) {
+            if let Some((_, name)) = name.inner.find(field.name(), 0) {
+                let has_nulls = object.null_count() > 0 && !inner.data_type().is_null();
+                let inner = if has_nulls {
+                    nullif(inner, &is_null(object)?)?
+                } else {
+                    inner.clone()
+                };
+                pick(name, inner, columns)?;
+            }
+        }
+    } else if let Some(map) = array.as_map_opt() {
+        for (name, entries) in name.inner.all().iter().zip(entries_of(map, &name.inner)?) {
+            pick(name, take(map.values(), &entries, None)?, columns)?;
+        }
+    } else if name.columns.is_empty() && !array.data_type().is_null() {
+        let why = format!("expected a struct or a map, found {}", array.data_type());
+        return Err(ArrowError::SchemaError(why));
+    }
+    Ok(())
+}
+
+/// For each of `names`, the entry that has that key in each row.
+fn entries_of(map: &MapArray, names: &Names) -> Result<Vec<UInt32Array>, ArrowError> {
+    let keys = cast(map.keys(), &DataType::Utf8)?;
+    let mut entries = vec![vec![None; map.len()]; names.all().len()];
+    for (row, ends) in map
+        .offsets()
+        .windows(2)
+        .enumerate()
+        .filter(|it| map.is_valid(it.0))
+    {
+        for entry in ends[0]..ends[1] {
+            if let Some((at, name)) = names.find(keys.as_string::<i32>().value(entry as usize), 0)
+                && entries[at][row].replace(entry as u32).is_some()
+            {
+                let why = format!("row {} has the key \"{}\" twice", row + 1, name.text);
+                return Err(ArrowError::InvalidArgumentError(why));
+            }
+        }
+    }
+    Ok(entries.into_iter().map(UInt32Array::from).collect())
+}
+
+fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
+    match (array.data_type(), column.ty) {
+        (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View | DataType::Null, _) => {
+            Ok(array)
+        }
+        (_, Type::Jsonb) => documents(&array).map_err(|error| error.to_string()),
+        (DataType::FixedSizeBinary(16), Type::Uuid) => {
+            let text =
+                |it: &[u8]| Some(format!("{:032x}", u128::from_be_bytes(it.try_into().ok()?)));
+            let ids = array.as_fixed_size_binary().iter();
+            Ok(Arc::new(StringArray::from_iter(ids.map(|it| text(it?)))))
+        }
+        (found, _) if found.is_nested() => {
+            Err("nested values; make it JSONB, or name one of them in the option fields".into())
+        }
+        _ => Ok(array),
+    }
+}
+
+fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let field = Arc::new(Field::new("", array.data_type().clone(), true));
+    let options = EncoderOptions::default()
+        .with_explicit_nulls(true)
+        .with_encoder_factory(Arc::new(EveryFloat));
+    let mut encoder = make_encoder(&field, array, &options)?;
+    let (mut documents, mut json) = (StringBuilder::new(), Vec::new());
+    for row in 0..array.len() {
+        if encoder.is_null(row) {
+            documents.append_null();
+        } else {
+            json.clear();
+            encoder.encode(row, &mut json);
+            documents.append_value(String::from_utf8_lossy(&json));
+        }
+    }
+    Ok(Arc::new(documents.finish()))
+}
+
+/// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write null.
+#[derive(Debug)]
+struct EveryFloat;
+
+struct Floats(StringArray);
+
+impl EncoderFactory for EveryFloat {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        array: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if !array.data_type().is_floating() {
+            return Ok(None);
+        }
+        let texts = Floats(cast(array, &DataType::Utf8)?.as_string().clone());
+        Ok(Some(NullableEncoder::new(
+            Box::new(texts),
+            array.nulls().cloned(),
+        )))
+    }
+}
+
+impl Encoder for Floats {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend_from_slice(match self.0.value(row) {
+            "NaN" => b"\"NaN\"",
+            "inf" => b"\"Infinity\"",
+            "-inf" => b"\"-Infinity\"",
+            digits => digits.as_bytes(),
+        });
+    }
+}

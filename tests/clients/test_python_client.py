@@ -1,0 +1,81 @@
+"""The Python client, on a running cluster."""
+
+import math
+import signal
+from contextlib import closing
+from datetime import UTC, datetime
+from decimal import Decimal
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import skewproof
+from skewproof.gateways import Gateways
+from support.harness import PATIENCE, Cluster
+
+AT = datetime(2027, 1, 8, 6, tzinfo=UTC)
+
+
+def test_pandas_arrow_and_dictionaries_give_the_same_rows(cluster):
+    cluster.sql("CREATE TABLE kinds (id INT, n INT, at TIMESTAMPTZ, price DECIMAL(9, 2), kind TEXT, tags JSONB)")
+    rows = [(1, 7, AT, Decimal("1.50"), "a", [1]), (2, None, None, None, None, None)]
+    records = [dict(zip(["id", "n", "at", "price", "kind", "tags"], row, strict=True)) for row in rows]
+    frame = pd.DataFrame(records).astype({"kind": "category"})
+    with closing(skewproof.Client(cluster.http_urls).producer("kinds")) as producer:
+        for data in (records, pa.Table.from_pylist(records), frame.iloc[[1, 0]], frame.set_index("id")):
+            assert producer.send(data, visible=True).records == 2
+    assert cluster.sql("SELECT * FROM kinds ORDER BY id") == [rows[0]] * 4 + [rows[1]] * 4
+
+
+def test_a_bad_record_is_named_and_uses_up_no_number(cluster):
+    cluster.sql("CREATE TABLE strict (x DOUBLE PRECISION)")
+    client = skewproof.Client(cluster.http_urls)
+    with closing(client.producer("strict", "p")) as producer:
+        with pytest.raises(skewproof.Rejected) as refusal:
+            producer.send([{"x": 1}, {"x": "high"}])
+        assert (refusal.value.row, refusal.value.column, producer.pending) == (2, "x", 0)
+        producer.send([{"x": math.inf}], visible=True)
+    with closing(client.producer("strict", "p")) as again:
+        assert again.send([{"x": math.inf}]) == skewproof.Saved(records=1, duplicates=1)
+    assert cluster.sql("SELECT * FROM strict") == [(math.inf,)]
+
+
+def test_records_whose_answer_is_lost_count_once_and_keep_their_numbers(cluster, monkeypatch):
+    cluster.sql(
+        "CREATE STREAM lost (n INT, padded CHAR(200)); CREATE MATERIALIZED VIEW found AS SELECT count(*), sum(n) FROM lost"
+    )
+    attempt, count = Gateways._attempt, 200_000
+
+    def lose_the_answer(*arguments):
+        if (answer := attempt(*arguments)).status == 200:
+            raise ConnectionResetError
+        return answer
+
+    with closing(skewproof.Client(cluster.http_urls, patience=0).producer("lost")) as producer:
+        with monkeypatch.context() as patch, pytest.raises(skewproof.Unavailable):
+            patch.setattr(Gateways, "_attempt", lose_the_answer)
+            producer.send(pa.table({"n": range(count)}))
+        assert producer.pending == count
+        monkeypatch.setattr(producer._gateways, "_patience", PATIENCE)
+        producer.send([{"n": count}], visible=True)
+    assert cluster.sql("SELECT * FROM found") == [(count + 1, sum(range(count + 1)))]
+
+
+def test_a_subscriber_and_a_producer_outlive_each_gateway(tmp_path):
+    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s")
+        client = skewproof.Client(cluster.http_urls, patience=PATIENCE)
+        with pytest.raises(skewproof.Rejected, match="missing"):
+            next(client.subscribe("SELECT * FROM missing"))
+        with closing(client.subscribe("SELECT * FROM v")) as updates, closing(client.producer("s")) as producer:
+            first = next(updates)
+            producer.send([{"n": 1}])
+            second = next(updates)
+            for gateway in cluster.nodes("gateway"):
+                cluster.kill(gateway["id"], signal.SIGKILL)
+            producer.send([{"n": 2}], visible=True)
+            seen = [first, second, next(updates)]
+        expected = [(True, [{"count": 0}], []), (False, [{"count": 1}], [{"count": 0}]), (True, [{"count": 2}], [])]
+        assert [(it.is_snapshot, it.added, it.removed) for it in seen] == expected
+        assert first.version < second.version < seen[2].version

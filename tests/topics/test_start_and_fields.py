@@ -1,0 +1,39 @@
+"""The options that choose a topic's messages, and their fields."""
+
+from confluent_kafka.admin import NewPartitions
+
+from support.followed_topics import Changes
+from support.harness import Cluster, eventually
+
+
+def test_latest_gives_exactly_what_is_written_after_the_definition(tmp_path, kafka):
+    topic = Changes(kafka)
+    topic.send([(key, {"v": 0}) for key in range(100)])
+    with Cluster(tmp_path, workers=1) as cluster:
+        source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+        table = topic.table(cluster, "id INT PRIMARY KEY, v INT", "start = 'latest'")
+        cluster.sql(f"CREATE STREAM s (v INT) WITH ({source}, start = 'latest')")
+        cluster.crash()
+        topic.send([(100, {"v": 1})])
+        topic.admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+        eventually(lambda: len(topic.producer.list_topics(topic.name).topics[topic.name].partitions) == 2)
+        topic.send([(101, {"v": 2})], partition=1)
+        cluster.start()
+        cluster.sql("CREATE MATERIALIZED VIEW seen AS SELECT v FROM s")
+        topic.await_copied(cluster, table)
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'ms')")
+        topic.send([(102, {"v": 3})])
+        for name in ("seen", table):
+            cluster.await_rows(f"SELECT v FROM {name} ORDER BY v", [(1,), (2,), (3,)])
+        assert cluster.sql(f"SELECT error FROM s_rejected UNION ALL SELECT error FROM {table}_rejected") == []
+
+
+def test_a_table_takes_nested_fields_of_its_rows_and_keys(cluster, kafka):
+    topic = Changes(kafka)
+    rows = [{"userId": key, "city": "wrong", "address": {"city": "Oslo"} if key else None} for key in range(3)]
+    topic.send([({"userId": row["userId"]}, row) for row in rows] + [({"userId": 2}, None)])
+    topic.send([(3, {"op": "c", "before": None, "after": {"userId": 3, "address": {"city": "Rome"}}})])
+    table = topic.table(cluster, "id INT PRIMARY KEY, city TEXT", "fields = 'id = userId, city = address.city'")
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT error FROM {table}_rejected") == []
+    assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == [(0, None), (1, "Oslo"), (3, "Rome")]
